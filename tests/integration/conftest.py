@@ -1,0 +1,53 @@
+"""Fixtures for the tests that drive real processes."""
+
+import contextlib
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+
+from support import Cluster, Git  # noqa: E402
+
+
+@pytest.fixture(scope="session")
+def git():
+    return Git()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Three voters that all tests share. Use `start_cluster` to inject faults or set options."""
+    directory = tmp_path_factory.mktemp("cluster")
+    with Cluster(directory) as running:
+        yield running
+    remove_data_directories(running)
+
+
+@pytest.fixture
+def repository(cluster):
+    """The name of a new, empty SHA-1 repository in the shared cluster."""
+    return cluster.create_repository()
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """A function that starts a private cluster. It takes the keyword arguments of `Cluster`."""
+    with contextlib.ExitStack() as stack:
+
+        def start(**options):
+            private = Cluster(tmp_path_factory.mktemp("cluster"), **options)
+            stack.callback(remove_data_directories, private)
+            # pytest shows captured output only for a test that failed.
+            stack.callback(lambda: print(private.read_logs()))
+            return stack.enter_context(private)
+
+        yield start
+
+
+def remove_data_directories(stopped_cluster):
+    """Frees the space that etcd preallocates. Logs and configs stay."""
+    for node in stopped_cluster.nodes:
+        shutil.rmtree(node.data_dir, ignore_errors=True)

@@ -1,0 +1,214 @@
+"""A local cluster of real `weir-server` processes."""
+
+import contextlib
+import http.client
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any, Optional, Sequence
+
+from support.http import Response, send_request
+from support.programs import find_program, make_environment
+from support.waiting import wait_until
+
+LOG_TAIL_CHARACTERS = 6000
+PROBE_TIMEOUT_SECONDS = 10.0
+
+
+def is_process_group_running(group_id: int) -> bool:
+    """Returns whether the process group has a member that is not a zombie."""
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            state, _, group = path.read_text().rpartition(")")[2].split()[:3]
+            if int(group) == group_id and state != "Z":
+                return True
+    return False
+
+
+class Node:
+    """One entry of cluster.json. Signals go to the process group, which includes etcd."""
+
+    def __init__(self, entry: dict[str, Any]) -> None:
+        self.name: str = entry["name"]
+        self.role: str = entry["role"]
+        self.url: str = entry["url"]
+        self.pid: Optional[int] = entry["pid"]
+        self.data_dir = Path(entry["data_dir"])
+        self.config = Path(entry["config"])
+        self.log = self.config.with_suffix(".log")
+        self._process: Optional[subprocess.Popen] = None
+
+    def get_repository_url(self, name: str) -> str:
+        return f"{self.url}/{name}.git"
+
+    def send_request(self, method: str, path: str, **options) -> Response:
+        return send_request(method, self.url + path, **options)
+
+    def call_admin(self, method: str, path: str, body: Any = None) -> Any:
+        """Sends `body` as JSON to /admin/v1/`path` and returns the parsed 200 response."""
+        encoded = None if body is None else json.dumps(body).encode()
+        response = self.send_request(method, f"/admin/v1/{path}", body=encoded)
+        assert response.status == 200, f"{method} {path}: {response.status} {response.text}"
+        return response.parse_json()
+
+    def get_metric(self, name: str, **labels: str) -> float:
+        """Returns the sum of the samples of metric `name` that have all of `labels`."""
+        total = 0.0
+        for line in self.send_request("GET", "/metrics").text.splitlines():
+            series, _, value = line.rpartition(" ")
+            has_labels = all(f'{key}="{text}"' in series for key, text in labels.items())
+            if series.partition("{")[0] == name and has_labels:
+                total += float(value)
+        return total
+
+    def is_ready(self) -> bool:
+        try:
+            response = self.send_request("GET", "/readyz", timeout_seconds=PROBE_TIMEOUT_SECONDS)
+        except (OSError, http.client.HTTPException):
+            return False
+        return response.status == 200
+
+    def wait_until_ready(self) -> None:
+        wait_until(self.is_ready, f"{self.name} is ready (log: {self.log})")
+
+    def send_signal(self, number: int) -> None:
+        if self.pid is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.pid, number)
+
+    def pause(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        """Sends SIGKILL and waits for the exit. Does nothing if the node is down."""
+        self.send_signal(signal.SIGKILL)
+        self.wait_for_exit()
+
+    def stop(self) -> None:
+        """Sends SIGTERM to the server process and waits for its graceful shutdown."""
+        assert self.pid is not None, f"{self.name} is not running"
+        os.kill(self.pid, signal.SIGTERM)
+        self.wait_for_exit()
+
+    def wait_for_exit(self) -> None:
+        pid = self.pid
+        if pid is not None:
+            wait_until(lambda: not is_process_group_running(pid), f"{self.name} exits")
+        if self._process is not None:
+            self._process.wait()
+        self.pid = None
+        self._process = None
+
+    def start(self, wait: bool = True) -> None:
+        """Starts a node that is down with `weir-server run`."""
+        assert self.pid is None, f"{self.name} is already running"
+        with self.log.open("ab") as log:
+            self._process = subprocess.Popen(
+                [find_program("weir-server"), "run", "--config", self.config],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=make_environment(),
+                start_new_session=True,
+            )
+        self.pid = self._process.pid
+        if wait:
+            self.wait_until_ready()
+
+    def restart(self) -> None:
+        self.kill()
+        self.start()
+
+
+class Cluster:
+    """Runs `weir-server dev-cluster` in `directory`. As a context manager, it starts and stops.
+
+    `settings` are `--set` arguments, such as "storage.scrub_interval=1s".
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        voters: int = 3,
+        edges: int = 0,
+        retention: Optional[str] = None,
+        settings: Sequence[str] = (),
+    ) -> None:
+        self.directory = directory
+        self.nodes: list[Node] = []
+        self._arguments = ["--dir", str(directory), "--no-auth"]
+        self._arguments += ["--voters", str(voters), "--edges", str(edges)]
+        self._arguments += ["--retention", retention] if retention else []
+        self._arguments += [f"--set={setting}" for setting in settings]
+        self._process: Optional[subprocess.Popen] = None
+        self._repository_count = 0
+
+    def __enter__(self) -> "Cluster":
+        self.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.stop()
+
+    @property
+    def voters(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "voter"]
+
+    @property
+    def edges(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "edge"]
+
+    def start(self) -> None:
+        """Starts the cluster, or reopens its data, and waits until every node is ready."""
+        self.directory.mkdir(parents=True, exist_ok=True)
+        manifest = self.directory / "cluster.json"
+        manifest.unlink(missing_ok=True)
+        with (self.directory / "dev-cluster.log").open("ab") as log:
+            process = self._process = subprocess.Popen(
+                [find_program("weir-server"), "dev-cluster", *self._arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=make_environment(),
+            )
+        try:
+            wait_until(lambda: manifest.exists() or process.poll() is not None, f"{manifest}")
+            assert manifest.exists(), f"dev-cluster failed\n{self.read_logs()}"
+        except BaseException:
+            self.stop()
+            raise
+        self.nodes = [Node(entry) for entry in json.loads(manifest.read_text())["nodes"]]
+
+    def stop(self) -> None:
+        """Kills every node and ends `dev-cluster`. The data stays."""
+        for node in self.nodes:
+            node.send_signal(signal.SIGKILL)
+        for node in self.nodes:
+            node.wait_for_exit()
+        if self._process is not None:
+            self._process.terminate()
+            self._process.wait()
+            self._process = None
+
+    def create_repository(self, name: Optional[str] = None, object_format: str = "sha1") -> str:
+        """Creates a repository through the first running node and returns its name."""
+        self._repository_count += 1
+        name = name or f"repository-{self._repository_count}"
+        node = next(node for node in self.nodes if node.pid is not None)
+        node.call_admin("POST", "repositories", {"name": name, "object_format": object_format})
+        return name
+
+    def get_url(self, repository: str, node_index: int = 0) -> str:
+        return self.nodes[node_index].get_repository_url(repository)
+
+    def read_logs(self) -> str:
+        """Returns the end of each process's log."""
+        return "\n".join(
+            f"--- {path}\n{path.read_text(errors='replace')[-LOG_TAIL_CHARACTERS:]}"
+            for path in sorted(self.directory.glob("*.log"))
+        )

@@ -1,0 +1,82 @@
+"""Locates and runs the built programs in an environment that ignores the user's settings."""
+
+import os
+import subprocess
+from pathlib import Path
+from typing import Mapping, Optional, Sequence, Union
+
+Argument = Union[str, Path]
+
+COMMAND_TIMEOUT_SECONDS = 180.0
+PROJECT_ROOT = Path(__file__).resolve().parents[2]
+
+
+def get_binary_directory() -> Path:
+    """Returns $WEIR_BIN_DIR, or build/bin in the checkout."""
+    return Path(os.environ.get("WEIR_BIN_DIR", PROJECT_ROOT / "build" / "bin")).resolve()
+
+
+def find_program(name: str) -> Path:
+    path = get_binary_directory() / name
+    if not path.is_file():
+        raise FileNotFoundError(f"{path} does not exist; run scripts/build")
+    return path
+
+
+def make_environment(overrides: Optional[Mapping[str, str]] = None) -> dict[str, str]:
+    """Returns an environment with no user or system Git config, no proxy and a fixed identity."""
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith(("GIT_", "WEIR_")) and not name.lower().endswith("_proxy")
+    }
+    environment.update(
+        PATH=f"{get_binary_directory()}{os.pathsep}{os.environ['PATH']}",
+        LC_ALL="C.UTF-8",
+        GIT_CONFIG_GLOBAL=os.devnull,
+        GIT_CONFIG_NOSYSTEM="1",
+        GIT_TERMINAL_PROMPT="0",
+        GIT_AUTHOR_NAME="Test Author",
+        GIT_AUTHOR_EMAIL="author@example.com",
+        GIT_COMMITTER_NAME="Test Committer",
+        GIT_COMMITTER_EMAIL="committer@example.com",
+    )
+    environment.update(overrides or {})
+    return environment
+
+
+def run_command(
+    arguments: Sequence[Argument],
+    cwd: Optional[Path] = None,
+    check: bool = True,
+    env: Optional[Mapping[str, str]] = None,
+    stdin: Union[str, bytes] = "",
+    binary: bool = False,
+) -> subprocess.CompletedProcess:
+    """Runs a command and captures its output, as text unless `binary` is set.
+
+    With `check`, a non-zero exit status raises AssertionError with the output.
+    """
+    command = [str(argument) for argument in arguments]
+    result: subprocess.CompletedProcess = subprocess.run(
+        command,
+        cwd=cwd,
+        env=make_environment(env),
+        input=stdin.encode(errors="surrogateescape") if isinstance(stdin, str) else stdin,
+        capture_output=True,
+        timeout=COMMAND_TIMEOUT_SECONDS,
+    )
+    result.stderr = result.stderr.decode(errors="replace")
+    if not binary:
+        result.stdout = result.stdout.decode(errors="surrogateescape")
+    if check and result.returncode != 0:
+        raise AssertionError(
+            f"{' '.join(command)} exited with status {result.returncode}\n"
+            f"stdout: {result.stdout[-2000:]!r}\nstderr: {result.stderr[-4000:]}"
+        )
+    return result
+
+
+def run_weir(*arguments: Argument, **options) -> subprocess.CompletedProcess:
+    """Runs the `weir` program. `options` are those of `run_command`."""
+    return run_command([find_program("weir"), *arguments], **options)
