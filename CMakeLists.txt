@@ -1,0 +1,35 @@
+cmake_minimum_required(VERSION 3.25)
+project(weir VERSION 0.1.0 DESCRIPTION "Replicated Git server and partial-clone client" LANGUAGES C CXX)
+
+option(WEIR_BUILD_TESTS "Build the unit tests" ON)
+set(WEIR_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# Dependencies point from each line to earlier lines only.
+weir_add_library(util fmt::fmt spdlog::spdlog TBB::tbb absl::flat_hash_map absl::flat_hash_set
+                 absl::btree absl::inlined_vector absl::function_ref absl::strings PkgConfig::xxhash
+                 OpenSSL::Crypto nlohmann_json::nlohmann_json)
+weir_add_library(git weir_util PkgConfig::libdeflate PkgConfig::libisal ZLIB::ZLIB)
+weir_add_library(net weir_util Boost::headers OpenSSL::SSL CURL::libcurl PkgConfig::libisal)
+weir_add_library(wire weir_git PkgConfig::libzstd roaring)
+weir_add_library(storage weir_git roaring)
+weir_add_library(graph weir_storage)
+weir_add_library(replication weir_git weir_net PkgConfig::rocksdb)
+weir_add_library(server weir_graph weir_replication weir_wire prometheus-cpp::core
+                 tomlplusplus::tomlplusplus)
+weir_add_library(client weir_wire weir_net PkgConfig::libgit2)
+
+weir_add_program(weir src/cli/weir weir_client CLI11::CLI11)
+weir_add_program(git-remote-weir src/cli/remote_helper weir_client)
+weir_add_program(weir-server src/cli/server weir_server CLI11::CLI11)
+weir_add_program(weir-bench bench weir_client CLI11::CLI11)
+
+if(WEIR_BUILD_TESTS)
+  enable_testing()
+  foreach(library util git net wire storage graph replication server client)
+    weir_add_unit_tests(${library})
+  endforeach()
+endif()

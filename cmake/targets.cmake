@@ -1,0 +1,40 @@
+# One target per directory. Every .cpp file below the directory belongs to the target.
+
+# weir_add_library(NAME DEPENDENCY...) builds src/NAME as weir_NAME.
+function(weir_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  if(NOT sources)
+    add_library(weir_${name} INTERFACE)
+    target_link_libraries(weir_${name} INTERFACE ${ARGN})
+    return()
+  endif()
+  add_library(weir_${name} STATIC ${sources})
+  target_include_directories(weir_${name} PUBLIC src)
+  target_link_libraries(weir_${name} PUBLIC ${ARGN})
+endfunction()
+
+# weir_add_program(NAME DIRECTORY DEPENDENCY...) builds DIRECTORY as bin/NAME.
+function(weir_add_program name directory)
+  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/${directory}/main.cpp)
+    file(GLOB sources CONFIGURE_DEPENDS ${directory}/main.cpp)
+    return()
+  endif()
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  add_executable(${name} ${sources})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+endfunction()
+
+# weir_add_unit_tests(NAME) builds tests/unit/NAME as tests/NAME_test.
+function(weir_add_unit_tests name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/unit/${name}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE tests/unit)
+  target_link_libraries(${name}_test PRIVATE weir_${name} GTest::gmock_main rapidcheck)
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  add_test(NAME ${name} COMMAND ${name}_test)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 900)
+endfunction()

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <future>
+#include <mutex>
+
+namespace weir {
+
+// Lets concurrent callers with the same key share one computation. Thread-safe.
+//
+// A computation that uses oneTBB must run under tbb::this_task_arena::isolate if callers are oneTBB
+// tasks: otherwise its thread can steal a task that waits for the computation itself.
+template <typename Key, typename Value>
+class SingleFlight {
+ public:
+  // Returns the result of `compute()`, or of the call in progress for `key`. Every caller that
+  // shares a computation also gets its exception.
+  template <typename Compute>
+  Value run(const Key& key, Compute&& compute) {
+    std::unique_lock lock(mutex_);
+    if (const auto running = results_.find(key); running != results_.end()) {
+      const std::shared_future<Value> result = running->second;
+      lock.unlock();
+      return result.get();
+    }
+    std::packaged_task<Value()> task(std::ref(compute));
+    const std::shared_future<Value> result = task.get_future().share();
+    results_.emplace(key, result);
+    lock.unlock();
+
+    task();
+    lock.lock();
+    results_.erase(key);
+    lock.unlock();
+    return result.get();
+  }
+
+ private:
+  std::mutex mutex_;
+  absl::flat_hash_map<Key, std::shared_future<Value>> results_;
+};
+
+}  // namespace weir
