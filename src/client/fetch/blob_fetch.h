@@ -1,0 +1,85 @@
+// Fetches blobs in parallel, verifies them, stores them and hands their content to the caller.
+
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "client/fetch/progress.h"
+#include "client/transport/remote.h"
+#include "util/stream.h"
+#include "wire/checkout.h"
+
+namespace weir::client {
+
+class ObjectStore;
+
+struct WantedBlob {
+  git::ObjectId id;
+  // A similar blob that the client may hold, usually the previous version at the same path.
+  std::optional<git::ObjectId> base_id;
+};
+
+struct BlobRequest {
+  // The blobs that the client lacks. An id may repeat; it is delivered once, under its first index.
+  std::vector<WantedBlob> blobs;
+  // The checkout that `blobs` were computed from, if any. It lets the server answer with slices
+  // that many clients share. It never changes the result.
+  std::optional<wire::CheckoutRequest> checkout;
+  size_t thread_count = 0;  // 0 selects a count from the number of cores.
+};
+
+// Receives the content of one large blob. The bytes are unverified until commit() is called; a
+// stream that is destroyed earlier must discard them. The blob may then be opened again.
+class BlobStream : public Sink {
+ public:
+  virtual void commit() = 0;
+};
+
+// The methods are called on many threads at once. `index` refers to BlobRequest::blobs.
+// An exception from one of them ends the fetch and reaches its caller.
+class BlobConsumer {
+ public:
+  virtual ~BlobConsumer() = default;
+
+  // Receives a verified blob. `content` is valid during the call only.
+  virtual void consume(size_t /*index*/, ByteView /*content*/) {}
+  // Called instead of consume() for a large blob. Null means that the content is not needed.
+  virtual std::unique_ptr<BlobStream> open_stream(size_t /*index*/, uint64_t /*size*/) {
+    return nullptr;
+  }
+};
+
+// An object that the cluster cannot supply.
+struct MissingObject {
+  git::ObjectId id;
+  bool is_expired = false;  // False if it was never pushed.
+};
+
+struct BlobFetchResult {
+  uint64_t blob_count = 0;
+  uint64_t delta_count = 0;  // How many of the blobs travelled as deltas.
+  uint64_t content_bytes = 0;
+  // A missing blob does not fail the others. Every blob that is not listed here was delivered.
+  std::vector<MissingObject> missing;
+};
+
+// Fetches into `store`, which also supplies the delta bases. When this returns, the blobs are
+// durable and visible in `store`. An id may also name a tree, a commit or a tag: that one object is
+// stored and delivered, without what it refers to.
+BlobFetchResult fetch_blobs(Remote& remote, ObjectStore& store, const BlobRequest& request,
+                            BlobConsumer& consumer, TransferProgress& progress);
+
+// Thread-safe. Returns the content of a base blob, which may point into `buffer`, or nullopt if the
+// blob is absent.
+using BaseReader = std::function<std::optional<ByteView>(const git::ObjectId& id, Bytes& buffer)>;
+
+// Fetches and verifies without storing anything. With an empty `read_base`, no delta is requested.
+BlobFetchResult stream_blobs(Remote& remote, const BaseReader& read_base,
+                             const BlobRequest& request, BlobConsumer& consumer,
+                             TransferProgress& progress);
+
+// Throws expired or not_found, naming the first objects, unless `missing` is empty.
+void throw_if_missing(const std::vector<MissingObject>& missing);
+
+}  // namespace weir::client

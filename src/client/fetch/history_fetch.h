@@ -1,0 +1,30 @@
+// Fetches commits, trees and tags, and the blobs that a filter keeps.
+
+#pragma once
+
+#include "client/fetch/progress.h"
+#include "client/transport/remote.h"
+#include "wire/history.h"
+
+namespace weir::client {
+
+class ObjectStore;
+
+struct HistoryFetchResult {
+  uint64_t object_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// Stores everything that is reachable from `request.wants`, is not reachable from `request.haves`
+// and passes `request.filter`. The haves must be complete in `store`: pass the remote-tracking
+// refs. Nothing becomes visible in `store` until every object is verified and every commit and tree
+// that the new objects refer to, and that the filter keeps, is present. It changes no ref. Throws
+// expired or not_found if the cluster lacks a want.
+HistoryFetchResult fetch_history(Remote& remote, ObjectStore& store,
+                                 const wire::HistoryRequest& request, TransferProgress& progress);
+
+// Downloads and hashes the same objects without storing them or checking that they are complete.
+HistoryFetchResult stream_history(Remote& remote, const wire::HistoryRequest& request,
+                                  size_t thread_count);
+
+}  // namespace weir::client

@@ -1,0 +1,38 @@
+// Endpoints and limits of the native protocol. docs/native-protocol.md describes the formats.
+//
+// Every message starts with kProtocolVersion. Decoders throw invalid_input for a malformed request
+// and corruption for a malformed response, since another node may send an intact one.
+
+#pragma once
+
+#include "util/bytes.h"
+
+namespace weir::wire {
+
+inline constexpr uint64_t kProtocolVersion = 1;
+inline constexpr std::string_view kContentType = "application/x-weir";
+
+// Endpoints are below URL/NAME.git followed by this prefix.
+inline constexpr std::string_view kPathPrefix = "/weir/v1/";
+inline constexpr std::string_view kRefsEndpoint = "refs";
+inline constexpr std::string_view kNodesEndpoint = "nodes";
+inline constexpr std::string_view kHistoryPlanEndpoint = "history-plan";
+inline constexpr std::string_view kHistorySliceEndpoint = "history-slice";
+inline constexpr std::string_view kCheckoutPlanEndpoint = "checkout-plan";
+inline constexpr std::string_view kCheckoutSliceEndpoint = "checkout-slice";
+inline constexpr std::string_view kObjectsEndpoint = "objects";
+inline constexpr std::string_view kBlobEndpoint = "blob";
+
+inline constexpr uint64_t kMaxRequestBytes = 64 * kMebibyte;
+// Bounds every response that a client holds in memory, and each object inside one.
+inline constexpr uint64_t kMaxResponseBytes = kGibibyte;
+inline constexpr size_t kMaxObjectsPerRequest = 4096;
+inline constexpr size_t kMaxRefPrefixes = 65536;
+inline constexpr size_t kMaxConeDirectories = 100000;
+inline constexpr size_t kMaxNodes = 1024;
+// A slice key travels in a URL, as hex.
+inline constexpr size_t kMaxSliceKeyBytes = 3000;
+// A blob of this size or more is never inside a record; it streams from kBlobEndpoint.
+inline constexpr uint64_t kLargeBlobBytes = 8 * kMebibyte;
+
+}  // namespace weir::wire

@@ -1,0 +1,88 @@
+#include "wire/refs.h"
+
+#include <algorithm>
+
+#include "wire/fields.h"
+#include "wire/protocol.h"
+
+namespace weir::wire {
+
+Bytes RefsRequest::encode() const {
+  Bytes message;
+  Encoder encoder(message);
+  encoder.write_varint(kProtocolVersion);
+  write_strings(encoder, prefixes);
+  encoder.write_varint(known_version);
+  return message;
+}
+
+RefsRequest RefsRequest::decode(ByteView message) {
+  Decoder decoder(message, "refs request");
+  decoder.expect_version(kProtocolVersion);
+  RefsRequest request{.prefixes = read_strings(decoder, kMaxRefPrefixes),
+                      .known_version = decoder.read_varint()};
+  decoder.expect_end();
+  return request;
+}
+
+const Ref* RefList::find(std::string_view name) const {
+  const auto position = std::ranges::lower_bound(refs, name, {}, &Ref::name);
+  return position != refs.end() && position->name == name ? &*position : nullptr;
+}
+
+// Nothing else verifies a ref's value, so the message ends with a checksum.
+Bytes RefList::encode() const {
+  Bytes message;
+  Encoder encoder(message);
+  write_header(encoder, algorithm);
+  encoder.write_varint(version);
+  encoder.write_varint(retention.count());
+  encoder.write_string(head_target);
+  write_list(encoder, refs, [&](const Ref& ref) {
+    encoder.write_string(ref.name);
+    encoder.write_raw(ref.id.get_bytes());
+    write_optional_id(encoder, ref.peeled_id);
+  });
+  encoder.write_fixed(compute_checksum(message));
+  return message;
+}
+
+RefList RefList::decode(ByteView message) {
+  Decoder decoder(message, "ref list", ErrorCode::corruption);
+  RefList list{.algorithm = read_header(decoder),
+               .version = decoder.read_varint(),
+               .retention = std::chrono::seconds(decoder.read_varint()),
+               .head_target = std::string(decoder.read_string())};
+  list.refs = read_list(decoder, [&] {
+    return Ref{.name = std::string(decoder.read_string()),
+               .id = read_id(decoder, list.algorithm),
+               .peeled_id = read_optional_id(decoder, list.algorithm)};
+  });
+  const ByteView content = message.substr(0, message.size() - decoder.get_remaining().size());
+  if (decoder.read_fixed<uint64_t>() != compute_checksum(content)) {
+    decoder.fail("the checksum does not match");
+  }
+  decoder.expect_end();
+  if (!std::ranges::is_sorted(list.refs, {}, &Ref::name)) {
+    decoder.fail("the refs are not sorted by name");
+  }
+  return list;
+}
+
+Bytes NodeList::encode() const {
+  Bytes message;
+  Encoder encoder(message);
+  encoder.write_varint(kProtocolVersion);
+  write_strings(encoder, urls);
+  return message;
+}
+
+NodeList NodeList::decode(ByteView message) {
+  Decoder decoder(message, "node list", ErrorCode::corruption);
+  decoder.expect_version(kProtocolVersion);
+  NodeList list{.urls = read_strings(decoder, kMaxNodes)};
+  decoder.expect_end();
+  return list;
+}
+
+}  // namespace weir::wire
