@@ -1,0 +1,65 @@
+// One HTTP request and its response, as a server-side handler sees them.
+
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "net/http.h"
+#include "util/stream.h"
+
+namespace weir::net {
+
+struct Request {
+  using Parameters = std::map<std::string, std::string, std::less<>>;
+
+  std::string method;
+  std::string target;  // The path and query as sent.
+  std::string path;    // Still percent-encoded.
+  // The decoded query parameters, and the {placeholders} of the route, which take precedence.
+  Parameters parameters;
+  Headers headers;
+  // The body, with chunked and gzip encodings removed. A cut connection throws unavailable.
+  Source& body;
+  // True if the caller presented a certificate of the server's own authority.
+  bool has_trusted_certificate = false;
+
+  // Set by the router: who is calling, and whether with administrator rights.
+  std::string identity;
+  bool is_administrator = false;
+
+  // Throws invalid_input if the parameter is absent.
+  const std::string& get_parameter(std::string_view name) const;
+  // Throws invalid_input if the parameter is absent or not a decimal number.
+  uint64_t get_unsigned_parameter(std::string_view name) const;
+  // Throws limit_exceeded past `limit_bytes` of decoded data.
+  Bytes read_body(uint64_t limit_bytes);
+};
+
+// A handler calls send() or start_stream() once; if it calls neither, the response has no body.
+//
+// If the handler throws before that, the client gets the error's status, code and message. If it
+// throws later, the connection is closed without the end of the body, so no client can mistake the
+// response for a complete one. Writes block while the client is slow, and throw unavailable if it
+// has gone.
+class Response {
+ public:
+  virtual ~Response() = default;
+
+  int status = 200;
+  Headers headers;
+
+  virtual void send(std::string_view content_type, ByteView body) = 0;
+
+  // Returns a buffered sink for the body, valid until the handler returns. flush() sends the header
+  // and what was written so far. Without `content_length` the body is chunked.
+  virtual Sink& start_stream(std::string_view content_type,
+                             std::optional<uint64_t> content_length = std::nullopt) = 0;
+
+  // Lets a waiting handler give up when the client has closed the connection.
+  virtual bool is_client_connected() const = 0;
+};
+
+using Handler = std::function<void(Request&, Response&)>;
+
+}  // namespace weir::net

@@ -1,0 +1,73 @@
+// A blocking HTTP client on libcurl, with a pool of open connections. It never retries.
+//
+// A failure to connect, a timeout, a cut connection and a cancellation throw unavailable. A status
+// outside 2xx throws make_response_error() unless the request sets `is_error_status_accepted`.
+
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "net/http.h"
+#include "net/tls_credentials.h"
+#include "util/clock.h"
+#include "util/stream.h"
+
+namespace weir::net {
+
+struct HttpClientOptions {
+  TlsCredentials tls;
+  Headers headers;  // Sent with every request.
+  // nullopt follows the http_proxy, https_proxy and no_proxy variables; "" connects directly.
+  std::optional<std::string> proxy = "";
+};
+
+// The views and pointers must stay valid until the response has been read.
+struct ClientRequest {
+  std::string method = "GET";
+  std::string url;
+  Headers headers;
+  ByteView body;
+  Source* body_source = nullptr;  // If set, it is streamed in place of `body`.
+
+  Milliseconds connect_timeout = std::chrono::seconds(2);
+  // The longest wait with no byte sent or received. Time spent in the caller does not count.
+  Milliseconds stall_timeout = std::chrono::seconds(30);
+  Deadline deadline = Deadline::max();
+  std::stop_token stop_token;  // A stop request cancels the call at once.
+
+  uint64_t max_response_bytes = kGibibyte;  // For send() only.
+  bool is_error_status_accepted = false;
+};
+
+struct ClientResponse {
+  int status = 0;
+  Headers headers;
+  Bytes body;
+};
+
+// A response whose body is read on demand. It must not outlive its HttpClient.
+// Destroying it before the end of the body closes the connection.
+class ResponseStream : public Source {
+ public:
+  virtual int get_status() const = 0;
+  virtual const Headers& get_headers() const = 0;
+};
+
+// Thread-safe.
+class HttpClient {
+ public:
+  explicit HttpClient(HttpClientOptions options = {});
+  ~HttpClient();
+
+  // Returns when the whole response has arrived.
+  ClientResponse send(const ClientRequest& request);
+  // Returns when the response header has arrived.
+  std::unique_ptr<ResponseStream> open(const ClientRequest& request);
+
+ private:
+  class Pool;
+  std::unique_ptr<Pool> pool_;
+};
+
+}  // namespace weir::net

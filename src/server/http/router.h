@@ -1,0 +1,57 @@
+// Maps requests to handlers. Every route states who may call it, and the router enforces that
+// before the handler runs, so no handler checks credentials itself.
+
+#pragma once
+
+#include <vector>
+
+#include "net/exchange.h"
+
+namespace weir::server {
+
+enum class Access {
+  anyone,  // Probes that reveal nothing.
+  user,    // Any valid token.
+  read,    // Read scope on the route's {repository}.
+  write,   // Write scope on the route's {repository}.
+  admin,   // Admin scope on the route's {repository}, or on the cluster if it has none.
+  peer,    // Another node of this cluster.
+};
+
+struct Route {
+  std::string method;
+  // Segments are literal, or a {placeholder} with an optional literal suffix, as in
+  // "/{repository}.git/weir/v1/slices/{key}". Placeholders become request parameters.
+  std::string pattern;
+  Access access;
+  net::Handler handler;
+  // If set, the route matches only requests whose "service" query parameter has this value.
+  std::string service;
+};
+
+// Sets request.identity and request.is_administrator, or throws unauthenticated or
+// permission_denied. `repository` is empty for a route with no {repository}.
+using Authorizer = std::function<void(net::Request& request, Access, std::string_view repository)>;
+
+// Add every route before the first dispatch(); after that the router is thread-safe.
+class Router {
+ public:
+  explicit Router(Authorizer authorizer) : authorizer_(std::move(authorizer)) {}
+
+  void add_route(Route route);
+
+  // Runs the first matching route. Throws not_found if there is none.
+  void dispatch(net::Request& request, net::Response& response) const;
+
+  const std::vector<Route>& get_routes() const { return routes_; }
+
+ private:
+  Authorizer authorizer_;
+  std::vector<Route> routes_;
+};
+
+// The Authorizer of a cluster without authentication. Every caller is an administrator, named by
+// the user of its Basic credentials or else "anonymous".
+void authorize_everyone(net::Request& request, Access access, std::string_view repository);
+
+}  // namespace weir::server
