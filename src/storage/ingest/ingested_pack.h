@@ -1,0 +1,48 @@
+#pragma once
+
+#include "storage/ingest/ingest_options.h"
+#include "storage/object_database.h"
+#include "storage/segment/segment_store.h"
+
+namespace weir::storage {
+
+// The verified content of one push, in staged segments. Committing all of them together keeps the
+// closure invariant, provided that the repository's epoch is still the one that they record.
+// Dropping it removes the segments that were not made durable. Not thread-safe.
+class IngestedPack {
+ public:
+  // `dependencies` are the existing objects and chunks that the segments rely on.
+  IngestedPack(ObjectReader reader, std::vector<SegmentPointer> segments, ObjectSet dependencies);
+
+  // Empty if the push held nothing new.
+  const std::vector<SegmentPointer>& get_segments() const { return segments_; }
+
+  // These see the pushed objects and the existing ones, to check ref updates before the commit.
+  // An object that they find has its whole closure present.
+  std::optional<git::ObjectType> find_type(const git::ObjectId& id) const;
+  // For a commit, tree or tag. Throws expired or not_found.
+  ContentPointer read_content(const git::ObjectId& id) const;
+
+  // After an epoch change: checks that everything the push relies on is present for `reader`, and
+  // replaces the segments by staged copies with new ids and `options.epoch`, each passed to
+  // `options.on_segment`. The caller then checks its ref tips again with find_type().
+  // Throws conflict, naming an object, if garbage collection deleted a dependency.
+  void revalidate(SegmentStore& store, ObjectReader reader, const IngestOptions& options);
+
+ private:
+  ObjectReader existing_objects_;
+  std::vector<SegmentPointer> segments_;
+  ObjectSet dependencies_;
+  ObjectReader pushed_objects_;
+};
+
+// Reads one pack from `input`, to its trailer, and verifies it against the objects of `reader`:
+// hashes, object syntax, that every reference of a new object exists with the right type, and that
+// no existing id gets different content. Thin packs are accepted. Objects that already exist are
+// left out, unless a new delta needs them as its base. Large packs use all cores.
+//
+// Throws invalid_input or limit_exceeded, naming the cause, and leaves no staged file behind.
+IngestedPack ingest_pack(SegmentStore& store, const ObjectReader& reader, Source& input,
+                         const IngestOptions& options);
+
+}  // namespace weir::storage

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "storage/object_reader.h"
+
+namespace weir::storage {
+
+// Some entries of one segment. The pointer is valid while the ObjectReader lives.
+struct EntrySelection {
+  const Segment* segment = nullptr;
+  Roaring indexes;
+
+  // Returns the maximal ranges of consecutive indexes, ascending.
+  std::vector<EntryRange> list_ranges() const;
+};
+
+// Groups `objects` by the segment that holds them. Throws expired.
+std::vector<EntrySelection> select_entries(const ObjectReader& reader, const ObjectSet& objects);
+
+}  // namespace weir::storage

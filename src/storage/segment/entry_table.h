@@ -1,0 +1,107 @@
+// The entry table and footer that end a segment. docs/storage.md describes the format.
+
+#pragma once
+
+#include <vector>
+
+#include "git/object.h"
+#include "storage/segment/segment_id.h"
+#include "util/file.h"
+
+namespace weir::storage {
+
+// The position of an entry in its segment. Entries are stored in the order of their indexes.
+using EntryIndex = uint32_t;
+
+// The half-open range [begin, end).
+struct EntryRange {
+  EntryIndex begin = 0;
+  EntryIndex end = 0;
+
+  uint32_t get_count() const { return end - begin; }
+  bool operator==(const EntryRange&) const = default;
+};
+
+// The values are stored in files.
+enum class EntryKind : uint8_t {
+  full = 0,       // A Git pack entry that holds the whole object.
+  delta = 1,      // A Git OFS_DELTA pack entry. Its base is an earlier entry of its family.
+  manifest = 2,   // The chunk list of a large blob.
+  chunk = 3,      // A raw-deflate piece of a large blob.
+  tombstone = 4,  // An object that garbage collection deleted. It has no bytes.
+};
+
+struct Entry {
+  uint64_t offset : 56;  // From the start of the whole segment.
+  EntryKind kind : 8;
+  uint64_t content_size : 56;  // Of the object or chunk, after inflation and delta application.
+  git::ObjectType type : 8;    // Of the object, also for a delta. A chunk has the type blob.
+  uint32_t checksum;           // compute_entry_checksum() of the stored bytes.
+  EntryIndex base_index;       // Zero unless `kind` is delta.
+};
+
+uint32_t compute_entry_checksum(ByteView stored_bytes);
+
+// Which bytes of a segment a file or stream holds.
+enum class SegmentPart : uint8_t {
+  tail,   // From SegmentInfo::tail_offset to the end: commits, trees, tags, table and footer.
+  whole,  // Every byte.
+};
+
+// The fields of the footer.
+struct SegmentInfo {
+  SegmentId id;
+  git::HashAlgorithm algorithm = git::HashAlgorithm::sha1;
+  uint64_t epoch = 0;         // The repository's epoch when the segment was made.
+  uint64_t tail_offset = 0;   // Where the blob region ends and the history region starts.
+  uint64_t table_offset = 0;  // Where the history region ends.
+  uint64_t size = 0;          // Of the whole segment.
+  uint32_t entry_count = 0;
+  // The commits, trees and tags. Blobs and chunks come before them, and tombstones after them.
+  EntryRange history;
+
+  uint64_t get_start_offset(SegmentPart part) const {
+    return part == SegmentPart::tail ? tail_offset : 0;
+  }
+};
+
+// The verified table of one segment, in memory, so that later damage to the file cannot change the
+// answer to a lookup. Immutable.
+//
+// Invariant: a delta family is contiguous. It is one full entry and the deltas that follow it.
+class EntryTable {
+ public:
+  // `ids` holds the entries' ids, concatenated. The size and entry count of `info` are derived.
+  EntryTable(const SegmentInfo& info, std::vector<Entry> entries, Bytes ids);
+
+  // Reads the table from the end of `file`. Throws corruption.
+  static EntryTable read(const File& file, SegmentPart part);
+  // Writes the bytes from SegmentInfo::table_offset to the end of the segment.
+  void write(Sink& output) const;
+
+  const SegmentInfo& get_info() const { return info_; }
+  const Entry& get_entry(EntryIndex index) const { return entries_[index]; }
+  ByteView get_id_bytes(EntryIndex index) const {
+    const size_t hash_size = git::get_hash_size(info_.algorithm);
+    return {ids_.data() + (index * hash_size), hash_size};
+  }
+  git::ObjectId get_id(EntryIndex index) const {
+    return {info_.algorithm, get_id_bytes(index).data()};
+  }
+
+  // `index` may equal the entry count.
+  uint64_t get_offset(EntryIndex index) const {
+    return index < entries_.size() ? entries_[index].offset : info_.table_offset;
+  }
+  uint64_t get_stored_size(EntryRange range) const {
+    return get_offset(range.end) - get_offset(range.begin);
+  }
+  uint64_t get_stored_size(EntryIndex index) const { return get_stored_size({index, index + 1}); }
+
+ private:
+  SegmentInfo info_;
+  std::vector<Entry> entries_;
+  Bytes ids_;
+};
+
+}  // namespace weir::storage

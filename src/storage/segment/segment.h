@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "storage/segment/entry_table.h"
+#include "storage/segment/remote_range_reader.h"
+#include "storage/storage_caches.h"
+
+namespace weir::storage {
+
+// What the segments of one repository share.
+struct SegmentEnvironment {
+  Path directory;
+  std::shared_ptr<StorageCaches> caches;
+  std::shared_ptr<RemoteRangeReader> remote_reader;  // Null if there are no peers.
+
+  Path get_path(const SegmentId& id, SegmentPart part) const;
+};
+
+// One immutable segment, of which this node holds the whole or the tail. Thread-safe. It keeps no
+// descriptor of its own. Holding a pointer to it keeps its file from being removed.
+//
+// A new segment is *staged*: readable, but under a temporary name that does not survive a restart
+// or the last pointer, until make_durable() is called.
+class Segment {
+ public:
+  // Made by SegmentStore. `path` holds `part`, and is staged unless it is the segment's final path.
+  Segment(std::shared_ptr<const SegmentEnvironment> environment, EntryTable table, Path path,
+          SegmentPart part);
+  Segment(Segment&&) = delete;
+  ~Segment();
+
+  const SegmentId& get_id() const { return get_info().id; }
+  const SegmentInfo& get_info() const { return table_.get_info(); }
+  const EntryTable& get_table() const { return table_; }
+  SegmentPart get_local_part() const { return local_part_; }
+
+  // Fills `buffer`, of get_stored_size(range) bytes, with the checked bytes of the entries. Bytes
+  // that are absent or damaged come from the RemoteRangeReader, and damage is repaired in the file.
+  // Throws corruption or unavailable if no intact copy can be read.
+  void read_entries(EntryRange range, MutableByteView buffer) const;
+  Bytes read_entry(EntryIndex index) const;
+
+  // Serves a peer's RemoteRangeReader from the local file alone, unchecked: the peer checks.
+  // Throws not_found if the range is not in the local part, and invalid_input if it is past the
+  // end.
+  void read_local_range(uint64_t offset, MutableByteView buffer) const;
+
+  // Writes the checked bytes of `part`, as SegmentStore::install() expects them.
+  void write_part(SegmentPart part, Sink& output) const;
+
+  // Syncs the file and gives it its final name. Idempotent.
+  void make_durable();
+
+  // Reads and checks every local byte, and repairs damage. Calls `on_progress` with the size of
+  // each block, which lets the caller pace the work or stop it by an exception. Throws like
+  // read_entries().
+  void scrub(absl::FunctionRef<void(uint64_t)> on_progress) const;
+
+  StorageCaches& get_caches() const { return *environment_->caches; }
+  // Identifies an entry among all segments of the process.
+  uint64_t get_cache_key(EntryIndex index) const { return (uint64_t{number_} << 32) | index; }
+
+ private:
+  friend class SegmentStore;
+
+  struct LocalFile {
+    std::shared_ptr<const File> file;
+    uint64_t start_offset = 0;  // Of the file's first byte in the whole segment.
+  };
+
+  // Renames the synced `staged_path` into place as the local file.
+  void replace_file(const Path& staged_path, SegmentPart part);
+  void set_removed(bool is_removed) { is_removed_ = is_removed; }
+
+  LocalFile open_local_file() const;
+  uint64_t get_file_key(SegmentPart part) const;
+  bool try_read_local(uint64_t offset, MutableByteView buffer) const;
+  void read_remote(EntryRange range, MutableByteView buffer) const;
+  void repair_range(uint64_t offset, ByteView intact_bytes) const;
+  void scrub_table() const;
+
+  const std::shared_ptr<const SegmentEnvironment> environment_;
+  const EntryTable table_;
+  const uint32_t number_;
+
+  mutable std::mutex path_mutex_;  // Guards `path_`, and changes of `local_part_`.
+  Path path_;
+  std::atomic<SegmentPart> local_part_;
+  std::atomic<bool> is_removed_ = false;
+};
+
+using SegmentPointer = std::shared_ptr<Segment>;
+
+}  // namespace weir::storage

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "storage/segment/segment.h"
+
+namespace weir::storage {
+
+struct StoredSegment {
+  SegmentId id;
+  SegmentPart part = SegmentPart::whole;
+};
+
+// The directory of one repository's segment files, committed or not. Thread-safe.
+// There is at most one Segment object for an id, so opening a segment in use costs nothing.
+class SegmentStore {
+ public:
+  // Creates `directory` if needed, and removes the staged files of an earlier process.
+  // `remote_reader` is null if there are no peers.
+  SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
+               std::shared_ptr<StorageCaches> caches,
+               std::shared_ptr<RemoteRangeReader> remote_reader);
+
+  git::HashAlgorithm get_algorithm() const { return algorithm_; }
+  const Path& get_directory() const { return environment_->directory; }
+
+  // Lists the durable files.
+  std::vector<StoredSegment> list_segments() const;
+
+  // Returns null if there is neither a file nor a staged segment. Throws corruption if the table is
+  // damaged; install() replaces such a file.
+  SegmentPointer find_segment(const SegmentId& id);
+
+  // Opens the segments on all cores. An element is null if its file is absent or unreadable.
+  std::vector<SegmentPointer> find_segments(std::span<const SegmentId> ids);
+
+  // Reads what Segment::write_part() wrote, to the end of `input`, checks every byte and stores it
+  // durably. A whole segment replaces its tail, also for current readers; a tail never replaces an
+  // intact whole segment. Throws corruption, and then changes nothing.
+  SegmentPointer install(const SegmentId& id, SegmentPart part, Source& input);
+
+  // Removes the file now, or when the last pointer to the segment is dropped.
+  void remove(const SegmentId& id);
+
+  // For SegmentWriter: creates an empty staged file, and adopts it once it is complete.
+  File create_staged_file() const;
+  SegmentPointer adopt_staged_file(const Path& path, EntryTable table);
+
+ private:
+  SegmentPointer find_open_segment(const SegmentId& id);
+  // Returns the segment that is already open under the same id, if there is one.
+  SegmentPointer register_segment(SegmentPointer segment);
+  EntryTable read_table(const File& file, const SegmentId& id, SegmentPart part) const;
+
+  const git::HashAlgorithm algorithm_;
+  const std::shared_ptr<const SegmentEnvironment> environment_;
+
+  std::mutex mutex_;  // Guards the fields below.
+  absl::flat_hash_map<SegmentId, std::weak_ptr<Segment>> open_segments_;
+  size_t prune_threshold_ = 0;  // The size at which expired pointers are next erased.
+};
+
+}  // namespace weir::storage

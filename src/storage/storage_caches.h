@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+
+#include "util/file.h"
+#include "util/lru_cache.h"
+
+namespace weir::storage {
+
+struct CacheOptions {
+  uint64_t object_cache_bytes = 512 * kMebibyte;
+  uint64_t expanded_entry_cache_bytes = 512 * kMebibyte;
+  uint64_t max_open_segment_files = 512;
+};
+
+// The bounded caches and the counters that all repositories of one node share. Thread-safe.
+struct StorageCaches {
+  explicit StorageCaches(const CacheOptions& options = {})
+      : objects(options.object_cache_bytes, kShardCount),
+        expanded_entries(options.expanded_entry_cache_bytes, kShardCount),
+        open_files(options.max_open_segment_files * kOpenFileCost) {}
+
+  static constexpr size_t kShardCount = 64;
+  // Large enough that the cache's own overhead per entry does not count.
+  static constexpr uint64_t kOpenFileCost = kGibibyte;
+
+  // Inflated delta bases, commits and trees, by Segment::get_cache_key().
+  LruCache<uint64_t, Bytes> objects;
+  // Whole pack entries of objects that are stored as deltas, by Segment::get_cache_key().
+  LruCache<uint64_t, Bytes> expanded_entries;
+  LruCache<uint64_t, File> open_files;
+
+  // Local reads that failed or did not match their checksum.
+  std::atomic<uint64_t> damaged_read_count = 0;
+  // Damaged ranges that were overwritten with intact bytes.
+  std::atomic<uint64_t> repaired_range_count = 0;
+};
+
+}  // namespace weir::storage
