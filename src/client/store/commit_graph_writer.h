@@ -1,0 +1,50 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "git/object_id.h"
+#include "util/file.h"
+
+namespace weir::client {
+
+// Collects commits as they are verified and writes Git's commit-graph file, which makes `git log`
+// and merge bases fast. It holds about 150 bytes a commit.
+class CommitGraphWriter {
+ public:
+  explicit CommitGraphWriter(git::HashAlgorithm algorithm) : algorithm_(algorithm) {}
+
+  // Takes commits in any order; a repeated one is ignored. Thread-safe.
+  void add_commit(const git::ObjectId& id, ByteView content);
+
+  // Replaces `objects_directory`/info/commit-graph atomically. Every added commit must be stored
+  // durably by now. Returns false, and writes nothing, if no commit was added or a parent is not
+  // among the added commits. Call it once, after every add_commit() has returned.
+  bool write(const Path& objects_directory);
+
+ private:
+  struct CommitRecord {
+    git::ObjectId id;
+    git::ObjectId tree;
+    uint32_t parent_count = 0;
+    uint64_t first_parent_index = 0;  // Into `parent_ids_`, and then into `parent_positions_`.
+    uint64_t commit_time = 0;
+  };
+  struct Generation {
+    uint32_t level = 0;  // 0 until it is computed.
+    uint64_t corrected_time = 0;
+  };
+
+  bool resolve_parents();
+  std::span<const uint32_t> get_parents(const CommitRecord& commit) const;
+  std::vector<Generation> compute_generations() const;
+  void write_chunks(Sink& output) const;
+
+  const git::HashAlgorithm algorithm_;
+  std::mutex mutex_;
+  std::vector<CommitRecord> commits_;
+  std::vector<git::ObjectId> parent_ids_;
+  std::vector<uint32_t> parent_positions_;  // Indexes into the sorted `commits_`.
+};
+
+}  // namespace weir::client

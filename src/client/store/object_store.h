@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "client/store/pack.h"
+
+namespace weir::client {
+
+class LooseObjects;
+class PackReader;
+
+// Reads a Git objects directory and its alternates: packs and loose objects. It never fetches.
+// Reads do not hash the content; damaged data throws corruption. Thread-safe.
+class ObjectStore final : public git::ObjectReader {
+ public:
+  // `directory` is such as .git/objects. It need not exist until a pack is written.
+  ObjectStore(Path directory, git::HashAlgorithm algorithm);
+  ~ObjectStore() override;
+
+  git::HashAlgorithm get_algorithm() const override { return algorithm_; }
+  const Path& get_directory() const { return directory_; }
+
+  // Makes no system call, so it suits thousands of absent ids. It knows the packs written through
+  // this store, but may miss what another process added since construction or refresh().
+  bool contains(const git::ObjectId& id) const;
+
+  // These look at the directory again before they report an object as absent.
+  std::optional<git::Object> try_read(const git::ObjectId& id) const override;
+  std::optional<git::ObjectHeader> try_read_header(const git::ObjectId& id) const;
+  // Writes the content, in constant memory unless it is stored as a delta. Throws not_found.
+  void read_to_sink(const git::ObjectId& id, Sink& output) const;
+
+  // The distinct ids that start with the hex digits `prefix`, at most `max_count` of them.
+  std::vector<git::ObjectId> find_by_prefix(std::string_view prefix, size_t max_count) const;
+
+  // The packs of this directory and of its alternates. They live as long as the store.
+  std::vector<const Pack*> get_packs() const;
+  // The loose objects of this directory and of its alternates.
+  std::vector<git::ObjectId> list_loose_objects() const;
+
+  // Finds the packs, alternates and loose objects that were added or removed.
+  void refresh() const;
+
+  // Adds `alternate` to info/alternates, unless it is listed, and refreshes.
+  void add_alternate(const Path& alternate);
+
+ private:
+  struct Snapshot;
+  struct PackedLocation {
+    const Pack* pack;
+    uint64_t offset;
+  };
+
+  const Snapshot& get_snapshot() const { return *snapshot_.load(std::memory_order_acquire); }
+  void rescan(bool is_loose_listing_reset) const;
+  std::optional<PackedLocation> find_packed(const git::ObjectId& id) const;
+  template <typename ReadPacked, typename ReadLoose>
+  auto read_with(const git::ObjectId& id, ReadPacked read_packed, ReadLoose read_loose) const;
+
+  const Path directory_;
+  const git::HashAlgorithm algorithm_;
+  const std::unique_ptr<PackReader> pack_reader_;
+
+  // Readers take no lock: replaced snapshots stay alive in `snapshots_`, whose last is current.
+  mutable std::mutex rescan_mutex_;
+  mutable std::vector<std::unique_ptr<const Snapshot>> snapshots_;
+  mutable std::atomic<const Snapshot*> snapshot_;
+};
+
+}  // namespace weir::client

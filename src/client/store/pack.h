@@ -1,0 +1,37 @@
+#pragma once
+
+#include "git/pack_format.h"
+#include "git/pack_index.h"
+#include "util/file.h"
+
+namespace weir::client {
+
+// A mapped pack with its index. It stays readable after its files are removed. Thread-safe.
+class Pack {
+ public:
+  // `path` names the .pack file. Throws io_failure, or corruption if the two files do not match.
+  Pack(Path path, git::HashAlgorithm algorithm);
+
+  const Path& get_path() const { return path_; }
+  const git::PackIndex& get_index() const { return index_; }
+  // The file without its trailer. The offsets in the index count from its start.
+  ByteView get_data() const { return data_; }
+  // The bytes from the entry at `offset` to the trailer. Throws corruption for a bad offset.
+  ByteView get_data_from(uint64_t offset) const;
+
+  // Whether it has a .promisor file: its objects came from a remote that can send them again.
+  bool is_promisor() const { return is_promisor_; }
+
+ private:
+  Path path_;
+  MappedFile index_file_;
+  MappedFile pack_file_;
+  git::PackIndex index_;
+  ByteView data_;
+  bool is_promisor_;
+};
+
+// Removes the .pack file `path` and its companion files, in an order that is safe for readers.
+void remove_pack_files(const Path& path);
+
+}  // namespace weir::client

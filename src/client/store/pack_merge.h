@@ -1,0 +1,23 @@
+// Keeps the number of packs bounded, since each lazy fetch adds one and each lookup visits all.
+
+#pragma once
+
+#include "client/store/object_store.h"
+
+namespace weir::client {
+
+struct PackMergeOptions {
+  // Nothing is merged while at most this many packs are eligible.
+  size_t max_small_pack_count = 24;
+  // A pack of this size or more is never rewritten.
+  uint64_t large_pack_bytes = 256 * kMebibyte;
+};
+
+// Merges the smallest promisor packs of the store's own directory, so that each byte is rewritten a
+// logarithmic number of times. Entries are copied without recompression, duplicates are dropped,
+// and blobs go to another pack than commits and trees. Packs with a .keep file and packs of local
+// objects are left alone. It is safe against crashes and concurrent readers, and does nothing while
+// another process merges. Returns the number of packs removed.
+size_t merge_small_packs(const ObjectStore& store, const PackMergeOptions& options = {});
+
+}  // namespace weir::client

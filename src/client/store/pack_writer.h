@@ -1,0 +1,71 @@
+#pragma once
+
+#include <mutex>
+
+#include "client/store/object_store.h"
+#include "git/hasher.h"
+
+namespace weir::client {
+
+struct PackWriterOptions {
+  // Marks the pack as received from a promisor remote. Only objects made locally turn it off.
+  bool is_promisor = true;
+  // If given and right, the pack is hashed as it is written and commit() need not read it again.
+  std::optional<uint32_t> expected_entry_count;
+};
+
+// Builds one pack in a temporary file. Nothing is visible before commit(), and the destructor
+// discards an uncommitted pack. After an exception the writer can only be destroyed.
+//
+// The caller has verified each id, adds no id twice, and adds a delta only if its base is in the
+// same pack. It keeps commits and trees in other packs than blobs, so that blobs can be evicted.
+//
+// The append methods are thread-safe. Any number of writers may work in one store.
+class PackWriter {
+ public:
+  // `store` must outlive the writer.
+  explicit PackWriter(const ObjectStore& store, PackWriterOptions options = {});
+  PackWriter(PackWriter&&) = delete;
+  ~PackWriter();
+
+  // Appends a run of raw entries as it is, so OFS_DELTA entries within it stay valid. `entries` has
+  // one element for each, in any order, with offsets counted from the start of `run`.
+  void append_run(ByteView run, std::span<const git::PackIndexEntry> entries);
+  // Appends one raw entry, header included. It is not an OFS_DELTA.
+  void append_entry(const git::ObjectId& id, ByteView entry);
+  // Compresses and appends one object.
+  void append_object(const git::ObjectId& id, git::ObjectType type, ByteView content,
+                     int level = git::kFastCompression);
+  // Appends one entry of any size in constant memory. `write_entry` writes its raw bytes, header
+  // included, and returns its id. Other appends wait meanwhile.
+  void append_streamed_entry(absl::FunctionRef<git::ObjectId(Sink&)> write_entry);
+
+  size_t get_entry_count() const;
+  uint64_t get_size() const;
+
+  // Syncs the pack and its index, then makes them visible to Git and to the store by renaming.
+  // Returns the path of the .pack file, or nullopt if no entry was appended. Call it once, after
+  // every append has returned.
+  std::optional<Path> commit();
+
+ private:
+  void write_locked(ByteView data);
+  git::ObjectId write_header_and_trailer();
+
+  const ObjectStore& store_;
+  const PackWriterOptions options_;
+  File file_;  // Locked with flock(2), which tells a live temporary file from a stale one.
+  bool is_committed_ = false;
+
+  mutable std::mutex mutex_;
+  BufferedSink output_;
+  git::Hasher hasher_;  // Used only with `expected_entry_count`.
+  uint64_t size_ = 0;
+  uint64_t writeback_offset_ = 0;  // The kernel was asked to start writing the bytes before it.
+  std::vector<git::PackIndexEntry> entries_;
+};
+
+// Removes what killed pack writers left in the store's directory. Live writers are not disturbed.
+void remove_stale_pack_files(const ObjectStore& store);
+
+}  // namespace weir::client

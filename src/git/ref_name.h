@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+namespace weir::git {
+
+inline constexpr size_t kMaxRefNameBytes = 1024;
+
+// Whether `name` starts with "refs/", passes `git check-ref-format` and has at most
+// kMaxRefNameBytes.
+bool is_valid_ref_name(std::string_view name);
+
+// Throws invalid_input, naming `name` and the violated rule, unless is_valid_ref_name(name).
+void check_ref_name(std::string_view name);
+
+}  // namespace weir::git
