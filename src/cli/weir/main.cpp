@@ -1,0 +1,70 @@
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/weir/commands.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+void add_commands(CLI::App& app, Console& console) {
+  add_completion_command(app, console);
+}
+
+void change_directory(const std::string& directory) {
+  if (::chdir(directory.c_str()) != 0) {
+    throw Error(ErrorCode::invalid_input, "cannot change to directory {}: {}",
+                quote_text(directory), std::generic_category().message(errno));
+  }
+}
+
+void configure(CLI::App& app, Console& console) {
+  app.set_version_flag("--version", "weir " WEIR_VERSION);
+  app.add_flag("--json", console.prints_json, "Print the result or the error as JSON");
+  app.add_flag("-q,--quiet", console.is_quiet, "Print only warnings and errors");
+  app.add_option_function<std::string>("-C", change_directory, "Run as if started in DIRECTORY")
+      ->type_name("DIRECTORY");
+  // Subcommands inherit this, so the options above may also follow a subcommand.
+  app.fallthrough();
+  add_commands(app, console);
+  app.require_subcommand(0, 1);
+  app.footer("Run 'weir SUBCOMMAND --help' for options and examples.\n\n" + describe_exit_codes());
+}
+
+int run(int argument_count, char** arguments) {
+  Console console;
+  CLI::App app("Weir: a Git client that fetches only the file contents that you need", "weir");
+  try {
+    configure(app, console);
+    app.parse(argument_count, arguments);
+    if (app.get_subcommands().empty()) {
+      fmt::print(stderr, "{}", app.help());
+      throw Error(ErrorCode::invalid_input, "a subcommand is required");
+    }
+    if (std::fflush(stdout) != 0) {
+      throw_system_error("write", "standard output");
+    }
+    return EXIT_SUCCESS;
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return console.report_error(Error(ErrorCode::invalid_input, "{}; run with --help for usage",
+                                      escape_text(error.what())));
+  } catch (const Error& error) {
+    return console.report_error(error);
+  } catch (const std::system_error& error) {
+    return console.report_error(Error(ErrorCode::io_failure, "{}", escape_text(error.what())));
+  } catch (const std::exception& error) {
+    return console.report_error(Error(ErrorCode::internal, "{}", escape_text(error.what())));
+  }
+}
+
+}  // namespace
+}  // namespace weir::cli
+
+int main(int argument_count, char** arguments) {
+  // A file size limit then fails the write, like a full disk, and does not kill the process.
+  std::signal(SIGXFSZ, SIG_IGN);
+  return weir::cli::run(argument_count, arguments);
+}

@@ -1,0 +1,86 @@
+#include "cli/weir/progress_bars.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr Milliseconds kRedrawInterval{100};
+constexpr uint64_t kBarWidth = 24;
+// The bars are drawn with line wrapping off, so each takes one row on a terminal of any width.
+constexpr std::string_view kDisableWrapping = "\x1b[?7l";
+constexpr std::string_view kEnableWrapping = "\x1b[?7h";
+
+std::string format_bar(std::string_view label, uint64_t finished_count, uint64_t expected_count,
+                       uint64_t byte_count) {
+  finished_count = std::min(finished_count, expected_count);
+  const std::string filled(kBarWidth * finished_count / expected_count, '=');
+  return fmt::format("{}{:<8} [{:<{}}] {:>3}% {}/{}, {}{}\n", kDisableWrapping, label, filled,
+                     kBarWidth, 100 * finished_count / expected_count, finished_count,
+                     expected_count, format_byte_count(byte_count), kEnableWrapping);
+}
+
+}  // namespace
+
+ProgressBars::ProgressBars(bool draws_bars) : draws_bars_(draws_bars) {
+  if (draws_bars) {
+    redraw_task_.emplace("progress", kRedrawInterval, [this](const std::stop_token&) { draw(""); });
+  }
+}
+
+void ProgressBars::add_expected(client::TransferPhase phase, uint64_t object_count) {
+  get_bar(phase).expected_count += object_count;
+}
+
+void ProgressBars::add_received(client::TransferPhase phase, uint64_t object_count,
+                                uint64_t byte_count) {
+  get_bar(phase).finished_count += object_count;
+  get_bar(phase).byte_count += byte_count;
+}
+
+void ProgressBars::add_expected_files(uint64_t file_count) {
+  files_.expected_count += file_count;
+}
+
+void ProgressBars::add_finished_files(uint64_t file_count, uint64_t byte_count) {
+  files_.finished_count += file_count;
+  files_.byte_count += byte_count;
+}
+
+void ProgressBars::warn(std::string_view message) {
+  draw(fmt::format("weir: warning: {}\n", message));
+}
+
+void ProgressBars::finish() {
+  if (redraw_task_) {
+    redraw_task_.reset();
+    draw("");
+  }
+}
+
+ProgressBars::Bar& ProgressBars::get_bar(client::TransferPhase phase) {
+  return phase == client::TransferPhase::history ? history_ : blobs_;
+}
+
+void ProgressBars::draw(std::string_view text) {
+  const std::scoped_lock lock(mutex_);
+  std::string output;
+  if (drawn_line_count_ > 0) {
+    output = fmt::format("\x1b[{}F\x1b[J", drawn_line_count_);  // Moves up and erases.
+  }
+  output.append(text);
+  drawn_line_count_ = 0;
+  for (const Bar* bar : {&history_, &blobs_, &files_}) {
+    if (draws_bars_ && bar->expected_count > 0) {
+      output += format_bar(bar->label, bar->finished_count, bar->expected_count, bar->byte_count);
+      ++drawn_line_count_;
+    }
+  }
+  std::fwrite(output.data(), 1, output.size(), stderr);
+}
+
+}  // namespace weir::cli

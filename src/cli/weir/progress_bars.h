@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <optional>
+
+#include "client/workspace/progress.h"
+#include "util/threads.h"
+
+namespace weir::cli {
+
+// Draws one bar for each active phase on standard error, and prints warnings above them.
+class ProgressBars final : public client::Progress {
+ public:
+  // Without `draws_bars`, only warnings are printed.
+  explicit ProgressBars(bool draws_bars);
+  ~ProgressBars() override { finish(); }
+
+  void add_expected(client::TransferPhase phase, uint64_t object_count) override;
+  void add_received(client::TransferPhase phase, uint64_t object_count,
+                    uint64_t byte_count) override;
+  void add_expected_files(uint64_t file_count) override;
+  void add_finished_files(uint64_t file_count, uint64_t byte_count) override;
+  void warn(std::string_view message) override;
+
+  // Draws the final state and stops. Call it when no other thread reports progress.
+  void finish();
+
+ private:
+  struct Bar {
+    std::string_view label;
+    std::atomic<uint64_t> expected_count = 0;
+    std::atomic<uint64_t> finished_count = 0;
+    std::atomic<uint64_t> byte_count = 0;
+  };
+
+  Bar& get_bar(client::TransferPhase phase);
+  // Replaces the bars on the terminal, after printing `text` in their place.
+  void draw(std::string_view text);
+
+  Bar history_{"History"};
+  Bar blobs_{"Contents"};
+  Bar files_{"Files"};
+  const bool draws_bars_;
+  std::mutex mutex_;
+  size_t drawn_line_count_ = 0;  // Guarded by `mutex_`.
+  std::optional<PeriodicTask> redraw_task_;
+};
+
+}  // namespace weir::cli
