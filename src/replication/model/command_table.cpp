@@ -1,0 +1,59 @@
+// The list of all commands.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replication/model/members.h"
+#include "replication/model/pins.h"
+#include "replication/model/retention.h"
+#include "replication/model/update_refs.h"
+#include "replication/state/command.h"
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+using ApplyFunction = Bytes (*)(State& state, ByteView arguments);
+using CommandTable = absl::flat_hash_map<std::string_view, ApplyFunction>;
+
+template <Command Type>
+CommandTable::value_type make_row() {
+  return {Type::kName, [](State& state, ByteView arguments) {
+            return serialize(deserialize<Type>(arguments).apply(state));
+          }};
+}
+
+const CommandTable& get_command_table() {
+  static const CommandTable table = {
+      make_row<AbortSweep>(),
+      make_row<AddMember>(),
+      make_row<AdvanceRetentionClock>(),
+      make_row<BeginSweep>(),
+      make_row<CommitCompaction>(),
+      make_row<CommitSweep>(),
+      make_row<CompleteMemberChange>(),
+      make_row<CreateRepository>(),
+      make_row<DeleteRepository>(),
+      make_row<InitializeMembership>(),
+      make_row<RemoveMember>(),
+      make_row<RemovePins>(),
+      make_row<RenewPins>(),
+      make_row<SetDefaultBranch>(),
+      make_row<UpdateRefs>(),
+  };
+  return table;
+}
+
+}  // namespace
+
+Bytes apply_command(State& state, ByteView encoded_command) {
+  Decoder decoder(encoded_command, "command");
+  const std::string_view name = decoder.read_string();
+  const auto row = get_command_table().find(name);
+  if (row == get_command_table().end()) {
+    throw Error(ErrorCode::internal, "the log holds the unknown command {}; upgrade this node",
+                quote_text(name));
+  }
+  return row->second(state, decoder.get_remaining());
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,58 @@
+// A pin keeps an object, and all that it reaches, for one retention period after its last renewal.
+
+#pragma once
+
+#include "replication/model/repositories.h"
+
+namespace weir::replication {
+
+// The quota of one identity in one repository.
+inline constexpr size_t kMaxPinsPerOwner = 1000;
+
+struct Pin {
+  std::string owner;
+  git::ObjectId object_id;
+  uint64_t renewal_clock_ms = 0;  // The retention clock at the last renewal.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.owner, self.object_id, self.renewal_clock_ms);
+  }
+};
+
+std::vector<Pin> list_pins(const State& state, RepositoryId repository_id);
+std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::string_view owner);
+
+// For commands: erases the pins last renewed before `cutoff_clock_ms`.
+void erase_expired_pins(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms);
+
+// Creates or renews pins of objects that the submitter found under `epoch`. Throws conflict if the
+// repository does not accept `epoch`, and limit_exceeded past kMaxPinsPerOwner.
+struct RenewPins {
+  static constexpr std::string_view kName = "renew_pins";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;
+  std::string owner;
+  std::vector<git::ObjectId> object_ids;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.owner, self.object_ids);
+  }
+};
+
+// Ids that `owner` has not pinned are ignored.
+struct RemovePins {
+  static constexpr std::string_view kName = "remove_pins";
+
+  RepositoryId repository_id = 0;
+  std::string owner;
+  std::vector<git::ObjectId> object_ids;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.owner, self.object_ids);
+  }
+};
+
+}  // namespace weir::replication

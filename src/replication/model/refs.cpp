@@ -1,0 +1,108 @@
+#include "replication/model/refs.h"
+
+#include "replication/model/retention.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr RepositoryTable<Ref> kRefs{TableId::refs};                                // By name.
+constexpr RepositoryTable<RefChange> kChanges{TableId::ref_changes};                // By id.
+constexpr RepositoryTable<uint64_t> kLatestChangeIds{TableId::latest_ref_changes};  // By name.
+
+std::optional<std::string> find_first_ref(const State& state, RepositoryId repository_id,
+                                          const std::string& prefix) {
+  std::optional<std::string> name;
+  state.scan(kRefs.make_key(repository_id, prefix), [&](ByteView suffix, const Ref& /*ref*/) {
+    name = prefix + std::string(suffix);
+    return false;
+  });
+  return name;
+}
+
+}  // namespace
+
+std::optional<Ref> find_ref(const State& state, RepositoryId repository_id, std::string_view name) {
+  return state.find(kRefs.make_key(repository_id, name));
+}
+
+void visit_refs(const State& state, RepositoryId repository_id, std::string_view prefix,
+                absl::FunctionRef<void(std::string_view name, const Ref& ref)> visitor) {
+  state.scan(kRefs.make_key(repository_id), kRefs.make_key(repository_id, prefix),
+             [&](std::string_view name, const Ref& ref) {
+               if (!name.starts_with(prefix)) {
+                 return false;
+               }
+               visitor(name, ref);
+               return true;
+             });
+}
+
+std::string get_head_branch(const State& state, const Repository& repository) {
+  if (repository.is_default_branch_final) {
+    return repository.default_branch;
+  }
+  return find_first_ref(state, repository.id, "refs/heads/").value_or(repository.default_branch);
+}
+
+void visit_ref_changes(const State& state, RepositoryId repository_id, uint64_t after_id,
+                       absl::FunctionRef<bool(const RefChange& change)> visitor) {
+  state.scan(kChanges.make_key(repository_id), kChanges.make_key(repository_id, after_id + 1),
+             [&](ByteView /*key*/, const RefChange& change) { return visitor(change); });
+}
+
+std::optional<RefChange> find_ref_change(const State& state, RepositoryId repository_id,
+                                         uint64_t change_id) {
+  return state.find(kChanges.make_key(repository_id, change_id));
+}
+
+std::optional<RefChange> find_latest_ref_change(const State& state, RepositoryId repository_id,
+                                                std::string_view name) {
+  const std::optional<uint64_t> id = state.find(kLatestChangeIds.make_key(repository_id, name));
+  return id ? find_ref_change(state, repository_id, *id) : std::nullopt;
+}
+
+std::optional<std::string> find_conflicting_ref(const State& state, RepositoryId repository_id,
+                                                std::string_view name) {
+  for (size_t slash = name.find('/'); slash != std::string_view::npos;
+       slash = name.find('/', slash + 1)) {
+    if (find_ref(state, repository_id, name.substr(0, slash))) {
+      return std::string(name.substr(0, slash));
+    }
+  }
+  return find_first_ref(state, repository_id, std::string(name) + '/');
+}
+
+void write_ref(State& state, RepositoryId repository_id, RefChange change,
+               const std::optional<git::ObjectId>& peeled_value) {
+  if (change.new_value.is_zero()) {
+    state.erase(kRefs.make_key(repository_id, change.name));
+  } else {
+    state.put(kRefs.make_key(repository_id, change.name), Ref{change.new_value, peeled_value});
+  }
+  change.id = state.allocate_id();
+  change.retention_clock_ms = get_retention_clock_ms(state);
+  state.put(kChanges.make_key(repository_id, change.id), change);
+  state.put(kLatestChangeIds.make_key(repository_id, change.name), change.id);
+}
+
+size_t erase_expired_ref_changes(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms,
+                                 size_t max_count) {
+  std::vector<RefChange> expired_changes;
+  visit_ref_changes(state, repository_id, 0, [&](const RefChange& change) {
+    if (change.retention_clock_ms >= cutoff_clock_ms || expired_changes.size() == max_count) {
+      return false;
+    }
+    expired_changes.push_back(change);
+    return true;
+  });
+  for (const RefChange& change : expired_changes) {
+    state.erase(kChanges.make_key(repository_id, change.id));
+    const Key<uint64_t> latest_key = kLatestChangeIds.make_key(repository_id, change.name);
+    if (state.find(latest_key) == change.id) {
+      state.erase(latest_key);
+    }
+  }
+  return expired_changes.size();
+}
+
+}  // namespace weir::replication

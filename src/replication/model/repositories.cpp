@@ -1,0 +1,115 @@
+#include "replication/model/repositories.h"
+
+#include <algorithm>
+
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr Table<Repository> kRepositories{TableId::repositories};
+constexpr Table<RepositoryId> kIdsByName{TableId::repository_names};
+
+bool is_alphanumeric(char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
+         (character >= '0' && character <= '9');
+}
+
+void check_branch_name(std::string_view name) {
+  if (!name.starts_with("refs/heads/")) {
+    throw Error(ErrorCode::invalid_input, "default branch {} is not under refs/heads/",
+                quote_text(name));
+  }
+}
+
+}  // namespace
+
+void Repository::check_epoch(Epoch verified_epoch) const {
+  if (!accepts_epoch(verified_epoch)) {
+    throw Error(ErrorCode::conflict,
+                "garbage collection has moved repository {} from epoch {} to epoch {}; try again",
+                name, verified_epoch, epoch);
+  }
+}
+
+void check_repository_name(std::string_view name) {
+  const bool has_valid_characters = std::ranges::all_of(name, [](char character) {
+    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+  });
+  if (name.empty() || name.size() > kMaxRepositoryNameLength || !has_valid_characters ||
+      !is_alphanumeric(name.front()) || name.ends_with(".git")) {
+    throw Error(ErrorCode::invalid_input,
+                "invalid repository name {}: use at most {} letters, digits, '.', '_' and '-', "
+                "start with a letter or digit, and omit the .git suffix",
+                quote_text(name), kMaxRepositoryNameLength);
+  }
+}
+
+std::optional<Repository> find_repository(const State& state, std::string_view name) {
+  const std::optional<RepositoryId> id = state.find(kIdsByName.make_key(name));
+  return id ? find_repository(state, *id) : std::nullopt;
+}
+
+std::optional<Repository> find_repository(const State& state, RepositoryId id) {
+  return state.find(kRepositories.make_key(id));
+}
+
+Repository get_repository(const State& state, std::string_view name) {
+  std::optional<Repository> repository = find_repository(state, name);
+  if (!repository) {
+    throw Error(ErrorCode::not_found, "repository {} does not exist", quote_text(name));
+  }
+  return std::move(*repository);
+}
+
+Repository get_repository(const State& state, RepositoryId id) {
+  std::optional<Repository> repository = find_repository(state, id);
+  if (!repository) {
+    throw Error(ErrorCode::not_found, "the repository with id {} does not exist", id);
+  }
+  return std::move(*repository);
+}
+
+std::vector<Repository> list_repositories(const State& state) {
+  return state.list(kRepositories.make_key());
+}
+
+void put_repository(State& state, const Repository& repository) {
+  state.put(kRepositories.make_key(repository.id), repository);
+}
+
+Repository CreateRepository::apply(State& state) const {
+  check_repository_name(name);
+  if (find_repository(state, name)) {
+    throw Error(ErrorCode::conflict, "repository {} already exists", quote_text(name));
+  }
+  Repository repository{
+      .id = state.allocate_id(),
+      .name = name,
+      .hash_algorithm = hash_algorithm,
+      .default_branch = default_branch.empty() ? "refs/heads/main" : default_branch,
+      .is_default_branch_final = !default_branch.empty()};
+  check_branch_name(repository.default_branch);
+  put_repository(state, repository);
+  state.put(kIdsByName.make_key(name), repository.id);
+  return repository;
+}
+
+Empty DeleteRepository::apply(State& state) const {
+  state.erase(kIdsByName.make_key(get_repository(state, repository_id).name));
+  state.erase(kRepositories.make_key(repository_id));
+  state.erase_prefix(make_repository_prefix(repository_id));
+  return {};
+}
+
+Empty SetDefaultBranch::apply(State& state) const {
+  check_branch_name(default_branch);
+  Repository repository = get_repository(state, repository_id);
+  repository.default_branch = default_branch;
+  repository.is_default_branch_final = true;
+  ++repository.refs_version;
+  put_repository(state, repository);
+  return {};
+}
+
+}  // namespace weir::replication

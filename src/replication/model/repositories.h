@@ -1,0 +1,90 @@
+// The repositories of the cluster.
+
+#pragma once
+
+#include "replication/state/state.h"
+
+namespace weir::replication {
+
+inline constexpr size_t kMaxRepositoryNameLength = 200;
+
+// Changes whenever garbage collection may remove objects. See model/segments.h.
+using Epoch = uint64_t;
+
+struct Repository {
+  RepositoryId id = 0;
+  std::string name;
+  git::HashAlgorithm hash_algorithm = git::HashAlgorithm::sha1;
+  std::string default_branch;  // A full ref name, which need not exist.
+  // False until a push creates main or master, or an administrator names the default branch.
+  bool is_default_branch_final = false;
+  Epoch epoch = 1;
+  bool is_sweeping = false;               // Between BeginSweep and CommitSweep or AbortSweep.
+  uint64_t refs_version = 0;              // Increases when a ref or the default branch changes.
+  uint64_t last_segment_index = 0;        // The index of the newest segment ever committed.
+  uint64_t removed_segment_count = 0;     // Segments ever removed from the catalog.
+  std::vector<Bytes> staged_segment_ids;  // See BeginSweep. Empty unless is_sweeping.
+
+  // Whether a command that was verified under `verified_epoch` can take effect.
+  bool accepts_epoch(Epoch verified_epoch) const { return !is_sweeping && verified_epoch == epoch; }
+  // Throws conflict unless accepts_epoch(verified_epoch).
+  void check_epoch(Epoch verified_epoch) const;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.name, self.hash_algorithm, self.default_branch,
+                    self.is_default_branch_final, self.epoch, self.is_sweeping, self.refs_version,
+                    self.last_segment_index, self.removed_segment_count, self.staged_segment_ids);
+  }
+};
+
+// Throws invalid_input unless `name` consists of letters, digits, '.', '_' and '-', starts with a
+// letter or digit, does not end in ".git", and has at most kMaxRepositoryNameLength characters.
+void check_repository_name(std::string_view name);
+
+std::optional<Repository> find_repository(const State& state, std::string_view name);
+std::optional<Repository> find_repository(const State& state, RepositoryId id);
+// These throw not_found.
+Repository get_repository(const State& state, std::string_view name);
+Repository get_repository(const State& state, RepositoryId id);
+// In order of creation.
+std::vector<Repository> list_repositories(const State& state);
+
+// For commands: stores a changed record.
+void put_repository(State& state, const Repository& repository);
+
+// Throws conflict if the name is taken.
+struct CreateRepository {
+  static constexpr std::string_view kName = "create_repository";
+
+  std::string name;
+  git::HashAlgorithm hash_algorithm = git::HashAlgorithm::sha1;
+  // A full ref name. If it is empty, the first of main and master to be pushed is the default.
+  std::string default_branch;
+
+  Repository apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.name, self.hash_algorithm, self.default_branch);
+  }
+};
+
+// Erases the repository and every record of its RepositoryTables.
+struct DeleteRepository {
+  static constexpr std::string_view kName = "delete_repository";
+
+  RepositoryId repository_id = 0;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.repository_id); }
+};
+
+struct SetDefaultBranch {
+  static constexpr std::string_view kName = "set_default_branch";
+
+  RepositoryId repository_id = 0;
+  std::string default_branch;  // A valid ref name under refs/heads/.
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.default_branch); }
+};
+
+}  // namespace weir::replication

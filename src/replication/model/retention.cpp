@@ -1,0 +1,74 @@
+#include "replication/model/retention.h"
+
+#include <algorithm>
+
+#include "replication/model/pins.h"
+#include "replication/model/refs.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr Table<uint64_t> kClockMs{TableId::retention_clock};
+
+// Bounds the time for which one tick occupies the apply thread.
+constexpr size_t kMaxChangesErasedPerTick = 50'000;
+
+Milliseconds get_max_tick(Milliseconds retention) {
+  return 2 * get_tick_interval(retention);
+}
+
+}  // namespace
+
+uint64_t get_retention_clock_ms(const State& state) {
+  return state.find(kClockMs.make_key()).value_or(0);
+}
+
+Milliseconds get_tick_interval(Milliseconds retention) {
+  return std::clamp<Milliseconds>(retention / 40, Milliseconds(100), std::chrono::minutes(1));
+}
+
+// A change is stamped with the clock of the previous tick, so the next tick may count time that
+// passed before the change. The margin must cover that tick.
+Milliseconds get_retention_margin(Milliseconds retention) {
+  return std::max(retention / 10, 2 * get_max_tick(retention));
+}
+
+std::vector<git::ObjectId> list_gc_roots(const State& state, RepositoryId repository_id) {
+  std::vector<git::ObjectId> roots;
+  visit_refs(state, repository_id, "",
+             [&](std::string_view /*name*/, const Ref& ref) { roots.push_back(ref.value); });
+  visit_ref_changes(state, repository_id, 0, [&](const RefChange& change) {
+    if (!change.old_value.is_zero()) {
+      roots.push_back(change.old_value);
+    }
+    return true;
+  });
+  for (const Pin& pin : list_pins(state, repository_id)) {
+    roots.push_back(pin.object_id);
+  }
+  std::ranges::sort(roots);
+  roots.erase(std::unique(roots.begin(), roots.end()), roots.end());
+  return roots;
+}
+
+Empty AdvanceRetentionClock::apply(State& state) const {
+  if (get_retention_clock_ms(state) != expected_clock_ms) {
+    return {};
+  }
+  const Milliseconds retention(retention_ms);
+  const uint64_t clock_ms =
+      expected_clock_ms + std::min<uint64_t>(elapsed_ms, get_max_tick(retention).count());
+  state.put(kClockMs.make_key(), clock_ms);
+
+  const uint64_t lifetime_ms = (retention + get_retention_margin(retention)).count();
+  const uint64_t cutoff_clock_ms = clock_ms - std::min(clock_ms, lifetime_ms);
+  size_t remaining_count = kMaxChangesErasedPerTick;
+  for (const Repository& repository : list_repositories(state)) {
+    remaining_count -=
+        erase_expired_ref_changes(state, repository.id, cutoff_clock_ms, remaining_count);
+    erase_expired_pins(state, repository.id, cutoff_clock_ms);
+  }
+  return {};
+}
+
+}  // namespace weir::replication

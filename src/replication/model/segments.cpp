@@ -1,0 +1,107 @@
+#include "replication/model/segments.h"
+
+#include <algorithm>
+
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr RepositoryTable<Segment> kSegments{TableId::segments};  // By index.
+constexpr RepositoryTable<uint64_t> kIndexesById{TableId::segment_indexes};
+
+void remove_segments(State& state, Repository& repository, const std::vector<Bytes>& ids) {
+  for (const Bytes& id : ids) {
+    const std::optional<uint64_t> index = state.find(kIndexesById.make_key(repository.id, id));
+    if (!index) {
+      throw Error(ErrorCode::conflict, "segment {} is not in the catalog of repository {}",
+                  encode_hex(id), repository.name);
+    }
+    state.erase(kIndexesById.make_key(repository.id, id));
+    state.erase(kSegments.make_key(repository.id, *index));
+    ++repository.removed_segment_count;
+  }
+}
+
+bool is_sweep_open(const Repository& repository, Epoch epoch) {
+  return repository.is_sweeping && repository.epoch == epoch;
+}
+
+void end_sweep(State& state, Repository& repository) {
+  repository.is_sweeping = false;
+  repository.staged_segment_ids.clear();
+  ++repository.epoch;
+  put_repository(state, repository);
+}
+
+}  // namespace
+
+std::vector<Segment> list_segments(const State& state, RepositoryId repository_id,
+                                   uint64_t after_index) {
+  std::vector<Segment> segments;
+  state.scan(kSegments.make_key(repository_id), kSegments.make_key(repository_id, after_index + 1),
+             [&](ByteView /*key*/, Segment segment) { segments.push_back(std::move(segment)); });
+  return segments;
+}
+
+std::optional<Segment> find_segment(const State& state, RepositoryId repository_id, ByteView id) {
+  const std::optional<uint64_t> index = state.find(kIndexesById.make_key(repository_id, id));
+  return index ? state.find(kSegments.make_key(repository_id, *index)) : std::nullopt;
+}
+
+bool is_segment_abandoned(const State& state, const Repository& repository, ByteView id,
+                          Epoch creation_epoch) {
+  return creation_epoch < repository.epoch && !find_segment(state, repository.id, id) &&
+         std::ranges::count(repository.staged_segment_ids, id) == 0;
+}
+
+void add_segments(State& state, Repository& repository, const std::vector<Segment>& segments) {
+  for (Segment segment : segments) {
+    if (!find_segment(state, repository.id, segment.id)) {
+      segment.index = ++repository.last_segment_index;
+      state.put(kSegments.make_key(repository.id, segment.index), segment);
+      state.put(kIndexesById.make_key(repository.id, segment.id), segment.index);
+    }
+  }
+}
+
+Empty CommitCompaction::apply(State& state) const {
+  Repository repository = get_repository(state, repository_id);
+  repository.check_epoch(epoch);
+  remove_segments(state, repository, removed_segment_ids);
+  add_segments(state, repository, added_segments);
+  put_repository(state, repository);
+  return {};
+}
+
+Epoch BeginSweep::apply(State& state) const {
+  Repository repository = get_repository(state, repository_id);
+  repository.check_epoch(epoch);
+  repository.is_sweeping = true;
+  repository.staged_segment_ids = staged_segment_ids;
+  ++repository.epoch;
+  put_repository(state, repository);
+  return repository.epoch;
+}
+
+Empty CommitSweep::apply(State& state) const {
+  Repository repository = get_repository(state, repository_id);
+  if (!is_sweep_open(repository, epoch)) {
+    throw Error(ErrorCode::conflict, "the sweep of repository {} in epoch {} has ended",
+                repository.name, epoch);
+  }
+  remove_segments(state, repository, removed_segment_ids);
+  add_segments(state, repository, added_segments);
+  end_sweep(state, repository);
+  return {};
+}
+
+Empty AbortSweep::apply(State& state) const {
+  Repository repository = get_repository(state, repository_id);
+  if (is_sweep_open(repository, epoch)) {
+    end_sweep(state, repository);
+  }
+  return {};
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,98 @@
+// The segment catalog, and the commands with which compaction and garbage collection change it.
+//
+// Safety argument. Objects leave a repository only in CommitSweep, and the epoch changes on both
+// sides of it. A command that relies on existing objects names the epoch under which it found
+// them, and takes effect only if that epoch is current and no sweep is open. It therefore either
+// precedes BeginSweep, where the collector sees it, or was verified after the sweep ended. For the
+// same reason an uncommitted segment of an earlier epoch can never be committed.
+
+#pragma once
+
+#include "replication/model/repositories.h"
+
+namespace weir::replication {
+
+struct Segment {
+  Bytes id;  // Opaque here: the storage layer's segment id.
+  uint64_t size_bytes = 0;
+  uint64_t index = 0;  // Assigned at commit: 1, 2, 3 and so on within the repository.
+
+  static auto get_fields(auto& self) { return std::tie(self.id, self.size_bytes, self.index); }
+};
+
+// The segments with an index above `after_index`, in ascending index. To follow the catalog, pass
+// the previous Repository::last_segment_index, or 0 if removed_segment_count has changed.
+std::vector<Segment> list_segments(const State& state, RepositoryId repository_id,
+                                   uint64_t after_index = 0);
+
+std::optional<Segment> find_segment(const State& state, RepositoryId repository_id, ByteView id);
+
+// Whether segment `id`, which was made under `creation_epoch`, is outside the catalog and can never
+// join it. A stale `state` errs towards false. `repository` comes from `state`.
+bool is_segment_abandoned(const State& state, const Repository& repository, ByteView id,
+                          Epoch creation_epoch);
+
+// For commands: appends the `segments` that the catalog lacks. The caller stores `repository`.
+void add_segments(State& state, Repository& repository, const std::vector<Segment>& segments);
+
+// Replaces segments by others that hold the same objects. The epoch does not change, so pushes are
+// not disturbed. Throws conflict if the repository does not accept `epoch` or lacks a removed id.
+struct CommitCompaction {
+  static constexpr std::string_view kName = "commit_compaction";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;
+  std::vector<Bytes> removed_segment_ids;
+  std::vector<Segment> added_segments;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.removed_segment_ids, self.added_segments);
+  }
+};
+
+// Opens a sweep and returns the new epoch. Until the sweep ends, no root and no segment is added to
+// the repository. A sweep that stays open for kMaxSweepDuration (replica.h) is aborted.
+// Throws conflict if the repository does not accept `epoch`.
+struct BeginSweep {
+  static constexpr std::string_view kName = "begin_sweep";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;  // The epoch of the mark.
+  // Segments made under `epoch` that CommitSweep may add. They are not abandoned meanwhile.
+  std::vector<Bytes> staged_segment_ids;
+
+  Epoch apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.staged_segment_ids);
+  }
+};
+
+// Replaces segments by others that lack the condemned objects, and ends the sweep in a new epoch.
+// Throws conflict if the sweep has ended or the catalog lacks a removed id.
+struct CommitSweep {
+  static constexpr std::string_view kName = "commit_sweep";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;  // The result of BeginSweep.
+  std::vector<Bytes> removed_segment_ids;
+  std::vector<Segment> added_segments;  // Staged, or made under `epoch`.
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.removed_segment_ids, self.added_segments);
+  }
+};
+
+// Ends the sweep in a new epoch with no change to the catalog. Does nothing if it has ended.
+struct AbortSweep {
+  static constexpr std::string_view kName = "abort_sweep";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;  // The result of BeginSweep.
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.epoch); }
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,123 @@
+#include "replication/model/update_refs.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "replication/model/refs.h"
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+// Returns the indexes of `updates` with the deletions first, so that one push can replace the ref
+// a/b by a/b/c. Throws invalid_input for a repeated name.
+std::vector<size_t> order_updates(const std::vector<RefUpdate>& updates) {
+  std::vector<size_t> order(updates.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto get_name = [&](size_t index) -> const std::string& { return updates[index].name; };
+  std::ranges::sort(order, {}, get_name);
+  const auto duplicate = std::ranges::adjacent_find(order, {}, get_name);
+  if (duplicate != order.end()) {
+    throw Error(ErrorCode::invalid_input, "the push updates ref {} more than once",
+                quote_text(get_name(*duplicate)));
+  }
+  std::ranges::stable_partition(order,
+                                [&](size_t index) { return updates[index].new_value.is_zero(); });
+  return order;
+}
+
+bool is_resent(const State& state, const UpdateRefs& command, const RefUpdate& update) {
+  const std::optional<RefChange> change =
+      find_latest_ref_change(state, command.repository_id, update.name);
+  return change && change->old_value == update.old_value && change->new_value == update.new_value &&
+         change->author == command.author;
+}
+
+// Returns the reason for which `update` cannot take effect, if there is one.
+std::optional<std::string> check_update(const State& state, const Repository& repository,
+                                        const RefUpdate& update) {
+  const std::optional<Ref> ref = find_ref(state, repository.id, update.name);
+  if (ref && update.old_value.is_zero()) {
+    return fmt::format("stale info: the ref already exists at {}", ref->value);
+  }
+  if (ref && ref->value != update.old_value) {
+    return fmt::format("stale info: the ref is at {} but expected {}", ref->value,
+                       update.old_value);
+  }
+  if (!ref && !update.old_value.is_zero()) {
+    return fmt::format("stale info: the ref does not exist but expected {}", update.old_value);
+  }
+  if (!ref && !update.new_value.is_zero()) {
+    if (const auto other_name = find_conflicting_ref(state, repository.id, update.name)) {
+      return fmt::format("the name conflicts with the existing ref {}", quote_text(*other_name));
+    }
+  }
+  return std::nullopt;
+}
+
+// Adds a rejection for every update that has none.
+std::vector<RefRejection> reject_all(const std::vector<RefRejection>& rejections,
+                                     size_t update_count) {
+  std::vector<RefRejection> all_rejections;
+  all_rejections.reserve(update_count);
+  for (size_t index = 0; index < update_count; ++index) {
+    all_rejections.push_back({index, "atomic push failed"});
+  }
+  for (const RefRejection& rejection : rejections) {
+    all_rejections[rejection.update_index] = rejection;
+  }
+  return all_rejections;
+}
+
+void adopt_default_branch(const State& state, Repository& repository) {
+  for (const char* name : {"refs/heads/main", "refs/heads/master"}) {
+    if (!repository.is_default_branch_final && find_ref(state, repository.id, name)) {
+      repository.default_branch = name;
+      repository.is_default_branch_final = true;
+    }
+  }
+}
+
+}  // namespace
+
+UpdateRefsResult UpdateRefs::apply(State& state) const {
+  Repository repository = get_repository(state, repository_id);
+  if (!repository.accepts_epoch(epoch)) {
+    return {.is_epoch_stale = true};
+  }
+  const std::optional<State> initial_state = is_atomic ? std::optional(state) : std::nullopt;
+  std::vector<RefRejection> rejections;
+  bool has_changed = false;
+  for (const size_t index : order_updates(updates)) {
+    const RefUpdate& update = updates[index];
+    if (is_resent(state, *this, update)) {
+      continue;
+    }
+    if (std::optional<std::string> reason = check_update(state, repository, update)) {
+      rejections.push_back({index, std::move(*reason)});
+    } else if (update.old_value != update.new_value) {
+      write_ref(state, repository_id,
+                {.name = update.name,
+                 .old_value = update.old_value,
+                 .new_value = update.new_value,
+                 .author = author,
+                 .unix_time = unix_time},
+                update.peeled_value);
+      has_changed = true;
+    }
+  }
+  if (initial_state && !rejections.empty()) {
+    state = *initial_state;
+    return {.rejections = reject_all(rejections, updates.size())};
+  }
+  if (has_changed || updates.empty()) {
+    add_segments(state, repository, segments);
+    adopt_default_branch(state, repository);
+    ++repository.refs_version;
+    put_repository(state, repository);
+  }
+  std::ranges::sort(rejections, {}, &RefRejection::update_index);
+  return {.rejections = std::move(rejections)};
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "replication/model/segments.h"
+
+namespace weir::replication {
+
+struct RefUpdate {
+  std::string name;
+  git::ObjectId old_value;                    // Zero if the ref must not exist.
+  git::ObjectId new_value;                    // Zero deletes the ref.
+  std::optional<git::ObjectId> peeled_value;  // Required when new_value is an annotated tag.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.name, self.old_value, self.new_value, self.peeled_value);
+  }
+};
+
+struct RefRejection {
+  uint64_t update_index = 0;  // Into UpdateRefs::updates.
+  std::string reason;         // One line for the user.
+
+  static auto get_fields(auto& self) { return std::tie(self.update_index, self.reason); }
+};
+
+struct UpdateRefsResult {
+  // Nothing changed because the repository does not accept `epoch`. Wait until it is not sweeping,
+  // verify again under its new epoch, and submit again.
+  bool is_epoch_stale = false;
+  // In ascending update_index. Every update that is not listed has taken effect.
+  std::vector<RefRejection> rejections;
+
+  static auto get_fields(auto& self) { return std::tie(self.is_epoch_stale, self.rejections); }
+};
+
+// The transaction of one push: compare-and-swap on each ref, plus the segments that the new values
+// need. The submitter has validated the ref names and the objects, and has stored the segments on a
+// majority of the voters.
+//
+// An update that repeats the ref's latest change (same values, same author) is a re-sent push: it
+// succeeds and changes nothing. The segments join the catalog only if a ref changes, or if
+// `updates` is empty. Naming one ref twice throws invalid_input.
+struct UpdateRefs {
+  static constexpr std::string_view kName = "update_refs";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;  // The repository's epoch before the submitter began to verify.
+  std::vector<RefUpdate> updates;
+  bool is_atomic = false;  // One rejection rejects all updates.
+  std::vector<Segment> segments;
+  std::string author;  // The authenticated identity.
+  uint64_t unix_time = 0;
+
+  UpdateRefsResult apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.updates, self.is_atomic, self.segments,
+                    self.author, self.unix_time);
+  }
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,74 @@
+// Typed keys of the replicated state.
+
+#pragma once
+
+#include "util/codec.h"
+
+namespace weir::replication {
+
+// Assigned at creation and never reused, so a new repository under an old name has a new id.
+using RepositoryId = uint64_t;
+
+// The values are stored in keys: append, never renumber.
+enum class TableId : uint8_t {
+  repository_scope = 0,  // The common prefix of every RepositoryTable.
+  log_position = 1,
+  last_id = 2,
+  request_outcomes = 3,
+  request_parts = 4,
+  request_expiry = 5,
+  repository_names = 6,
+  repositories = 7,
+  refs = 8,
+  ref_changes = 9,
+  latest_ref_changes = 10,
+  segments = 11,
+  segment_indexes = 12,
+  pins = 13,
+  retention_clock = 14,
+  membership = 15,
+  locks = 16,
+  lock_paths = 17,
+};
+
+// A key, or a key prefix, under which values of type Record are stored.
+template <typename Record>
+struct Key {
+  Bytes bytes;
+};
+
+inline void append_key_part(Bytes& key, uint64_t part) {
+  Encoder(key).write_fixed(part);
+}
+inline void append_key_part(Bytes& key, ByteView part) {
+  key.append(part);
+}
+
+// Keys sort by their parts: integers numerically, strings bytewise. Strings are not delimited, so
+// only the last part may vary in length.
+template <typename Record>
+struct Table {
+  TableId id;
+
+  Key<Record> make_key(const auto&... parts) const {
+    Key<Record> key{Bytes(1, static_cast<char>(id))};
+    (append_key_part(key.bytes, parts), ...);
+    return key;
+  }
+};
+
+inline Bytes make_repository_prefix(RepositoryId repository_id) {
+  return Table<Bytes>{TableId::repository_scope}.make_key(repository_id).bytes;
+}
+
+// A table whose records belong to one repository and are erased with it.
+template <typename Record>
+struct RepositoryTable {
+  TableId id;
+
+  Key<Record> make_key(RepositoryId repository_id, const auto&... parts) const {
+    return {make_repository_prefix(repository_id) + Table<Record>{id}.make_key(parts...).bytes};
+  }
+};
+
+}  // namespace weir::replication
