@@ -1,0 +1,88 @@
+#include "graph/history_index.h"
+
+#include <array>
+
+#include "graph/index/commit_indexer.h"
+#include "util/error.h"
+
+namespace weir::graph {
+namespace {
+
+constexpr uint64_t kSparseMatcherCacheBytes = 256 * kMebibyte;
+
+// A restart indexes fewer unsaved commits than this again, which takes a fraction of a second.
+constexpr CommitPosition kMinUnsavedCommitCount = 256;
+
+}  // namespace
+
+HistoryIndex::HistoryIndex(Path file_path)
+    : sparse_matchers_(kSparseMatcherCacheBytes, 1), file_(std::move(file_path)) {}
+
+void HistoryIndex::load(const storage::ObjectReader& reader) {
+  const std::scoped_lock lock(write_mutex_);
+  load_locked(reader);
+}
+
+void HistoryIndex::load_locked(const storage::ObjectReader& reader) {
+  if (!std::exchange(is_loaded_, true)) {
+    file_.load(reader, paths_, graph_);
+  }
+}
+
+void HistoryIndex::update(const storage::ObjectReader& reader, const std::stop_token& stop_token) {
+  tags_.update(reader);
+
+  const std::scoped_lock lock(write_mutex_);
+  load_locked(reader);
+  const Ordinal limit = reader.get_ordinal_limit();
+  std::vector<Ordinal> commits;
+  for (const Ordinal commit : reader.list_objects(git::ObjectType::commit, scanned_limit_)) {
+    if (!graph_.find_position(commit)) {
+      commits.push_back(commit);
+    }
+  }
+  index_commits(reader, std::move(commits), paths_, graph_, stop_token);
+  if (!stop_token.stop_requested()) {
+    scanned_limit_ = limit;
+  }
+  if (graph_.get_count() - file_.get_saved_commit_count() >= kMinUnsavedCommitCount) {
+    file_.save(reader, paths_, graph_);
+  }
+}
+
+CommitList HistoryIndex::get_positions(const storage::ObjectReader& reader,
+                                       std::span<const Ordinal> commits) {
+  CommitList positions;
+  positions.reserve(commits.size());
+  for (const Ordinal commit : commits) {
+    std::optional<CommitPosition> position = graph_.find_position(commit);
+    if (!position) {
+      const std::scoped_lock lock(write_mutex_);
+      load_locked(reader);
+      index_commits(reader, {commits.begin() + std::ssize(positions), commits.end()}, paths_,
+                    graph_);
+      position = graph_.find_position(commit);
+    }
+    positions.push_back(position.value());
+  }
+  return positions;
+}
+
+bool HistoryIndex::is_ancestor(const storage::ObjectReader& reader, Ordinal ancestor,
+                               Ordinal descendant) {
+  const CommitList positions = get_positions(reader, std::array{ancestor, descendant});
+  return graph::is_ancestor(graph_, positions[0], positions[1]);
+}
+
+std::shared_ptr<const SparseMatcher> HistoryIndex::get_sparse_matcher(
+    const storage::ObjectReader& reader, Ordinal blob) {
+  auto matcher = sparse_matchers_.find(blob);
+  if (matcher && matcher->can_remember_all_paths()) {
+    return matcher;
+  }
+  matcher = matcher ? matcher->make_larger_copy() : SparseMatcher::read(reader, blob, paths_);
+  sparse_matchers_.insert(blob, matcher, matcher->get_memory_bytes());
+  return matcher;
+}
+
+}  // namespace weir::graph

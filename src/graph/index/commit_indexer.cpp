@@ -1,0 +1,198 @@
+#include "graph/index/commit_indexer.h"
+
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_pipeline.h>
+#include <tbb/task_arena.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "git/commit.h"
+#include "graph/index/tree_changes.h"
+#include "util/error.h"
+
+namespace weir::graph {
+namespace {
+
+// One thread compares this many consecutive commits, which share most of their trees.
+constexpr size_t kCommitsPerBatch = 128;
+
+struct NewCommit {
+  Ordinal commit;
+  Ordinal tree;
+  int64_t commit_time;
+  absl::InlinedVector<Ordinal, 2> parents;
+};
+
+class CommitIndexer {
+ public:
+  CommitIndexer(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph)
+      : reader_(reader), paths_(paths), graph_(graph) {}
+
+  // Parses `wave` in parallel, then its unknown parents, and so on.
+  void read_commits(std::vector<Ordinal> wave) {
+    while (!wave.empty()) {
+      const size_t first = commits_.size();
+      for (const Ordinal commit : wave) {
+        if (!graph_.find_position(commit) && indexes_.emplace(commit, commits_.size()).second) {
+          commits_.push_back({.commit = commit});
+        }
+      }
+      tbb::parallel_for(tbb::blocked_range(first, commits_.size(), kCommitsPerBatch),
+                        [&](const tbb::blocked_range<size_t>& range) {
+                          for (size_t index = range.begin(); index < range.end(); ++index) {
+                            parse_commit(commits_[index]);
+                          }
+                        });
+      wave.clear();
+      for (const NewCommit& commit : std::span(commits_).subspan(first)) {
+        std::ranges::copy_if(commit.parents, std::back_inserter(wave),
+                             [&](Ordinal parent) { return !indexes_.contains(parent); });
+      }
+    }
+  }
+
+  // Compares trees on all cores, and appends the results on one, parents first.
+  void append_commits(const std::stop_token& stop_token) {
+    const std::vector<uint32_t> order = sort_topologically();
+    std::span<const uint32_t> remaining = order;
+    const auto take_batch = [&](tbb::flow_control& control) {
+      if (remaining.empty() || stop_token.stop_requested()) {
+        control.stop();
+      }
+      Batch batch{.indexes = remaining.first(std::min(kCommitsPerBatch, remaining.size()))};
+      remaining = remaining.subspan(batch.indexes.size());
+      return batch;
+    };
+    const auto compare_batch = [&](Batch batch) {
+      for (const uint32_t index : batch.indexes) {
+        batch.changes.push_back(compare_with_parents(commits_[index]));
+      }
+      return batch;
+    };
+    const auto append_batch = [&](const Batch& batch) {
+      for (size_t offset = 0; offset < batch.indexes.size(); ++offset) {
+        append_commit(commits_[batch.indexes[offset]], batch.changes[offset]);
+      }
+    };
+    // Starting the pipeline would wake other threads, and cost more than a small push does.
+    if (order.size() <= kCommitsPerBatch) {
+      append_batch(compare_batch({.indexes = order}));
+      return;
+    }
+    tbb::parallel_pipeline(
+        4 * static_cast<size_t>(tbb::this_task_arena::max_concurrency()),
+        tbb::make_filter<void, Batch>(tbb::filter_mode::serial_in_order, take_batch) &
+            tbb::make_filter<Batch, Batch>(tbb::filter_mode::parallel, compare_batch) &
+            tbb::make_filter<Batch, void>(tbb::filter_mode::serial_in_order, append_batch));
+  }
+
+ private:
+  struct Batch {
+    std::span<const uint32_t> indexes;  // Into `commits_`.
+    std::vector<std::optional<TreeChanges>> changes;
+  };
+
+  void parse_commit(NewCommit& commit) const {
+    if (const git::ObjectType type = reader_.get_type(commit.commit);
+        type != git::ObjectType::commit) {
+      throw Error(ErrorCode::invalid_input, "object {} is a {}, not a commit",
+                  reader_.get_id(commit.commit), git::to_string(type));
+    }
+    const storage::ContentPointer content = reader_.read_content(commit.commit);
+    const git::Commit parsed = git::parse_commit(reader_.get_algorithm(), *content);
+    commit.tree = reader_.get_ordinal(parsed.tree);
+    commit.commit_time = parsed.get_commit_time();
+    for (const git::ObjectId& parent : parsed.parents) {
+      commit.parents.push_back(reader_.get_ordinal(parent));
+    }
+  }
+
+  // Oldest first where ancestry allows it. Commits that are close in time are then close in
+  // position, which is what lets a walk stop early.
+  std::vector<uint32_t> sort_topologically() const {
+    std::vector<uint32_t> stack(commits_.size());
+    std::iota(stack.begin(), stack.end(), 0);
+    std::ranges::stable_sort(stack, std::greater(),
+                             [&](uint32_t index) { return commits_[index].commit_time; });
+    enum class State : uint8_t { unvisited, expanded, emitted };
+    std::vector<State> states(commits_.size(), State::unvisited);
+    std::vector<uint32_t> order;
+    while (!stack.empty()) {
+      const uint32_t index = stack.back();
+      if (states[index] != State::unvisited) {
+        if (std::exchange(states[index], State::emitted) == State::expanded) {
+          order.push_back(index);
+        }
+        stack.pop_back();
+        continue;
+      }
+      states[index] = State::expanded;
+      for (const Ordinal parent : commits_[index].parents) {
+        if (const auto found = indexes_.find(parent); found != indexes_.end()) {
+          stack.push_back(found->second);
+        }
+      }
+    }
+    return order;
+  }
+
+  std::optional<TreeChanges> compare_with_parents(const NewCommit& commit) const {
+    absl::InlinedVector<Ordinal, 2> parent_trees;
+    for (const Ordinal parent : commit.parents) {
+      const auto found = indexes_.find(parent);
+      parent_trees.push_back(found != indexes_.end()
+                                 ? commits_[found->second].tree
+                                 : graph_.get_record(*graph_.find_position(parent)).tree);
+    }
+    return compute_tree_changes(reader_, commit.tree, parent_trees);
+  }
+
+  void append_commit(const NewCommit& commit, const std::optional<TreeChanges>& tree_changes) {
+    absl::InlinedVector<CommitPosition, 2> parents;
+    for (const Ordinal parent : commit.parents) {
+      parents.push_back(*graph_.find_position(parent));
+    }
+    const std::vector<Change> changes =
+        tree_changes ? intern_paths(*tree_changes) : std::vector<Change>();
+    graph_.append({.commit = commit.commit,
+                   .tree = commit.tree,
+                   .commit_time = commit.commit_time,
+                   .parents = parents,
+                   .changes = changes,
+                   .has_changes = tree_changes.has_value()});
+  }
+
+  std::vector<Change> intern_paths(const TreeChanges& tree_changes) {
+    std::vector<Change> changes;
+    changes.reserve(tree_changes.items.size());
+    for (const TreeChanges::Item& item : tree_changes.items) {
+      const PathId path = item.depth == 0
+                              ? kRootPath
+                              : paths_.intern(changes[item.parent_index].path,
+                                              tree_changes.get_name(item), item.is_tree);
+      changes.push_back({item.object, path, item.is_tree, item.is_moved});
+    }
+    return changes;
+  }
+
+  const storage::ObjectReader& reader_;
+  PathTable& paths_;
+  CommitGraph& graph_;
+  std::vector<NewCommit> commits_;
+  absl::flat_hash_map<Ordinal, uint32_t> indexes_;  // Into `commits_`.
+};
+
+}  // namespace
+
+void index_commits(const storage::ObjectReader& reader, std::vector<Ordinal> commits,
+                   PathTable& paths, CommitGraph& graph, const std::stop_token& stop_token) {
+  // The caller holds a lock, so this thread must not run an unrelated task that may need it.
+  tbb::this_task_arena::isolate([&] {
+    CommitIndexer indexer(reader, paths, graph);
+    indexer.read_commits(std::move(commits));
+    indexer.append_commits(stop_token);
+  });
+}
+
+}  // namespace weir::graph

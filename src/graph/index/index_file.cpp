@@ -1,0 +1,163 @@
+#include "graph/index/index_file.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <tbb/parallel_pipeline.h>
+#include <tbb/task_arena.h>
+
+#include "graph/index/index_block.h"
+#include "util/codec.h"
+
+namespace weir::graph {
+namespace {
+
+constexpr std::string_view kMagic = "WEIRHIST";
+constexpr uint8_t kFormatVersion = 1;
+constexpr CommitPosition kCommitsPerBlock = 4096;
+constexpr size_t kFrameHeaderBytes = 2 * sizeof(uint64_t);
+
+Bytes make_header(git::HashAlgorithm algorithm) {
+  Bytes header(kMagic);
+  Encoder encoder(header);
+  encoder.write_fixed(kFormatVersion);
+  encoder.write_fixed(static_cast<uint8_t>(algorithm));
+  return header;
+}
+
+// A block with its length and checksum.
+struct Frame {
+  uint64_t checksum = 0;
+  ByteView payload;
+  std::optional<IndexBlock> block;  // Empty if the checksum does not match.
+};
+
+std::optional<Frame> take_frame(ByteView& data) {
+  if (data.size() < kFrameHeaderBytes ||
+      load_big_endian<uint64_t>(data.data()) > data.size() - kFrameHeaderBytes) {
+    return std::nullopt;
+  }
+  Decoder decoder(data, "history index");
+  const auto size = decoder.read_fixed<uint64_t>();
+  const Frame frame{.checksum = decoder.read_fixed<uint64_t>(), .payload = decoder.read_raw(size)};
+  data = decoder.get_remaining();
+  return frame;
+}
+
+Bytes make_frame(ByteView payload) {
+  Bytes frame;
+  Encoder encoder(frame);
+  encoder.write_fixed<uint64_t>(payload.size());
+  encoder.write_fixed(compute_checksum(payload));
+  encoder.write_raw(payload);
+  return frame;
+}
+
+// Runs `transform` on all cores, between a `produce` and a `consume` that run in order.
+template <typename Item>
+void run_pipeline(const auto& produce, const auto& transform, const auto& consume) {
+  tbb::this_task_arena::isolate([&] {
+    tbb::parallel_pipeline(
+        2 * static_cast<size_t>(tbb::this_task_arena::max_concurrency()),
+        tbb::make_filter<void, Item>(tbb::filter_mode::serial_in_order, produce) &
+            tbb::make_filter<Item, Item>(tbb::filter_mode::parallel, transform) &
+            tbb::make_filter<Item, void>(tbb::filter_mode::serial_in_order, consume));
+  });
+}
+
+}  // namespace
+
+void IndexFile::load(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph) {
+  try {
+    if (const std::optional<File> file = File::open_if_exists(path_, O_RDONLY)) {
+      const MappedFile mapping(*file);
+      read_blocks(reader, mapping.get_data(), paths, graph);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("history index {} will be rebuilt: {}", path_.string(), error.what());
+    saved_ = {};
+  }
+}
+
+void IndexFile::read_blocks(const storage::ObjectReader& reader, ByteView data, PathTable& paths,
+                            CommitGraph& graph) {
+  const Bytes header = make_header(reader.get_algorithm());
+  if (!data.starts_with(header)) {
+    throw Error(ErrorCode::corruption, "the header is not that of version {}", kFormatVersion);
+  }
+  data.remove_prefix(header.size());
+  uint64_t valid_bytes = header.size();
+  uint64_t stored_commit_count = 0;
+  bool is_intact = true;
+  run_pipeline<Frame>(
+      [&](tbb::flow_control& control) {
+        std::optional<Frame> frame = take_frame(data);
+        if (!frame) {
+          control.stop();
+        }
+        return frame.value_or(Frame());
+      },
+      [&](Frame frame) {
+        if (compute_checksum(frame.payload) == frame.checksum) {
+          frame.block = IndexBlock::decode(reader, frame.payload);
+        }
+        return frame;
+      },
+      [&](const Frame& frame) {
+        is_intact = is_intact && frame.block;
+        if (is_intact) {
+          frame.block->append_to(paths, graph);
+          valid_bytes += kFrameHeaderBytes + frame.payload.size();
+          stored_commit_count += frame.block->get_stored_commit_count();
+        }
+      });
+  // If most of the file describes deleted commits, the next save() writes it anew.
+  if (stored_commit_count <= 2 * uint64_t{graph.get_count()}) {
+    saved_ = {valid_bytes, paths.get_count(), graph.get_count()};
+  }
+}
+
+void IndexFile::save(const storage::ObjectReader& reader, const PathTable& paths,
+                     const CommitGraph& graph) {
+  try {
+    write_blocks(reader, paths, graph);
+  } catch (const Error& error) {
+    spdlog::warn("history index {} is not up to date: {}", path_.string(), error.what());
+  }
+}
+
+void IndexFile::write_blocks(const storage::ObjectReader& reader, const PathTable& paths,
+                             const CommitGraph& graph) {
+  const File file = File::open(path_, O_WRONLY | O_CREAT);
+  if (saved_.byte_count == 0 || file.get_size() < saved_.byte_count) {
+    const Bytes header = make_header(reader.get_algorithm());
+    file.write_at(0, header);
+    saved_ = {.byte_count = header.size()};
+  }
+  file.truncate(saved_.byte_count);
+
+  struct Output {
+    IndexBlockRange range;
+    Bytes frame;
+  };
+  IndexBlockRange range{.path_end = saved_.path_count, .commit_end = saved_.commit_count};
+  run_pipeline<Output>(
+      [&](tbb::flow_control& control) {
+        if (range.commit_end == graph.get_count()) {
+          control.stop();
+        }
+        range = {range.path_end, paths.get_count(), range.commit_end,
+                 std::min(graph.get_count(), range.commit_end + kCommitsPerBlock)};
+        return Output{.range = range};
+      },
+      [&](Output output) {
+        output.frame = make_frame(IndexBlock::encode(reader, paths, graph, output.range));
+        return output;
+      },
+      [&](const Output& output) {
+        file.write_at(saved_.byte_count, output.frame);
+        saved_ = {saved_.byte_count + output.frame.size(), output.range.path_end,
+                  output.range.commit_end};
+      });
+}
+
+}  // namespace weir::graph

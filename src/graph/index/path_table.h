@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <tbb/concurrent_vector.h>
+
+#include <atomic>
+#include <memory_resource>
+#include <string>
+#include <tuple>
+
+namespace weir::graph {
+
+// A dense id for a path and its kind: a file and a directory with the same path have different ids.
+using PathId = uint32_t;
+
+inline constexpr PathId kRootPath = 0;
+inline constexpr uint32_t kPathIdBits = 30;
+
+// Every path that occurs in the history of one repository, as a tree of names.
+//
+// One thread at a time may call intern(). Any thread may read, at the same time, the paths that
+// intern() has returned.
+class PathTable {
+ public:
+  struct Entry {
+    std::string_view name;
+    PathId parent = kRootPath;  // Smaller than the path's own id, except for the root.
+    uint16_t depth = 0;         // The number of components: 0 for the root.
+    bool is_directory = true;
+  };
+
+  PathTable();
+
+  PathId intern(PathId parent, std::string_view name, bool is_directory);
+
+  const Entry& get_entry(PathId path) const { return entries_[path]; }
+  // Returns the components joined by '/'.
+  std::string get_text(PathId path) const;
+  PathId get_count() const { return count_; }
+
+ private:
+  std::pmr::monotonic_buffer_resource names_;
+  tbb::concurrent_vector<Entry> entries_;
+  std::atomic<PathId> count_ = 1;  // The entries below it are complete.
+  absl::flat_hash_map<std::tuple<PathId, bool, std::string_view>, PathId> ids_;
+};
+
+}  // namespace weir::graph

@@ -1,0 +1,164 @@
+// Why the change lists suffice. Take a selected commit, and an object at some path in its tree.
+// Either the pair is in the commit's change list, or a parent has the same object at the same path.
+// That parent is selected too, or the receiver has it; so by induction on position the pair is
+// covered. A commit whose parents are cut off has no such parent, and its tree is read instead.
+
+#include "graph/object_selection.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "graph/query/content_collector.h"
+#include "util/error.h"
+
+namespace weir::graph {
+namespace {
+
+using storage::ObjectSet;
+
+// A shallow commit is compared with this many of the newest commits that the receiver has.
+constexpr size_t kMaxHaveBaseCount = 4;
+
+// Objects with their tags peeled, by type.
+struct PeeledObjects {
+  ObjectSet all;  // With the tags.
+  CommitList commits;
+  std::vector<Ordinal> trees;
+};
+
+PeeledObjects peel_objects(const storage::ObjectReader& reader, HistoryIndex& index,
+                           std::span<const Ordinal> objects) {
+  PeeledObjects peeled;
+  std::vector<Ordinal> all;
+  std::vector<Ordinal> commits;
+  for (const Ordinal object : objects) {
+    const Ordinal target = index.get_tags().peel(reader, object, &all);
+    all.push_back(target);
+    const git::ObjectType type = reader.get_type(target);
+    if (type == git::ObjectType::commit) {
+      commits.push_back(target);
+    } else if (type == git::ObjectType::tree) {
+      peeled.trees.push_back(target);
+    }
+  }
+  std::ranges::sort(all);
+  peeled.all.addMany(all.size(), all.data());
+  peeled.commits = index.get_positions(reader, commits);
+  return peeled;
+}
+
+class Selector {
+ public:
+  Selector(const storage::ObjectReader& reader, HistoryIndex& index,
+           const SelectionRequest& request)
+      : reader_(reader),
+        index_(index),
+        graph_(index.get_graph()),
+        request_(request),
+        wants_(peel_objects(reader, index, request.wants)),
+        haves_(peel_objects(reader, index, request.haves)) {
+    const CommitList shallow = index.get_positions(reader, request.shallow_commits);
+    range_ = {wants_.commits, haves_.commits, {shallow.begin(), shallow.end()}};
+    commits_ = list_commits(graph_, range_);
+  }
+
+  ObjectSet select() {
+    ObjectSet objects = select_content();
+    if (request_.filter.keeps_type(git::ObjectType::commit)) {
+      OrdinalCollector commits(reader_.get_ordinal_limit());
+      for (const CommitPosition position : commits_) {
+        commits.add(graph_.get_record(position).commit);
+      }
+      objects |= commits.finish();
+    }
+    objects -= haves_.all;
+    objects |= wants_.all;
+    return objects;
+  }
+
+ private:
+  // Git keeps an object that each part of a filter keeps, even if at different paths. Each part
+  // that depends on the path therefore has its own pass.
+  std::vector<PathRule> make_rules() const {
+    std::vector<PathRule> rules;
+    for (const Ordinal blob : request_.sparse_blobs) {
+      rules.push_back({.sparse = index_.get_sparse_matcher(reader_, blob)});
+    }
+    if (rules.empty() || request_.filter.tree_depth_limit) {
+      rules.push_back({.depth_limit = request_.filter.tree_depth_limit});
+    }
+    return rules;
+  }
+
+  // The trees and blobs.
+  ObjectSet select_content() const {
+    const std::vector<PathRule> rules = make_rules();
+    ObjectSet objects = collect_content(rules.front());
+    for (const PathRule& rule : rules | std::views::drop(1)) {
+      objects &= collect_content(rule);
+    }
+    if (!haves_.trees.empty() && rules.front().is_path_independent()) {
+      ContentCollector collector(reader_, index_.get_paths(), request_.filter, {});
+      collector.add_trees(haves_.trees, {});
+      objects -= collector.finish();
+    }
+    return objects;
+  }
+
+  ObjectSet collect_content(const PathRule& rule) const {
+    ContentCollector collector(reader_, index_.get_paths(), request_.filter, rule);
+    if (collector.keeps_nothing()) {
+      return {};
+    }
+    std::vector<Ordinal> whole_trees;
+    std::vector<Ordinal> base_trees = list_have_trees();
+    const size_t have_base_count = base_trees.size();
+    for (const CommitPosition position : std::views::reverse(commits_)) {
+      const CommitRecord& record = graph_.get_record(position);
+      if (record.has_changes && (record.parents.empty() || !range_.shallow.contains(position))) {
+        collector.add_changes(record.changes);
+        continue;
+      }
+      if (base_trees.empty() || !collector.try_add_difference(record.tree, base_trees)) {
+        whole_trees.push_back(record.tree);
+      }
+      // The next such commit, perhaps on another branch, probably has most of this tree.
+      base_trees.resize(have_base_count);
+      base_trees.push_back(record.tree);
+    }
+    collector.add_trees(wants_.trees, whole_trees);
+    return collector.finish();
+  }
+
+  std::vector<Ordinal> list_have_trees() const {
+    CommitList newest(std::min(kMaxHaveBaseCount, haves_.commits.size()));
+    std::ranges::partial_sort_copy(haves_.commits, newest, std::greater());
+    std::vector<Ordinal> trees;
+    for (const CommitPosition position : newest) {
+      trees.push_back(graph_.get_record(position).tree);
+    }
+    return trees;
+  }
+
+  const storage::ObjectReader& reader_;
+  HistoryIndex& index_;
+  const CommitGraph& graph_;
+  const SelectionRequest& request_;
+  const PeeledObjects wants_;
+  const PeeledObjects haves_;
+  CommitRange range_;
+  CommitList commits_;  // Of `range_`.
+};
+
+}  // namespace
+
+ObjectSet select_objects(const storage::ObjectReader& reader, HistoryIndex& index,
+                         const SelectionRequest& request) {
+  if (request.sparse_blobs.size() != request.filter.sparse_expressions.size()) {
+    throw Error(ErrorCode::invalid_input, "filter {} is not supported in this request",
+                request.filter.to_spec());
+  }
+  return Selector(reader, index, request).select();
+}
+
+}  // namespace weir::graph

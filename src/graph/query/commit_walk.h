@@ -1,0 +1,37 @@
+// Ancestry queries. They read only the commit graph, visit commits in descending position, and stop
+// as soon as the answer is known, so their cost does not depend on the history below.
+
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "graph/index/commit_graph.h"
+
+namespace weir::graph {
+
+using CommitList = std::vector<CommitPosition>;
+using CommitSet = absl::flat_hash_set<CommitPosition>;
+
+// The commits that `included` reach and `excluded` do not reach. A commit reaches itself.
+struct CommitRange {
+  CommitList included;
+  CommitList excluded;
+  CommitSet shallow;                // These commits count as having no parents.
+  CommitPosition min_position = 0;  // Commits below it are left out.
+  // An included commit that is older than this is left out and counts as having no parents.
+  std::optional<int64_t> min_commit_time;
+};
+
+// Returns the commits of `range` in descending position, so children come before parents.
+CommitList list_commits(const CommitGraph& graph, const CommitRange& range);
+
+// A commit is its own ancestor.
+bool is_ancestor(const CommitGraph& graph, CommitPosition ancestor, CommitPosition descendant);
+
+// Returns whether each of `sources` reaches one of `targets` through commits that no target
+// reaches.
+bool do_all_extend(const CommitGraph& graph, const CommitList& sources, const CommitSet& targets);
+
+}  // namespace weir::graph
