@@ -1,0 +1,42 @@
+// The configuration file of one node. docs/server.md is the reference.
+
+#pragma once
+
+#include "replication/replica_options.h"
+#include "server/http/admission.h"
+#include "storage/ingest/ingest_options.h"
+#include "storage/storage_caches.h"
+
+namespace weir::server {
+
+struct StorageConfig {
+  // Free space that new segments must leave on the disk.
+  uint64_t reserved_bytes = 256 * kMebibyte;
+  // Each local byte is checked once in this period, at no more than the rate below.
+  Milliseconds scrub_interval = std::chrono::days(7);
+  uint64_t scrub_bytes_per_second = 100 * kMebibyte;
+  uint64_t edge_cache_bytes = 20 * kGibibyte;
+};
+
+enum class LogFormat : uint8_t { text, json };
+
+struct NodeConfig {
+  replication::ReplicaOptions replica;  // Also the node's name, role, URL and data directory.
+  net::Address listen_address;
+  bool is_authentication_disabled = false;
+  // How long requests in progress may run after SIGTERM.
+  Milliseconds drain_timeout = std::chrono::seconds(30);
+  LogFormat log_format = LogFormat::text;
+  std::string log_level = "info";
+
+  StorageConfig storage;
+  storage::CacheOptions caches;
+  storage::IngestLimits push_limits;
+  AdmissionOptions admission;
+};
+
+// Relative paths in the file are relative to its directory.
+// Throws invalid_input, naming the file, the line and the key, also for a key that is not known.
+NodeConfig load_node_config(const Path& path);
+
+}  // namespace weir::server

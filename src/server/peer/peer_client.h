@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include "net/http_client.h"
+#include "replication/replica.h"
+#include "util/threads.h"
+
+namespace weir::server {
+
+using Peer = replication::Member;
+
+// Calls the other nodes of the cluster, and chooses among them. Thread-safe.
+//
+// A peer that fails to answer is *suspected* until a background probe reaches it again. Suspicion
+// only changes the order in which peers are tried, so a paused or partitioned peer costs one
+// timeout, not one for each request.
+class PeerClient {
+ public:
+  // `replica` supplies the membership and the TLS credentials, and must outlive the client.
+  explicit PeerClient(replication::Replica& replica);
+
+  // Cancels the calls in progress and makes later ones throw unavailable.
+  void stop() { stop_source_.request_stop(); }
+
+  const Peer& get_self() const { return replica_.get_options().self; }
+  bool is_edge() const { return get_self().role == replication::Role::edge; }
+
+  // The other voters, in the rendezvous order of `key`, with the suspected ones last.
+  std::vector<Peer> list_voters(ByteView key) const;
+
+  // Where to get the immutable data named `key`. On an edge the voters are preceded by the
+  // unsuspected edge that ranks highest for `key`, unless that is this node. Requests between edges
+  // therefore go only up the ranking, and cannot form a cycle.
+  std::vector<Peer> list_sources(ByteView key) const;
+
+  // Returns a request for `target`, a path and query, that stop() cancels.
+  net::ClientRequest make_request(const Peer& peer, std::string method,
+                                  std::string_view target) const;
+  // These are net::HttpClient's, and suspect `peer` if it does not answer.
+  net::ClientResponse send(const Peer& peer, const net::ClientRequest& request);
+  std::unique_ptr<net::ResponseStream> open(const Peer& peer, const net::ClientRequest& request);
+
+  // Calls `attempt` with each of `peers` until a call returns. After a round of transient failures
+  // it starts again with a longer stall timeout. Throws unavailable, naming `subject` and each
+  // peer's failure. An io_failure is taken to be local, and is rethrown at once.
+  using Attempt = absl::FunctionRef<void(const Peer& peer, Milliseconds stall_timeout)>;
+  void try_peers(const std::vector<Peer>& peers, std::string_view subject, Attempt attempt);
+
+  bool is_suspected(const Peer& peer) const;
+
+ private:
+  void suspect(const Peer& peer);
+  void probe_suspected_peers();
+
+  replication::Replica& replica_;
+  net::HttpClient http_;
+  std::stop_source stop_source_;
+  mutable std::mutex mutex_;  // Guards `suspected_names_`.
+  absl::flat_hash_set<std::string> suspected_names_;
+  PeriodicTask probe_task_;
+};
+
+}  // namespace weir::server

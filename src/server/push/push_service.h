@@ -1,0 +1,57 @@
+// The path of every push: verify the objects, store them on a majority, commit the ref transaction.
+
+#pragma once
+
+#include "replication/model/update_refs.h"
+#include "server/peer/segment_replicator.h"
+#include "server/repository/disk_space.h"
+#include "server/repository/repository.h"
+#include "storage/ingest/ingested_pack.h"
+
+namespace weir::server {
+
+struct PushRequest {
+  std::vector<replication::RefUpdate> updates;  // The service sets each peeled_value.
+  bool is_atomic = false;
+  std::string author;
+  bool is_administrator = false;
+  std::vector<std::string> options;  // From `git push --push-option`.
+
+  // Verifies the pushed objects and stages their segments. Empty if the push carries no objects.
+  std::function<storage::IngestedPack(storage::SegmentStore&, const storage::ObjectReader&,
+                                      const storage::IngestOptions&)>
+      ingest;
+};
+
+// Thrown when the transaction was submitted and no result came: it may or may not take effect.
+class UnknownPushOutcome : public Error {
+ public:
+  explicit UnknownPushOutcome(const Error& cause)
+      : Error(ErrorCode::unavailable,
+              "the push may or may not have taken effect; fetch to find out ({})", cause.what()) {}
+};
+
+// For voters: wrap the route's handler with WriteForwarder. Thread-safe.
+class PushService {
+ public:
+  // The references must outlive the service.
+  PushService(SegmentReplicator& replicator, const DiskSpace& disk, storage::IngestLimits limits,
+              Metrics& metrics);
+
+  // Returns the rejected updates, in ascending index. Every other update has taken effect, and is
+  // synced with its objects on a majority of the voters.
+  // After any Error other than UnknownPushOutcome, no ref has changed.
+  std::vector<replication::RefRejection> execute_push(Repository& repository,
+                                                      const PushRequest& request);
+
+ private:
+  SegmentReplicator& replicator_;
+  const DiskSpace& disk_;
+  const storage::IngestLimits limits_;
+  prometheus::Counter& accepted_count_;
+  prometheus::Counter& rejected_count_;
+  prometheus::Counter& failed_count_;
+  prometheus::Histogram& duration_;
+};
+
+}  // namespace weir::server

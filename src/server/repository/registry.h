@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "server/repository/repository.h"
+#include "util/threads.h"
+
+namespace weir::server {
+
+// The repositories of one node. In the background it applies each change of a catalog and extends
+// the history indexes, so that requests seldom wait for either. Thread-safe.
+class RepositoryRegistry {
+ public:
+  // Each repository gets a subdirectory of `directory`, named by its id.
+  // `replica` and `fetcher` must outlive the registry and its repositories.
+  RepositoryRegistry(Path directory, replication::Replica& replica, SegmentFetcher& fetcher,
+                     std::shared_ptr<storage::StorageCaches> caches);
+
+  // A repository that this node knows is returned at once. Otherwise these take a read barrier, and
+  // throw not_found or unavailable.
+  RepositoryPointer get_repository(std::string_view name);
+  RepositoryPointer get_repository(replication::RepositoryId id);
+  // The repository that the route's {repository} placeholder names.
+  RepositoryPointer get_repository(const net::Request& request);
+
+  // In order of creation, according to the replica's latest state.
+  std::vector<RepositoryPointer> list_repositories();
+
+  // Whether the repositories that existed at start have been loaded, or have failed to load, once.
+  bool is_loaded() const { return is_loaded_; }
+
+  replication::Replica& get_replica() { return replica_; }
+
+ private:
+  RepositoryPointer open_repository(const replication::Repository& record);
+  void follow_catalogs(const std::stop_token& stop_token);
+  // Returns whether the catalog has changed.
+  bool apply_catalog(const RefSnapshot& refs);
+  void remove_deleted_repositories();
+  void update_history_indexes(const std::stop_token& stop_token);
+
+  const Path directory_;
+  replication::Replica& replica_;
+  SegmentFetcher& fetcher_;
+  const std::shared_ptr<storage::StorageCaches> caches_;
+  std::atomic<bool> is_loaded_ = false;
+
+  std::mutex mutex_;  // Guards `repositories_`.
+  std::map<replication::RepositoryId, RepositoryPointer> repositories_;
+
+  PeriodicTask history_task_;
+  PeriodicTask catalog_task_;
+};
+
+}  // namespace weir::server

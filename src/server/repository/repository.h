@@ -1,0 +1,110 @@
+// One repository on one node: its refs, read from the replicated state, and its objects, read from
+// the segments that the state's catalog names.
+//
+// The object database follows the catalog with a delay. Objects are immutable, so a hit is right at
+// any time. A miss proves nothing until the node has passed a read barrier and caught up.
+
+#pragma once
+
+#include <span>
+
+#include "replication/model/segments.h"
+#include "replication/replica.h"
+#include "server/peer/segment_fetcher.h"
+#include "storage/object_database.h"
+#include "storage/segment/segment_store.h"
+#include "util/single_flight.h"
+
+namespace weir::graph {
+class HistoryIndex;
+}
+
+namespace weir::server {
+
+// The replicated state of a repository at one log position. Query it with replication/model.
+struct RefSnapshot {
+  replication::StatePtr state;
+  replication::Repository record;  // From `state`.
+};
+
+// A RefSnapshot with every object of its catalog. It pins segment files: keep it for one request.
+struct Snapshot : RefSnapshot {
+  // Opened after the catalog was applied, so it is valid for verification under record.epoch.
+  storage::ObjectReader objects;
+};
+
+// Thread-safe. Methods that wait throw unavailable if the node cannot reach a quorum or a copy of a
+// segment, and not_found if the repository has been deleted.
+class Repository {
+ public:
+  // `replica` and `fetcher` must outlive it. It starts with no objects.
+  Repository(const replication::Repository& record, const Path& directory,
+             replication::Replica& replica, SegmentFetcher& fetcher,
+             std::shared_ptr<storage::StorageCaches> caches);
+  ~Repository();
+
+  replication::RepositoryId get_id() const { return id_; }
+  const std::string& get_name() const { return name_; }
+  git::HashAlgorithm get_algorithm() const { return store_.get_algorithm(); }
+
+  // Takes a read barrier. The refs' objects may not be here yet: open_reader() waits for them.
+  RefSnapshot read_refs();
+
+  // Takes a read barrier and catches up. For the result, `expired` and `unknown` are final answers.
+  Snapshot read_snapshot() { return catch_up(read_refs()); }
+
+  // Waits until the object database has the catalog of `refs`, or a later one.
+  Snapshot catch_up(RefSnapshot refs);
+
+  // Returns a reader whose get_status() is final for each of `ids`. If all are present, it neither
+  // waits nor needs a quorum.
+  storage::ObjectReader open_reader(std::span<const git::ObjectId> ids);
+
+  // These may lag behind the catalog by any amount.
+  storage::ObjectDatabase& get_objects() { return objects_; }
+  graph::HistoryIndex& get_history() { return *history_; }
+
+  storage::SegmentStore& get_segment_store() { return store_; }
+  replication::Replica& get_replica() { return replica_; }
+
+  // Whether the object database has the catalog of `record`, or a later one.
+  bool has_catalog(const replication::Repository& record) const;
+
+  // Returns the segments that have left the catalog since the previous call. Their files remain.
+  std::vector<storage::SegmentId> take_retired_segments();
+
+  // Whether a reader on this node may still need blob bytes of the segment from other nodes.
+  bool is_borrowing_segment(const storage::SegmentId& id) const;
+
+ private:
+  // Both fields only increase along the log.
+  struct CatalogVersion {
+    uint64_t last_segment_index = 0;
+    uint64_t removed_segment_count = 0;
+  };
+
+  // Moves the object database to the catalog in the replica's latest state. Calls do not overlap.
+  void apply_latest_catalog();
+  std::vector<storage::SegmentPointer> open_segments(
+      const std::vector<replication::Segment>& segments);
+  void retire_segments(const std::vector<storage::SegmentPointer>& segments);
+
+  const replication::RepositoryId id_;
+  const std::string name_;
+  replication::Replica& replica_;
+  SegmentFetcher& fetcher_;
+  storage::SegmentStore store_;
+  storage::ObjectDatabase objects_;
+  const std::unique_ptr<graph::HistoryIndex> history_;
+  SingleFlight<int, void> catalog_updates_;
+
+  mutable std::mutex mutex_;  // Guards the fields below. It is never held during I/O.
+  CatalogVersion applied_version_;
+  std::vector<storage::SegmentId> retired_ids_;
+  // Retired segments of which only the tail is here, while readers hold them.
+  absl::flat_hash_map<storage::SegmentId, std::weak_ptr<storage::Segment>> retired_tails_;
+};
+
+using RepositoryPointer = std::shared_ptr<Repository>;
+
+}  // namespace weir::server
