@@ -1,7 +1,7 @@
 // An HTTP/1.1 server in which every request runs, blocking, on its own thread.
 //
-// A connection between requests holds no thread: one event loop accepts connections and waits until
-// they become readable. So the thread count follows the requests in progress, not the clients.
+// A connection between requests holds no thread, so the thread count follows the requests in
+// progress, not the clients.
 
 #pragma once
 

@@ -35,6 +35,14 @@ Error Error::with_retry_after(std::chrono::seconds delay) const {
   return error;
 }
 
+Error to_error(const std::exception& exception) {
+  if (const auto* error = dynamic_cast<const Error*>(&exception)) {
+    return *error;
+  }
+  const bool is_system_error = dynamic_cast<const std::system_error*>(&exception) != nullptr;
+  return {is_system_error ? ErrorCode::io_failure : ErrorCode::internal, "{}", exception.what()};
+}
+
 void throw_system_error(std::string_view action, std::string_view subject) {
   const std::string cause = std::generic_category().message(errno);
   throw Error(ErrorCode::io_failure, "cannot {} {}: {}", action, subject, cause);

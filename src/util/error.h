@@ -48,6 +48,9 @@ class Error : public std::runtime_error {
   std::chrono::seconds retry_after_{0};
 };
 
+// Returns `exception` if it is an Error, and otherwise an Error with the same message.
+Error to_error(const std::exception& exception);
+
 // Throws io_failure with the message "cannot ACTION SUBJECT: strerror(errno)".
 [[noreturn]] void throw_system_error(std::string_view action, std::string_view subject);
 

@@ -5,13 +5,12 @@
 #pragma once
 
 #include <array>
-#include <condition_variable>
 #include <functional>
-#include <list>
-#include <mutex>
+#include <memory>
+#include <string_view>
 
+#include "util/blocking.h"
 #include "util/clock.h"
-#include "util/stream.h"
 
 namespace weir::server {
 
@@ -56,21 +55,23 @@ struct AdmissionStatistics {
 
 // Thread-safe. It must outlive its tickets.
 class AdmissionController {
-  struct Lane;
+  class Lane;
 
  public:
   // Holds a slot until it is destroyed, on the thread that acquired it.
   //
-  // While that thread is blocked on its client's socket the ticket does not count as running, so
-  // slow and stalled clients do not keep others waiting. A stream of work needs no call for this.
-  class Ticket {
+  // While that thread is blocked on a socket the ticket does not count as running, so slow and
+  // stalled clients do not keep others waiting.
+  class Ticket final : private BlockingListener {
    public:
-    Ticket(Ticket&&) = delete;
-    ~Ticket();
+    ~Ticket() override;
 
    private:
     friend class AdmissionController;
-    explicit Ticket(Lane& lane);
+    explicit Ticket(Lane& lane) : lane_(lane) {}
+
+    void handle_block() override;
+    void handle_unblock() override;
 
     Lane& lane_;
   };

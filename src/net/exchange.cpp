@@ -1,0 +1,28 @@
+#include "net/exchange.h"
+
+#include "util/text.h"
+
+namespace weir::net {
+
+const std::string& Request::get_parameter(std::string_view name) const {
+  const auto parameter = parameters.find(name);
+  if (parameter == parameters.end()) {
+    throw Error(ErrorCode::invalid_input, "the request has no parameter {}", quote_text(name));
+  }
+  return parameter->second;
+}
+
+uint64_t Request::get_unsigned_parameter(std::string_view name) const {
+  const std::string& text = get_parameter(name);
+  if (const std::optional<uint64_t> value = parse_unsigned(text)) {
+    return *value;
+  }
+  throw Error(ErrorCode::invalid_input, "parameter {} is {}, which is not a decimal number",
+              quote_text(name), quote_text(text));
+}
+
+Bytes Request::read_body(uint64_t limit_bytes) {
+  return read_all(body, limit_bytes, "the request body");
+}
+
+}  // namespace weir::net

@@ -1,0 +1,231 @@
+#include "net/server/socket.h"
+
+#include <absl/container/inlined_vector.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "util/blocking.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::net {
+namespace {
+
+constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
+
+std::string_view get_tls_error() {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  return reason == nullptr ? "connection closed" : reason;
+}
+
+void check_loaded(int result, const Path& file) {
+  if (result != 1) {
+    throw Error(ErrorCode::invalid_input, "cannot load TLS file {}: {}", quote_text(file.native()),
+                get_tls_error());
+  }
+}
+
+void enable_option(int socket, int level, int option) {
+  const int enabled = 1;
+  ::setsockopt(socket, level, option, &enabled, sizeof(enabled));
+}
+
+}  // namespace
+
+TlsContext create_server_tls_context(const TlsCredentials& credentials) {
+  TlsContext owner(SSL_CTX_new(TLS_server_method()));
+  SSL_CTX* context = owner.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // HTTP frames its own messages, so a missing close_notify cannot hide a truncation.
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_ciphersuites(
+      context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  constexpr std::string_view kSessionContext = "weir";
+  SSL_CTX_set_session_id_context(context, to_unsigned(kSessionContext.data()),
+                                 kSessionContext.size());
+  check_loaded(SSL_CTX_use_certificate_chain_file(context, credentials.certificate_file.c_str()),
+               credentials.certificate_file);
+  check_loaded(SSL_CTX_use_PrivateKey_file(context, credentials.key_file.c_str(), SSL_FILETYPE_PEM),
+               credentials.key_file);
+  if (!credentials.ca_file.empty()) {
+    check_loaded(SSL_CTX_load_verify_file(context, credentials.ca_file.c_str()),
+                 credentials.ca_file);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  }
+  return owner;
+}
+
+FileDescriptor listen_on(const Address& address) {
+  const addrinfo hints{.ai_flags = AI_PASSIVE | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* resolved = nullptr;
+  const int result =
+      ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &resolved);
+  const CPointer<addrinfo, freeaddrinfo> owner(resolved);
+  if (result != 0) {
+    throw Error(ErrorCode::invalid_input, "cannot resolve {}: {}", quote_text(address.host),
+                gai_strerror(result));
+  }
+  FileDescriptor socket(
+      ::socket(resolved->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  enable_option(socket.get(), SOL_SOCKET, SO_REUSEADDR);
+  // Accepted sockets inherit these two.
+  enable_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE);
+  enable_option(socket.get(), IPPROTO_TCP, TCP_NODELAY);
+  if (::bind(socket.get(), resolved->ai_addr, resolved->ai_addrlen) != 0 ||
+      ::listen(socket.get(), INT_MAX) != 0) {
+    throw_system_error("listen on", address.to_string());
+  }
+  return socket;
+}
+
+uint16_t get_local_port(const FileDescriptor& socket) {
+  // The port is at the same offset in sockaddr_in and sockaddr_in6.
+  sockaddr_in6 address{};
+  socklen_t size = sizeof(address);
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin6_port);
+}
+
+Socket::Socket(FileDescriptor descriptor, SSL_CTX* tls_context, TrafficCounters& counters)
+    : descriptor_(std::move(descriptor)), counters_(counters) {
+  if (tls_context != nullptr) {
+    tls_.reset(SSL_new(tls_context));
+    SSL_set_fd(tls_.get(), descriptor_.get());
+    SSL_set_accept_state(tls_.get());
+  }
+}
+
+size_t Socket::read(MutableByteView buffer, Deadline deadline) {
+  size_t size = 0;
+  if (tls_) {
+    complete_tls_call([&] { return SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &size); },
+                      deadline);
+  } else {
+    ssize_t result = 0;
+    while ((result = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0)) < 0) {
+      wait_after_failure(POLLIN, deadline);
+    }
+    size = static_cast<size_t>(result);
+  }
+  counters_.received_bytes += size;
+  return size;
+}
+
+void Socket::write(std::initializer_list<ByteView> parts, Milliseconds stall_timeout) {
+  if (tls_) {
+    write_encrypted(parts, stall_timeout);
+  } else {
+    write_plain(parts, stall_timeout);
+  }
+}
+
+void Socket::write_plain(std::initializer_list<ByteView> parts, Milliseconds stall_timeout) {
+  absl::InlinedVector<iovec, 4> vectors;
+  size_t remaining_size = 0;
+  for (const ByteView part : parts) {
+    vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    remaining_size += part.size();
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  while (remaining_size > 0) {
+    const ssize_t result = ::sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0) {
+      wait_after_failure(POLLOUT, get_deadline_after(stall_timeout));
+      continue;
+    }
+    auto sent_size = static_cast<size_t>(result);
+    counters_.sent_bytes += sent_size;
+    remaining_size -= sent_size;
+    for (iovec& vector : vectors) {
+      const size_t step = std::min(sent_size, vector.iov_len);
+      vector = {static_cast<char*>(vector.iov_base) + step, vector.iov_len - step};
+      sent_size -= step;
+    }
+  }
+}
+
+void Socket::write_encrypted(std::initializer_list<ByteView> parts, Milliseconds stall_timeout) {
+  const auto write_records = [&](ByteView data) {
+    for (size_t size = 0; !data.empty(); data.remove_prefix(size)) {
+      const auto call = [&] { return SSL_write_ex(tls_.get(), data.data(), data.size(), &size); };
+      if (!complete_tls_call(call, get_deadline_after(stall_timeout))) {
+        throw Error(ErrorCode::unavailable, "the client closed the connection");
+      }
+      counters_.sent_bytes += size;
+    }
+  };
+  // Small parts share a record, and so a system call.
+  Bytes joined;
+  for (const ByteView part : parts) {
+    if (part.size() < kTlsRecordBytes) {
+      joined += part;
+    } else {
+      write_records(std::exchange(joined, {}));
+      write_records(part);
+    }
+  }
+  write_records(joined);
+}
+
+bool Socket::complete_tls_call(const std::function<int()>& call, Deadline deadline) {
+  while (true) {
+    ERR_clear_error();
+    switch (SSL_get_error(tls_.get(), call())) {
+      case SSL_ERROR_NONE:
+        return true;
+      case SSL_ERROR_ZERO_RETURN:
+        return false;
+      case SSL_ERROR_WANT_READ:
+        wait_until_ready(POLLIN, deadline);
+        break;
+      case SSL_ERROR_WANT_WRITE:
+        wait_until_ready(POLLOUT, deadline);
+        break;
+      default:
+        throw Error(ErrorCode::unavailable, "the TLS connection failed: {}", get_tls_error());
+    }
+  }
+}
+
+void Socket::wait_after_failure(short events, Deadline deadline) {
+  if (errno != EAGAIN && errno != EINTR) {
+    throw Error(ErrorCode::unavailable, "the client connection failed: {}",
+                std::generic_category().message(errno));
+  }
+  wait_until_ready(events, deadline);
+}
+
+void Socket::wait_until_ready(short events, Deadline deadline) {
+  const BlockingScope blocking;
+  const auto timeout = std::chrono::ceil<Milliseconds>(deadline - Clock::now());
+  pollfd request{.fd = descriptor_.get(), .events = events};
+  if (timeout.count() <= 0 || ::poll(&request, 1, static_cast<int>(timeout.count())) == 0) {
+    throw Error(ErrorCode::unavailable, "the client connection timed out");
+  }
+}
+
+void Socket::shut_down() {
+  ::shutdown(descriptor_.get(), SHUT_RDWR);
+}
+
+bool Socket::has_buffered_input() const {
+  return tls_ && SSL_has_pending(tls_.get()) == 1;
+}
+
+bool Socket::is_closed_by_client() const {
+  pollfd request{.fd = descriptor_.get(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
+
+bool Socket::has_trusted_certificate() const {
+  return tls_ && SSL_get0_peer_certificate(tls_.get()) != nullptr &&
+         SSL_get_verify_result(tls_.get()) == X509_V_OK;
+}
+
+}  // namespace weir::net

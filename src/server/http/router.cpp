@@ -1,0 +1,80 @@
+#include "server/http/router.h"
+
+#include "server/http/credentials.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+constexpr std::string_view kRepositoryParameter = "repository";
+
+// Removes the leading "/SEGMENT" from `path` and returns SEGMENT.
+std::string_view take_segment(std::string_view& path) {
+  const std::string_view segment = path.substr(1, path.find('/', 1) - 1);
+  path.remove_prefix(1 + segment.size());
+  return segment;
+}
+
+std::optional<net::Request::Parameters> match_path(std::string_view pattern,
+                                                   std::string_view path) {
+  net::Request::Parameters placeholders;
+  while (pattern.starts_with('/') && path.starts_with('/')) {
+    const std::string_view expected = take_segment(pattern);
+    const std::string_view actual = take_segment(path);
+    if (!expected.starts_with('{')) {
+      if (actual != expected) {
+        return std::nullopt;
+      }
+      continue;
+    }
+    const size_t name_end = expected.find('}');
+    const std::string_view suffix = expected.substr(name_end + 1);
+    if (actual.size() <= suffix.size() || !actual.ends_with(suffix)) {
+      return std::nullopt;
+    }
+    placeholders.emplace(expected.substr(1, name_end - 1), net::decode_url_component(actual.substr(
+                                                               0, actual.size() - suffix.size())));
+  }
+  return pattern.empty() && path.empty() ? std::optional(std::move(placeholders)) : std::nullopt;
+}
+
+bool has_service(const net::Request& request, std::string_view service) {
+  const auto parameter = request.parameters.find("service");
+  return parameter != request.parameters.end() && parameter->second == service;
+}
+
+}  // namespace
+
+void Router::add_route(Route route) {
+  routes_.push_back(std::move(route));
+}
+
+void Router::dispatch(net::Request& request, net::Response& response) const {
+  for (const Route& route : routes_) {
+    if (route.method != request.method ||
+        (!route.service.empty() && !has_service(request, route.service))) {
+      continue;
+    }
+    auto placeholders = match_path(route.pattern, request.path);
+    if (!placeholders) {
+      continue;
+    }
+    const auto repository = placeholders->find(kRepositoryParameter);
+    authorizer_(request, route.access,
+                repository == placeholders->end() ? "" : std::string_view(repository->second));
+    placeholders->merge(request.parameters);
+    request.parameters = std::move(*placeholders);
+    route.handler(request, response);
+    return;
+  }
+  throw Error(ErrorCode::not_found, "no endpoint {} {}; repositories are at /NAME.git",
+              escape_text(request.method), quote_text(request.path));
+}
+
+void authorize_everyone(net::Request& request, Access, std::string_view) {
+  const std::string user = parse_credentials(request.headers).user;
+  request.identity = user.empty() ? "anonymous" : escape_text(user);
+  request.is_administrator = true;
+}
+
+}  // namespace weir::server
