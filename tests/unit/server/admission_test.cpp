@@ -1,0 +1,74 @@
+#include "server/http/admission.h"
+
+#include <future>
+
+#include "support/error_matchers.h"
+
+namespace weir::server {
+namespace {
+
+class AdmissionTest : public testing::Test {
+ protected:
+  static constexpr AdmissionLimits kLimits = {
+      .max_running_count = 1, .max_admitted_count = 2, .max_queued_count = 2};
+
+  // Runs `work` under a bulk ticket on another thread, once that thread is in the queue.
+  std::future<void> enqueue(const std::function<void()>& work) {
+    const size_t queued_count = get_queued_count();
+    auto result = std::async(std::launch::async, [this, work] {
+      const auto ticket = admission_.admit(CostClass::bulk, {.deadline = Deadline::max()});
+      work();
+    });
+    while (get_queued_count() == queued_count) {
+      std::this_thread::yield();
+    }
+    return result;
+  }
+
+  void admit_without_waiting(CostClass cost_class) {
+    const auto ticket = admission_.admit(cost_class, {.deadline = Clock::now()});
+  }
+
+  size_t get_queued_count() const {
+    return admission_.get_statistics(CostClass::bulk).queued_count;
+  }
+
+  AdmissionController admission_{{{kLimits, kLimits, kLimits}}};
+};
+
+TEST_F(AdmissionTest, QueuesInOrderAndRefusesWhenTheQueueIsFull) {
+  std::vector<int> order;
+  std::future<void> first;
+  std::future<void> second;
+  {
+    const auto ticket = admission_.admit(CostClass::bulk);
+    first = enqueue([&] { order.push_back(1); });
+    second = enqueue([&] { order.push_back(2); });
+    EXPECT_THAT([&] { std::ignore = admission_.admit(CostClass::bulk, {Deadline::max()}); },
+                ThrowsError(ErrorCode::overloaded, "2 are queued"));
+    EXPECT_NO_THROW(admit_without_waiting(CostClass::small));
+  }
+  first.get();
+  second.get();
+  EXPECT_THAT(order, testing::ElementsAre(1, 2));
+}
+
+TEST_F(AdmissionTest, BlockedRequestGivesUpItsRunningSlot) {
+  const auto ticket = admission_.admit(CostClass::bulk);
+  EXPECT_THAT([&] { admit_without_waiting(CostClass::bulk); }, ThrowsError(ErrorCode::overloaded));
+  std::future<void> queued = enqueue([] {});
+  const BlockingScope blocking;
+  queued.get();
+  EXPECT_EQ(admission_.get_statistics(CostClass::bulk).running_count, 0);
+}
+
+TEST_F(AdmissionTest, FailedKeepaliveLeavesTheQueue) {
+  const auto ticket = admission_.admit(CostClass::bulk);
+  const QueuePolicy policy{Deadline::max(), [] { throw Error(ErrorCode::unavailable, "gone"); }};
+  EXPECT_THAT([&] { std::ignore = admission_.admit(CostClass::bulk, policy); },
+              ThrowsError(ErrorCode::unavailable));
+  EXPECT_EQ(get_queued_count(), 0);
+}
+
+}  // namespace
+}  // namespace weir::server
