@@ -32,6 +32,7 @@ Bytes HistoryPlan::encode() const {
     encoder.write_string(slice.key);
     encoder.write_varint(slice.object_count);
     encoder.write_varint(slice.estimated_bytes);
+    write_flag(encoder, slice.holds_blobs);
   });
   write_large_blobs(encoder, large_blobs);
   return message;
@@ -43,7 +44,8 @@ HistoryPlan HistoryPlan::decode(ByteView message) {
   plan.slices = read_list(decoder, [&] {
     return HistorySlice{.key = Bytes(decoder.read_string()),
                         .object_count = decoder.read_varint(),
-                        .estimated_bytes = decoder.read_varint()};
+                        .estimated_bytes = decoder.read_varint(),
+ .holds_blobs = read_flag(decoder)};
   });
   plan.large_blobs = read_large_blobs(decoder, plan.algorithm);
   decoder.expect_end();

@@ -25,6 +25,7 @@ struct HistorySlice {
   Bytes key;  // Opaque to clients. Any node rebuilds the slice from it.
   uint64_t object_count = 0;
   uint64_t estimated_bytes = 0;
+  bool holds_blobs = false;  // A slice holds only blobs, or none.
 
   bool operator==(const HistorySlice&) const = default;
 };

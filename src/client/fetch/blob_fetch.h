@@ -9,16 +9,13 @@
 #include "client/transport/remote.h"
 #include "util/stream.h"
 #include "wire/checkout.h"
+#include "wire/records.h"
 
 namespace weir::client {
 
 class ObjectStore;
 
-struct WantedBlob {
-  git::ObjectId id;
-  // A similar blob that the client may hold, usually the previous version at the same path.
-  std::optional<git::ObjectId> base_id;
-};
+using WantedBlob = wire::WantedObject;
 
 struct BlobRequest {
   // The blobs that the client lacks. An id may repeat; it is delivered once, under its first index.

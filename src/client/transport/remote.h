@@ -2,9 +2,13 @@
 
 #pragma once
 
-#include <memory>
+#include <absl/functional/function_ref.h>
 
-#include "util/clock.h"
+#include <atomic>
+
+#include "client/transport/hedge_policy.h"
+#include "client/transport/node_set.h"
+#include "net/http_client.h"
 #include "util/file.h"
 #include "wire/refs.h"
 
@@ -16,30 +20,89 @@ struct RemoteOptions {
   Path node_file;
   // False sends every request to the node in the URL.
   bool uses_other_nodes = true;
-  // How long one request is retried while nodes answer but refuse it or fail.
+  // How long one request is retried while nodes answer but are busy or have no quorum.
   Milliseconds retry_timeout = std::chrono::minutes(2);
+  net::HttpClientOptions http = {.proxy = std::nullopt};
+};
+
+// A request of the native protocol. It must be safe to repeat. The views must outlive the call.
+struct RemoteRequest {
+  std::string endpoint;  // Below wire::kPathPrefix, with any query.
+  std::optional<ByteView> body;  // POST if set, otherwise GET.
+  // Set for one of many parallel requests of similar cost. Equal values tend to reach one node.
+  std::optional<uint64_t> affinity;
 };
 
 struct RemoteStatistics {
-  uint64_t request_count = 0;  // Includes retries and hedged requests.
+  uint64_t request_count = 0;  // Includes retries and hedges.
   uint64_t retry_count = 0;
+  uint64_t hedge_count = 0;
   uint64_t sent_bytes = 0;  // Bodies only.
   uint64_t received_bytes = 0;
 };
 
-// Thread-safe. A request that fails for a transient cause is repeated on other nodes. If no node
-// accepts a connection, it throws unavailable within about a second.
+// Thread-safe. A request that fails for a transient cause is repeated on other nodes. If every node
+// refuses connections, it throws unavailable within about a second.
 class Remote {
  public:
   // `url` is SCHEME://HOST:PORT/NAME.git. It makes no request. Throws invalid_input.
   explicit Remote(std::string url, RemoteOptions options = {});
-  ~Remote();
 
   // Returns values that were current at some moment during the call.
   wire::RefList list_refs(const wire::RefsRequest& request);
 
-  const std::string& get_url() const;
+  // Learns the cluster's nodes and which of them are near. Only the first call does anything.
+  void discover_nodes();
+
+  // Reads the response into `buffer`, hedged if the node is slow, and calls `accept` with it. If
+  // `accept` throws corruption, the request is repeated on another node.
+  void download(const RemoteRequest& request, Bytes& buffer,
+                absl::FunctionRef<void(ByteView)> accept);
+
+  template <typename Message>
+  Message download_message(const RemoteRequest& request) {
+    Bytes buffer;
+    Message message;
+    download(request, buffer, [&](ByteView body) { message = Message::decode(body); });
+    return message;
+  }
+
+  // Calls `read` with a response of any size. If `read` throws corruption or unavailable, it is
+  // called again with another node's response.
+  void stream(const RemoteRequest& request, absl::FunctionRef<void(Source&)> read);
+
+  // Steers requests away from the node that answers those without an affinity.
+  void avoid_preferred_node();
+
+  const std::string& get_url() const { return url_; }
   RemoteStatistics get_statistics() const;
+
+ private:
+  class Attempt;
+
+  void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
+  void receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer);
+  std::optional<Bytes> run_hedge(const RemoteRequest& request, const Attempt& primary,
+                                 const std::stop_token& stop_token);
+  void add_nodes(const std::vector<std::string>& urls);
+  void update_nodes();
+
+  const std::string url_;
+  const RemoteOptions options_;
+  std::string scheme_;
+  std::string path_prefix_;  // The repository's path and wire::kPathPrefix.
+  net::Headers headers_;     // The credentials in the URL, if any.
+
+  net::HttpClient http_;
+  NodeSet nodes_;
+  HedgePolicy hedge_policy_;
+  std::atomic<bool> is_discovery_started_ = false;
+
+  std::atomic<uint64_t> request_count_ = 0;
+  std::atomic<uint64_t> retry_count_ = 0;
+  std::atomic<uint64_t> hedge_count_ = 0;
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  std::atomic<uint64_t> received_bytes_ = 0;
 };
 
 }  // namespace weir::client

@@ -1,0 +1,245 @@
+// A fetch has three steps. The checkout's plan and slices, if they pay, deliver most blobs. Whatever
+// is still pending is then requested by id, so a plan is only an optimisation. Large blobs stream.
+
+#include "client/fetch/blob_fetch.h"
+
+#include <algorithm>
+
+#include "client/fetch/large_blob_fetch.h"
+#include "client/fetch/record_receiver.h"
+#include "client/fetch/workers.h"
+#include "util/text.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+// Enough to hide round trips on few cores. Past the maximum, file creation no longer scales.
+constexpr size_t kMinThreadCount = 8;
+constexpr size_t kMaxThreadCount = 16;
+// Fewer blobs are requested by id at once, which saves the plan's round trip.
+constexpr size_t kMinBlobsForPlan = 128;
+// A plan that has more than this many blobs for each requested one is not followed.
+constexpr uint64_t kMaxPlanExcessFactor = 2;
+constexpr size_t kMinBatchSize = 64;
+constexpr size_t kMaxBatchSize = 1024;
+constexpr size_t kMaxNamedMissingObjects = 5;
+
+bool is_absence(const Error& error) {
+  return error.get_code() == ErrorCode::not_found || error.get_code() == ErrorCode::expired;
+}
+
+class BlobFetch {
+ public:
+  // `store` may be null.
+  BlobFetch(Remote& remote, const ObjectStore* store, const BaseReader& read_base,
+            const BlobRequest& request, BlobConsumer& consumer, TransferProgress& progress)
+      : remote_(remote),
+        store_(store),
+        request_(request),
+        consumer_(consumer),
+        progress_(progress),
+        allows_deltas_(read_base != nullptr),
+        thread_count_(request.thread_count != 0
+                          ? request.thread_count
+                          : std::clamp(get_core_count(), kMinThreadCount, kMaxThreadCount)),
+        wanted_(request.blobs),
+        packs_(store ? std::make_unique<BlobPacks>(*store, request.blobs.size()) : nullptr),
+        receiver_(wanted_, packs_.get(), read_base, consumer, progress) {}
+
+  BlobFetchResult run() {
+    progress_.add_expected(TransferPhase::blobs, wanted_.get_distinct_count());
+    if (wanted_.get_distinct_count() >= kMinBlobsForPlan) {
+      remote_.discover_nodes();
+      if (request_.checkout) {
+        fetch_in_parallel(request_plan());
+      }
+    }
+    fetch_pending_by_id();
+    fetch_in_parallel({});
+    if (packs_) {
+      packs_->commit();
+    }
+    BlobFetchResult result = receiver_.get_totals();
+    result.missing = wanted_.take_missing();
+    return result;
+  }
+
+ private:
+  using Buffers = RecordReceiver::Buffers;
+
+  // Returns the slices to fetch, and settles the plan's large blobs.
+  std::vector<wire::CheckoutSlice> request_plan() {
+    wire::CheckoutRequest checkout = *request_.checkout;
+    checkout.allows_deltas &= allows_deltas_;
+    const Bytes body = checkout.encode();
+    wire::CheckoutPlan plan;
+    try {
+      plan = remote_.download_message<wire::CheckoutPlan>(
+          {.endpoint = std::string(wire::kCheckoutPlanEndpoint), .body = body});
+    } catch (const Error& error) {
+      // The cluster does not know the trees of a local commit, but may know their blobs.
+      if (!is_absence(error) && error.get_code() != ErrorCode::limit_exceeded) {
+        throw;
+      }
+    }
+    for (const wire::LargeBlob& blob : plan.large_blobs) {
+      if (const std::optional<size_t> index = wanted_.find_pending(blob.id)) {
+        wanted_.settle_as_large(*index, blob.size);
+      }
+    }
+    uint64_t planned_count = 0;
+    for (const wire::CheckoutSlice& slice : plan.slices) {
+      planned_count += slice.blob_count;
+    }
+    if (planned_count > kMaxPlanExcessFactor * request_.blobs.size()) {
+      return {};
+    }
+    return std::move(plan.slices);
+  }
+
+  // Fetches the large blobs that are known by now, which take longest, and then `slices`.
+  void fetch_in_parallel(const std::vector<wire::CheckoutSlice>& slices) {
+    const std::vector<WantedBlobs::LargeBlob> large_blobs = wanted_.take_large_blobs();
+    run_on_workers<Buffers>(large_blobs.size() + slices.size(), thread_count_,
+                            [&](size_t task, Buffers& buffers) {
+                              if (task < large_blobs.size()) {
+                                fetch_large(large_blobs[task]);
+                              } else {
+                                fetch_slice(slices[task - large_blobs.size()], buffers);
+                              }
+                            });
+  }
+
+  void fetch_slice(const wire::CheckoutSlice& slice, Buffers& buffers) {
+    const RemoteRequest request{
+        .endpoint = fmt::format("{}/{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key)),
+        .affinity = slice.affinity};
+    bool is_receiving = false;
+    try {
+      remote_.download(request, buffers.message, [&](ByteView message) {
+        is_receiving = true;
+        receiver_.receive(message, buffers);
+        is_receiving = false;
+      });
+    } catch (const Error& error) {
+      // A slice whose trees have expired leaves its blobs pending.
+      if (is_receiving || !is_absence(error)) {
+        throw;
+      }
+    }
+  }
+
+  void fetch_large(const WantedBlobs::LargeBlob& blob) {
+    const git::ObjectId& id = wanted_.get_blob(blob.index).id;
+    try {
+      fetch_large_blob(
+          remote_, store_, {.id = id, .size = blob.size},
+          [&] { return consumer_.open_stream(blob.index, blob.size); }, progress_);
+      receiver_.count_blob(blob.size);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::expired) {
+        throw;
+      }
+      wanted_.add_missing({.id = id, .is_expired = true});
+    }
+  }
+
+  void fetch_pending_by_id() {
+    const std::vector<size_t> pending = wanted_.list_pending();
+    const size_t batch_size =
+        std::clamp(pending.size() / thread_count_ + 1, kMinBatchSize, kMaxBatchSize);
+    const size_t batch_count = (pending.size() + batch_size - 1) / batch_size;
+    run_on_workers<Buffers>(batch_count, thread_count_, [&](size_t batch, Buffers& buffers) {
+      const size_t end = std::min(pending.size(), (batch + 1) * batch_size);
+      fetch_batch({pending.begin() + batch * batch_size, pending.begin() + end}, batch_count > 1,
+                  buffers);
+    });
+  }
+
+  // Each response settles the first blob or rejects its delta, so the loop ends.
+  void fetch_batch(std::vector<size_t> indexes, bool is_spread, Buffers& buffers) {
+    while (!indexes.empty()) {
+      const wire::ObjectsRequest objects = make_objects_request(indexes);
+      const Bytes body = objects.encode();
+      const wire::WantedObject& first = objects.objects.front();
+      RemoteRequest request{.endpoint = std::string(wire::kObjectsEndpoint), .body = body};
+      if (is_spread) {
+        request.affinity = compute_checksum(first.id.get_bytes());
+      }
+      remote_.download(request, buffers.message, [&](ByteView message) {
+        receiver_.receive(message, buffers);
+        if (wanted_.is_pending(indexes.front()) &&
+            !(first.base_id && wanted_.is_delta_rejected(indexes.front()))) {
+          throw Error(ErrorCode::corruption, "the response lacks the requested object {}",
+                      first.id);
+        }
+      });
+      std::erase_if(indexes, [&](size_t index) { return !wanted_.is_pending(index); });
+    }
+  }
+
+  wire::ObjectsRequest make_objects_request(const std::vector<size_t>& indexes) const {
+    wire::ObjectsRequest request{.algorithm = wanted_.get_blob(indexes.front()).id.get_algorithm()};
+    for (const size_t index : indexes) {
+      wire::WantedObject& object = request.objects.emplace_back(wanted_.get_blob(index));
+      if (object.base_id && (!allows_deltas_ || wanted_.is_delta_rejected(index) ||
+                             (store_ != nullptr && !store_->contains(*object.base_id)))) {
+        object.base_id.reset();
+      }
+    }
+    return request;
+  }
+
+  Remote& remote_;
+  const ObjectStore* const store_;
+  const BlobRequest& request_;
+  BlobConsumer& consumer_;
+  TransferProgress& progress_;
+  const bool allows_deltas_;
+  const size_t thread_count_;
+
+  WantedBlobs wanted_;
+  const std::unique_ptr<BlobPacks> packs_;
+  RecordReceiver receiver_;
+};
+
+}  // namespace
+
+BlobFetchResult fetch_blobs(Remote& remote, ObjectStore& store, const BlobRequest& request,
+                            BlobConsumer& consumer, TransferProgress& progress) {
+  const BaseReader read_base = [&](const git::ObjectId& id,
+                                   Bytes& buffer) -> std::optional<ByteView> {
+    std::optional<git::Object> object = store.contains(id) ? store.try_read(id) : std::nullopt;
+    if (!object) {
+      return std::nullopt;
+    }
+    buffer = std::move(object->data);
+    return buffer;
+  };
+  return BlobFetch(remote, &store, read_base, request, consumer, progress).run();
+}
+
+BlobFetchResult stream_blobs(Remote& remote, const BaseReader& read_base,
+                             const BlobRequest& request, BlobConsumer& consumer,
+                             TransferProgress& progress) {
+  return BlobFetch(remote, nullptr, read_base, request, consumer, progress).run();
+}
+
+void throw_if_missing(const std::vector<MissingObject>& missing) {
+  if (missing.empty()) {
+    return;
+  }
+  std::string message;
+  for (size_t index = 0; index < std::min(missing.size(), kMaxNamedMissingObjects); ++index) {
+    message += fmt::format("{}object {} {}", index == 0 ? "" : "; ", missing[index].id,
+                           missing[index].is_expired ? "has expired" : "is unknown to the server");
+  }
+  if (missing.size() > kMaxNamedMissingObjects) {
+    message += fmt::format("; {} more are missing", missing.size() - kMaxNamedMissingObjects);
+  }
+  const bool is_expired = std::ranges::any_of(missing, &MissingObject::is_expired);
+  throw Error(is_expired ? ErrorCode::expired : ErrorCode::not_found, "{}", message);
+}
+
+}  // namespace weir::client

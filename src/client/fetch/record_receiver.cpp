@@ -1,0 +1,196 @@
+#include "client/fetch/record_receiver.h"
+
+#include "client/fetch/verification.h"
+#include "git/delta.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+// Small enough that a run is still in the core's cache when it is written.
+constexpr size_t kRunTargetBytes = 512 * kKibibyte;
+
+// Inflates the entry at the start of `data` into `buffer`, which only grows. Returns the inflated
+// bytes and the entry's length.
+std::pair<ByteView, size_t> inflate_entry(ByteView data, const git::EntryHeader& header,
+                                          Bytes& buffer) {
+  if (header.inflated_size > wire::kMaxResponseBytes) {
+    throw Error(ErrorCode::invalid_input, "an entry declares {} bytes", header.inflated_size);
+  }
+  if (buffer.size() < header.inflated_size) {
+    buffer.resize(header.inflated_size);
+  }
+  const size_t stream_size =
+      git::inflate_into(data.substr(header.encoded_size), {buffer.data(), header.inflated_size});
+  return {{buffer.data(), header.inflated_size}, header.encoded_size + stream_size};
+}
+
+ByteView inflate_record(const wire::Record& record, const git::EntryHeader& header, Bytes& buffer) {
+  const auto [inflated, entry_size] =
+      parse_received([&] { return inflate_entry(record.entry, header, buffer); });
+  if (entry_size != record.entry.size()) {
+    throw Error(ErrorCode::corruption, "received bytes after the end of object {}", record.id);
+  }
+  return inflated;
+}
+
+}  // namespace
+
+void RecordReceiver::receive(ByteView message, Buffers& buffers) {
+  progress_.add_received(TransferPhase::blobs, 0, message.size());
+  const auto flush = [&] {
+    if (packs_ != nullptr) {
+      packs_->append_blobs(buffers.run);
+    }
+  };
+  try {
+    wire::RecordReader reader(message);
+    while (const std::optional<wire::Record> record = reader.read_next()) {
+      receive_record(*record, buffers);
+      if (buffers.run.data.size() >= kRunTargetBytes) {
+        flush();
+      }
+    }
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::corruption) {
+      flush();
+    }
+    throw;
+  }
+  flush();
+}
+
+void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers) {
+  const std::optional<size_t> index = wanted_.find_pending(record.id);
+  if (!index) {
+    return;
+  }
+  if (record.kind == wire::RecordKind::large_blob) {
+    wanted_.settle_as_large(*index, record.size);
+    return;
+  }
+  if (record.kind != wire::RecordKind::entry) {
+    wanted_.settle_as_missing(*index, record.kind == wire::RecordKind::expired);
+    return;
+  }
+  const git::EntryHeader header = parse_received(
+      [&] { return git::parse_entry_header(record.id.get_algorithm(), record.entry); });
+  if (header.type == git::EntryType::offset_delta) {
+    throw Error(ErrorCode::corruption, "received object {} as an OFS_DELTA", record.id);
+  }
+  if (header.is_delta()) {
+    receive_delta(*index, record, header, buffers);
+  } else {
+    receive_whole(*index, record, header, buffers);
+  }
+}
+
+void RecordReceiver::receive_whole(size_t index, const wire::Record& record,
+                                   const git::EntryHeader& header, Buffers& buffers) {
+  const ByteView content = inflate_record(record, header, buffers.inflated);
+  const git::ObjectType type = header.get_object_type();
+  if (git::hash_object(record.id.get_algorithm(), type, content) != record.id) {
+    throw Error(ErrorCode::corruption, "the bytes received for object {} do not match its id",
+                record.id);
+  }
+  if (!wanted_.try_settle(index)) {
+    return;
+  }
+  if (packs_ != nullptr && type == git::ObjectType::blob) {
+    const uint64_t offset = buffers.run.data.size();
+    buffers.run.data.append(record.entry);
+    buffers.run.finish_entry(record.id, offset);
+  } else if (packs_ != nullptr) {
+    packs_->append_history_entry(record.id, record.entry);
+  }
+  deliver(index, content);
+}
+
+void RecordReceiver::receive_delta(size_t index, const wire::Record& record,
+                                   const git::EntryHeader& header, Buffers& buffers) {
+  const ByteView delta = inflate_record(record, header, buffers.inflated);
+  std::optional<Base> base;
+  Bytes content;
+  try {
+    base = read_base(header.base_id, buffers.base);
+    if (base) {
+      content = git::apply_delta(base->content, delta);
+    }
+  } catch (const Error&) {
+    base.reset();
+  }
+  if (!base ||
+      git::hash_object(record.id.get_algorithm(), git::ObjectType::blob, content) != record.id) {
+    wanted_.reject_delta(index);
+    return;
+  }
+  if (!wanted_.try_settle(index)) {
+    return;
+  }
+  if (packs_ != nullptr) {
+    store_delta(record, header, *base, content, buffers.run);
+  }
+  ++delta_count_;
+  deliver(index, content);
+}
+
+std::optional<RecordReceiver::Base> RecordReceiver::read_base(const git::ObjectId& id,
+                                                              Bytes& buffer) const {
+  if (const std::optional<ByteView> data = packs_ ? packs_->find_whole_entry(id) : std::nullopt) {
+    const auto [content, entry_size] =
+        inflate_entry(*data, git::parse_entry_header(id.get_algorithm(), *data), buffer);
+    return Base{.content = content, .entry = data->substr(0, entry_size)};
+  }
+  if (const std::optional<ByteView> content = read_base_ ? read_base_(id, buffer) : std::nullopt) {
+    return Base{.content = *content};
+  }
+  return std::nullopt;
+}
+
+// Copying the base's entry and the delta takes about the disk space of compressing the blob, and
+// almost none of the time (journal/client-delta-storage.md). A base that is itself a delta is not
+// copied, so no chain grows longer than one.
+void RecordReceiver::store_delta(const wire::Record& record, git::EntryHeader header,
+                                 const Base& base, ByteView content, EntryRun& run) {
+  uint64_t offset = run.data.size();
+  if (base.entry.empty() || wanted_.contains(header.base_id) ||
+      !packs_->try_claim_base(header.base_id)) {
+    git::append_object_entry(run.data, git::ObjectType::blob, content, git::kFastCompression);
+    run.finish_entry(record.id, offset);
+    return;
+  }
+  run.data.append(base.entry);
+  run.finish_entry(header.base_id, offset);
+
+  offset = run.data.size();
+  header.type = git::EntryType::offset_delta;
+  header.base_distance = base.entry.size();
+  git::append_entry_header(run.data, header);
+  run.data.append(record.entry.substr(header.encoded_size));
+  run.finish_entry(record.id, offset);
+}
+
+void RecordReceiver::deliver(size_t index, ByteView content) {
+  try {
+    consumer_.consume(index, content);
+  } catch (const Error& error) {
+    // The blob is settled, so a retry would skip it: the error must not look like a node's fault.
+    if (error.get_code() == ErrorCode::corruption || error.get_code() == ErrorCode::unavailable) {
+      throw Error(ErrorCode::io_failure, "{}", error.what());
+    }
+    throw;
+  }
+  count_blob(content.size());
+}
+
+void RecordReceiver::count_blob(uint64_t size) {
+  ++blob_count_;
+  content_bytes_ += size;
+  progress_.add_received(TransferPhase::blobs, 1, 0);
+}
+
+BlobFetchResult RecordReceiver::get_totals() const {
+  return {.blob_count = blob_count_, .delta_count = delta_count_, .content_bytes = content_bytes_};
+}
+
+}  // namespace weir::client

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "client/fetch/blob_packs.h"
+#include "client/fetch/wanted_blobs.h"
+
+namespace weir::client {
+
+// Turns records into verified objects, with one inflate and one hash each, and passes them to the
+// packs and to the consumer. Thread-safe, with one Buffers for each thread.
+class RecordReceiver {
+ public:
+  struct Buffers {
+    Bytes message;
+    Bytes inflated;
+    Bytes base;
+    EntryRun run;
+  };
+
+  // The arguments must outlive the receiver. `packs` may be null, and `read_base` may be empty.
+  RecordReceiver(WantedBlobs& wanted, BlobPacks* packs, const BaseReader& read_base,
+                 BlobConsumer& consumer, TransferProgress& progress)
+      : wanted_(wanted),
+        packs_(packs),
+        read_base_(read_base),
+        consumer_(consumer),
+        progress_(progress) {}
+
+  // Settles the pending blobs that `message` answers and ignores its other records. Throws
+  // corruption for wrong bytes; the records before them stay settled. A delta that cannot be used is
+  // only rejected, since the fault may be in the local base.
+  void receive(ByteView message, Buffers& buffers);
+
+  // Counts a blob that was delivered by other means.
+  void count_blob(uint64_t size);
+  // Leaves `missing` empty.
+  BlobFetchResult get_totals() const;
+
+ private:
+  struct Base {
+    ByteView content;
+    ByteView entry;  // Empty unless the store has the base as a whole pack entry.
+  };
+
+  void receive_record(const wire::Record& record, Buffers& buffers);
+  void receive_whole(size_t index, const wire::Record& record, const git::EntryHeader& header,
+                     Buffers& buffers);
+  void receive_delta(size_t index, const wire::Record& record, const git::EntryHeader& header,
+                     Buffers& buffers);
+  std::optional<Base> read_base(const git::ObjectId& id, Bytes& buffer) const;
+  void store_delta(const wire::Record& record, git::EntryHeader header, const Base& base,
+                   ByteView content, EntryRun& run);
+  void deliver(size_t index, ByteView content);
+
+  WantedBlobs& wanted_;
+  BlobPacks* const packs_;
+  const BaseReader& read_base_;
+  BlobConsumer& consumer_;
+  TransferProgress& progress_;
+
+  std::atomic<uint64_t> blob_count_ = 0;
+  std::atomic<uint64_t> delta_count_ = 0;
+  std::atomic<uint64_t> content_bytes_ = 0;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,69 @@
+#include "client/fetch/wanted_blobs.h"
+
+#include <algorithm>
+
+namespace weir::client {
+
+WantedBlobs::WantedBlobs(const std::vector<WantedBlob>& blobs)
+    : blobs_(blobs), states_(blobs.size()) {
+  indexes_.reserve(blobs.size());
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    if (!indexes_.try_emplace(blobs[index].id, index).second) {
+      states_[index] = State::settled;
+    }
+  }
+}
+
+std::optional<size_t> WantedBlobs::find_pending(const git::ObjectId& id) const {
+  const auto position = indexes_.find(id);
+  if (position == indexes_.end() || !is_pending(position->second)) {
+    return std::nullopt;
+  }
+  return position->second;
+}
+
+std::vector<size_t> WantedBlobs::list_pending() const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < states_.size(); ++index) {
+    if (is_pending(index)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+void WantedBlobs::settle_as_missing(size_t index, bool is_expired) {
+  if (try_settle(index)) {
+    add_missing({.id = blobs_[index].id, .is_expired = is_expired});
+  }
+}
+
+void WantedBlobs::settle_as_large(size_t index, uint64_t size) {
+  if (try_settle(index)) {
+    const std::scoped_lock lock(mutex_);
+    large_blobs_.push_back({.index = index, .size = size});
+  }
+}
+
+void WantedBlobs::reject_delta(size_t index) {
+  State expected = State::pending;
+  states_[index].compare_exchange_strong(expected, State::delta_rejected);
+}
+
+std::vector<WantedBlobs::LargeBlob> WantedBlobs::take_large_blobs() {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::sort(large_blobs_, std::greater(), &LargeBlob::size);
+  return std::exchange(large_blobs_, {});
+}
+
+void WantedBlobs::add_missing(const MissingObject& object) {
+  const std::scoped_lock lock(mutex_);
+  missing_.push_back(object);
+}
+
+std::vector<MissingObject> WantedBlobs::take_missing() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(missing_, {});
+}
+
+}  // namespace weir::client

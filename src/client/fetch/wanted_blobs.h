@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "client/fetch/blob_fetch.h"
+
+namespace weir::client {
+
+// What has become of each distinct blob of a request. A blob is pending until one thread settles
+// it, so retried and overlapping responses deliver it once. Thread-safe.
+class WantedBlobs {
+ public:
+  struct LargeBlob {
+    size_t index;
+    uint64_t size;
+  };
+
+  // `blobs` must outlive this object. An index is the first position of an id in `blobs`.
+  explicit WantedBlobs(const std::vector<WantedBlob>& blobs);
+
+  size_t get_distinct_count() const { return indexes_.size(); }
+  const WantedBlob& get_blob(size_t index) const { return blobs_[index]; }
+  bool contains(const git::ObjectId& id) const { return indexes_.contains(id); }
+
+  bool is_pending(size_t index) const { return states_[index] != State::settled; }
+  std::optional<size_t> find_pending(const git::ObjectId& id) const;
+  std::vector<size_t> list_pending() const;
+
+  // Returns false if the blob was settled already.
+  bool try_settle(size_t index) { return states_[index].exchange(State::settled) != State::settled; }
+  void settle_as_missing(size_t index, bool is_expired);
+  // Leaves the blob to be streamed by the caller of take_large_blobs().
+  void settle_as_large(size_t index, uint64_t size);
+
+  // Records that a delta for the blob could not be used, so that it is requested whole.
+  void reject_delta(size_t index);
+  bool is_delta_rejected(size_t index) const { return states_[index] == State::delta_rejected; }
+
+  // Largest first.
+  std::vector<LargeBlob> take_large_blobs();
+  void add_missing(const MissingObject& object);
+  std::vector<MissingObject> take_missing();
+
+ private:
+  enum class State : uint8_t { pending, delta_rejected, settled };
+
+  const std::vector<WantedBlob>& blobs_;
+  absl::flat_hash_map<git::ObjectId, size_t> indexes_;
+  std::vector<std::atomic<State>> states_;  // A repeated id is settled from the start.
+
+  std::mutex mutex_;
+  std::vector<LargeBlob> large_blobs_;
+  std::vector<MissingObject> missing_;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/transport/remote.h"
+
+namespace weir::client {
+
+// One request to one node, and the source of its response body. It releases the node when it is
+// destroyed. Other threads may call cancel(), get_node() and the time accessors.
+class Remote::Attempt final : public Source {
+ public:
+  // `node` was acquired from the remote's NodeSet.
+  Attempt(Remote& remote, NodeIndex node) : remote_(remote), node_(node) {}
+  Attempt(Attempt&&) = delete;
+  ~Attempt() override { remote_.nodes_.release(node_); }
+
+  // Sends the request and waits for the response header. Throws the node's error, if any.
+  void open(const RemoteRequest& request, Milliseconds stall_timeout);
+  size_t read(MutableByteView buffer) override;
+  // Replaces `buffer` with the body, reusing its capacity.
+  void read_body(Bytes& buffer);
+
+  // Makes open() and read() throw unavailable.
+  void cancel() { stop_source_.request_stop(); }
+
+  NodeIndex get_node() const { return node_; }
+  Clock::time_point get_start_time() const { return start_time_; }
+  Clock::time_point get_last_progress_time() const { return last_progress_time_; }
+  // False if the node did not accept the connection.
+  bool is_reachable() const { return is_reachable_; }
+  // Whether the node refused the request. Otherwise an error arose on the way or in the client.
+  bool is_refused() const { return is_refused_; }
+
+ private:
+  Remote& remote_;
+  const NodeIndex node_;
+  const Clock::time_point start_time_ = Clock::now();
+  std::atomic<Clock::time_point> last_progress_time_ = start_time_;
+  std::stop_source stop_source_;
+  net::ClientRequest request_;
+  std::unique_ptr<net::ResponseStream> response_;
+  bool is_reachable_ = false;
+  bool is_refused_ = false;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,120 @@
+#include "client/transport/node_set.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "util/bytes.h"
+
+namespace weir::client {
+namespace {
+
+// A node takes requests by affinity until it has twice the mean in flight, plus this many.
+constexpr size_t kInFlightSlack = 2;
+
+}  // namespace
+
+void NodeSet::add_nodes(const std::vector<std::string>& urls) {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& url : urls) {
+    if (std::ranges::find(nodes_, url, &Node::url) == nodes_.end()) {
+      nodes_.push_back({.url = url});
+    }
+  }
+}
+
+std::vector<std::string> NodeSet::get_urls() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> urls;
+  urls.reserve(nodes_.size());
+  for (const Node& node : nodes_) {
+    urls.push_back(node.url);
+  }
+  return urls;
+}
+
+std::string NodeSet::get_url(NodeIndex node) const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_[node].url;
+}
+
+size_t NodeSet::get_count() const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_.size();
+}
+
+void NodeSet::set_near_nodes(const std::vector<NodeIndex>& near_nodes) {
+  const std::scoped_lock lock(mutex_);
+  for (Node& node : nodes_) {
+    node.is_far = true;
+  }
+  for (const NodeIndex node : near_nodes) {
+    nodes_[node].is_far = false;
+  }
+}
+
+std::optional<NodeIndex> NodeSet::acquire(std::optional<uint64_t> affinity,
+                                          const std::vector<NodeIndex>& excluded) {
+  const std::scoped_lock lock(mutex_);
+  const std::vector<NodeIndex> candidates = list_best_nodes(excluded);
+  if (candidates.empty()) {
+    return std::nullopt;
+  }
+  const NodeIndex node = affinity ? select_by_affinity(*affinity, candidates) : candidates.front();
+  ++nodes_[node].in_flight_count;
+  return node;
+}
+
+void NodeSet::release(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  --nodes_[node].in_flight_count;
+}
+
+void NodeSet::mark_unhealthy(NodeIndex node, Clock::duration duration) {
+  const std::scoped_lock lock(mutex_);
+  nodes_[node].unhealthy_until =
+      std::max(nodes_[node].unhealthy_until, get_deadline_after(duration));
+}
+
+bool NodeSet::is_healthy(NodeIndex node) const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_[node].unhealthy_until <= Clock::now();
+}
+
+bool NodeSet::has_healthy_node() const {
+  const std::scoped_lock lock(mutex_);
+  const auto now = Clock::now();
+  return std::ranges::any_of(nodes_, [&](const Node& node) { return node.unhealthy_until <= now; });
+}
+
+std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& excluded) const {
+  const auto now = Clock::now();
+  std::vector<NodeIndex> best_nodes;
+  int best_rank = std::numeric_limits<int>::max();
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+    const int rank = (nodes_[index].unhealthy_until > now ? 2 : 0) + (nodes_[index].is_far ? 1 : 0);
+    if (rank > best_rank || std::ranges::find(excluded, index) != excluded.end()) {
+      continue;
+    }
+    if (rank < best_rank) {
+      best_nodes.clear();
+      best_rank = rank;
+    }
+    best_nodes.push_back(index);
+  }
+  return best_nodes;
+}
+
+NodeIndex NodeSet::select_by_affinity(uint64_t affinity,
+                                      const std::vector<NodeIndex>& candidates) const {
+  size_t total_in_flight = 0;
+  for (const NodeIndex index : candidates) {
+    total_in_flight += nodes_[index].in_flight_count;
+  }
+  const size_t max_in_flight = 2 * total_in_flight / candidates.size() + kInFlightSlack;
+  return std::ranges::max(candidates, {}, [&](NodeIndex index) {
+    const Node& node = nodes_[index];
+    return std::pair(node.in_flight_count < max_in_flight, compute_checksum(node.url, affinity));
+  });
+}
+
+}  // namespace weir::client

@@ -1,0 +1,57 @@
+// Chooses the node for each request from what this client has observed. It does no I/O.
+
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "util/clock.h"
+
+namespace weir::client {
+
+// A position in a NodeSet. Nodes are never removed, so it stays valid.
+using NodeIndex = size_t;
+
+// Nodes rank by health, then by distance. Among the best, a request with an affinity goes to the
+// node that rendezvous hashing gives it, unless that node has more than its share of this client's
+// requests in flight: a slow node collects them, so work moves to idle nodes. Thread-safe.
+class NodeSet {
+ public:
+  // Adds the URLs that are new.
+  void add_nodes(const std::vector<std::string>& urls);
+  std::vector<std::string> get_urls() const;
+  std::string get_url(NodeIndex node) const;
+  size_t get_count() const;
+
+  // Marks every other node as far. A far node is used only while no near one is healthy.
+  void set_near_nodes(const std::vector<NodeIndex>& near_nodes);
+
+  // Returns the best node that is not in `excluded`, and counts a request in flight on it until
+  // release(). Without an affinity, it is the first of the best nodes, which reuses one connection.
+  std::optional<NodeIndex> acquire(std::optional<uint64_t> affinity,
+                                   const std::vector<NodeIndex>& excluded);
+  void release(NodeIndex node);
+
+  // A node that failed is unhealthy for `duration`.
+  void mark_unhealthy(NodeIndex node, Clock::duration duration);
+  bool is_healthy(NodeIndex node) const;
+  bool has_healthy_node() const;
+
+ private:
+  struct Node {
+    std::string url;
+    bool is_far = false;
+    size_t in_flight_count = 0;
+    Deadline unhealthy_until;
+  };
+
+  std::vector<NodeIndex> list_best_nodes(const std::vector<NodeIndex>& excluded) const;
+  NodeIndex select_by_affinity(uint64_t affinity, const std::vector<NodeIndex>& candidates) const;
+
+  mutable std::mutex mutex_;
+  std::vector<Node> nodes_;
+};
+
+}  // namespace weir::client

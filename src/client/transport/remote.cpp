@@ -1,0 +1,221 @@
+#include "client/transport/remote.h"
+
+#include <thread>
+
+#include "client/transport/attempt.h"
+#include "client/transport/node_file.h"
+#include "client/transport/proximity.h"
+#include "client/transport/retry_policy.h"
+#include "net/address.h"
+#include "util/text.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+// A download is hedged long before its timeout. A stream is not, so it fails over sooner.
+constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
+constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
+constexpr Milliseconds kHedgeTokenPollInterval{250};
+
+constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
+constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
+
+// Whether `error`, which ended `attempt`, is the node's or the network's fault and may pass.
+bool is_retryable(const Error& error, bool is_refused) {
+  if (is_refused) {
+    return RetryPolicy::is_transient(error.get_code());
+  }
+  return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::corruption;
+}
+
+Milliseconds get_penalty(const Error& error) {
+  return error.get_code() == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty;
+}
+
+}  // namespace
+
+Remote::Remote(std::string url, RemoteOptions options)
+    : url_(std::move(url)), options_(std::move(options)), http_(options_.http) {
+  const net::Url parsed = net::Url::parse(url_);
+  if (parsed.path.empty()) {
+    throw Error(ErrorCode::invalid_input, "the URL {} names no repository; expected {}/NAME.git",
+                parsed.get_origin(), parsed.get_origin());
+  }
+  scheme_ = parsed.scheme;
+  path_prefix_ = fmt::format("{}{}{}", parsed.path, parsed.path.ends_with(".git") ? "" : ".git",
+                             wire::kPathPrefix);
+  if (!parsed.user.empty() || !parsed.password.empty()) {
+    headers_.set("Authorization", "Basic " + encode_base64(parsed.user + ":" + parsed.password));
+  }
+  nodes_.add_nodes({parsed.get_origin()});
+  if (options_.uses_other_nodes && !options_.node_file.empty()) {
+    add_nodes(read_node_file(options_.node_file, parsed.get_origin()));
+  }
+}
+
+wire::RefList Remote::list_refs(const wire::RefsRequest& request) {
+  if (!options_.node_file.empty()) {
+    discover_nodes();
+  }
+  const Bytes body = request.encode();
+  return download_message<wire::RefList>(
+      {.endpoint = std::string(wire::kRefsEndpoint), .body = body});
+}
+
+void Remote::discover_nodes() {
+  if (options_.uses_other_nodes && !is_discovery_started_.exchange(true)) {
+    update_nodes();
+  }
+}
+
+void Remote::update_nodes() {
+  const auto list = download_message<wire::NodeList>({std::string(wire::kNodesEndpoint)});
+  add_nodes(list.urls);
+  if (!options_.node_file.empty() && !list.urls.empty()) {
+    write_node_file(options_.node_file, nodes_.get_url(0), list.urls);
+  }
+  if (nodes_.get_count() > 1) {
+    nodes_.set_near_nodes(find_near_nodes(nodes_.get_urls()));
+  }
+}
+
+// Requests carry credentials, so a node with another scheme, which may lack TLS, is not used.
+void Remote::add_nodes(const std::vector<std::string>& urls) {
+  for (const std::string& url : urls) {
+    try {
+      const net::Url parsed = net::Url::parse(url);
+      if (parsed.scheme == scheme_) {
+        nodes_.add_nodes({parsed.get_origin()});
+      }
+    } catch (const Error&) {
+      continue;  // One malformed URL does not spoil the others.
+    }
+  }
+}
+
+void Remote::download(const RemoteRequest& request, Bytes& buffer,
+                      absl::FunctionRef<void(ByteView)> accept) {
+  run_with_retries(request, [&](Attempt& attempt) {
+    receive_hedged(request, attempt, buffer);
+    if (request.affinity) {
+      hedge_policy_.record_slice(Clock::now() - attempt.get_start_time());
+    }
+    accept(buffer);
+  });
+}
+
+void Remote::stream(const RemoteRequest& request, absl::FunctionRef<void(Source&)> read) {
+  run_with_retries(request, [&](Attempt& attempt) {
+    attempt.open(request, kStreamStallTimeout);
+    read(attempt);
+  });
+}
+
+void Remote::avoid_preferred_node() {
+  const NodeIndex node = *nodes_.acquire(std::nullopt, {});
+  nodes_.release(node);
+  nodes_.mark_unhealthy(node, kFailurePenalty);
+}
+
+void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run) {
+  RetryPolicy policy(options_.retry_timeout);
+  while (true) {
+    const std::optional<NodeIndex> node =
+        nodes_.acquire(request.affinity, policy.get_failed_nodes());
+    if (!node) {
+      std::this_thread::sleep_for(policy.finish_round());
+      continue;
+    }
+    Attempt attempt(*this, *node);
+    try {
+      run(attempt);
+      return;
+    } catch (const Error& error) {
+      if (!is_retryable(error, attempt.is_refused())) {
+        throw;
+      }
+      nodes_.mark_unhealthy(*node, get_penalty(error));
+      policy.record_failure(*node, error, attempt.is_reachable());
+      ++retry_count_;
+    }
+  }
+}
+
+void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer) {
+  std::optional<Bytes> hedge_body;
+  std::jthread hedge;
+  if (nodes_.get_count() > 1) {
+    hedge = std::jthread([&](const std::stop_token& stop_token) {
+      hedge_body = run_hedge(request, primary, stop_token);
+      if (hedge_body) {
+        nodes_.mark_unhealthy(primary.get_node(), kFailurePenalty);
+        primary.cancel();
+      }
+    });
+  }
+  try {
+    primary.open(request, kDownloadStallTimeout);
+    primary.read_body(buffer);
+  } catch (const Error&) {
+    hedge = {};  // Stops and joins the thread.
+    if (!hedge_body) {
+      throw;
+    }
+    buffer = std::move(*hedge_body);
+  }
+}
+
+// Returns the body from another node, or nullopt when it is stopped or has tried every node.
+std::optional<Bytes> Remote::run_hedge(const RemoteRequest& request, const Attempt& primary,
+                                       const std::stop_token& stop_token) {
+  bool has_token = false;
+  while (!has_token) {
+    const Clock::duration delay =
+        hedge_policy_.get_due_time(primary.get_start_time(), primary.get_last_progress_time(),
+                                   request.affinity.has_value()) -
+        Clock::now();
+    const bool is_due = delay <= Clock::duration::zero();
+    // Leaving a node that is known to be failing adds no load to a busy cluster.
+    if (is_due && !nodes_.is_healthy(primary.get_node()) && nodes_.has_healthy_node()) {
+      break;
+    }
+    has_token = is_due && hedge_policy_.try_take_token();
+    if (!has_token && !sleep_unless_stopped(stop_token, is_due ? kHedgeTokenPollInterval : delay)) {
+      return std::nullopt;
+    }
+  }
+
+  std::vector<NodeIndex> tried_nodes = {primary.get_node()};
+  while (const std::optional<NodeIndex> node = nodes_.acquire(request.affinity, tried_nodes)) {
+    tried_nodes.push_back(*node);
+    ++hedge_count_;
+    Attempt attempt(*this, *node);
+    const std::stop_callback cancellation(stop_token, [&] { attempt.cancel(); });
+    try {
+      Bytes body;
+      attempt.open(request, kStreamStallTimeout);
+      attempt.read_body(body);
+      if (has_token) {
+        hedge_policy_.return_token();
+      }
+      return body;
+    } catch (const Error& error) {
+      if (stop_token.stop_requested() || !is_retryable(error, attempt.is_refused())) {
+        break;
+      }
+      nodes_.mark_unhealthy(*node, get_penalty(error));
+    }
+  }
+  return std::nullopt;
+}
+
+RemoteStatistics Remote::get_statistics() const {
+  return {.request_count = request_count_,
+          .retry_count = retry_count_,
+          .hedge_count = hedge_count_,
+          .sent_bytes = sent_bytes_,
+          .received_bytes = received_bytes_};
+}
+
+}  // namespace weir::client

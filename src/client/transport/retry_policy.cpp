@@ -1,0 +1,52 @@
+#include "client/transport/retry_policy.h"
+
+#include <algorithm>
+
+namespace weir::client {
+namespace {
+
+constexpr int kMaxFutileRounds = 4;
+constexpr Milliseconds kMaxRetryAfter = std::chrono::seconds(60);
+
+bool is_busy(ErrorCode code) {
+  return code == ErrorCode::overloaded || code == ErrorCode::unavailable;
+}
+
+}  // namespace
+
+bool RetryPolicy::is_transient(ErrorCode code) {
+  return is_busy(code) || code == ErrorCode::corruption || code == ErrorCode::io_failure ||
+         code == ErrorCode::internal;
+}
+
+void RetryPolicy::record_failure(NodeIndex node, const Error& error, bool is_reachable) {
+  failed_nodes_.push_back(node);
+  if (is_reachable || !has_reachable_node_) {
+    error_ = error;
+  }
+  has_reachable_node_ |= is_reachable;
+  has_busy_node_ |= is_reachable && is_busy(error.get_code());
+  retry_after_ = std::max<Milliseconds>(retry_after_, error.get_retry_after());
+  if (!deadline_) {
+    deadline_ = get_deadline_after(timeout_);
+  }
+}
+
+Milliseconds RetryPolicy::finish_round() {
+  futile_round_count_ = has_busy_node_ ? 0 : futile_round_count_ + 1;
+  if (futile_round_count_ >= kMaxFutileRounds || Clock::now() >= *deadline_) {
+    if (has_reachable_node_) {
+      throw Error(*error_);
+    }
+    throw Error(ErrorCode::unavailable, "no node is reachable ({} tried): {}", failed_nodes_.size(),
+                error_->what());
+  }
+  const Milliseconds delay = std::min(retry_after_, kMaxRetryAfter) + backoff_.get_next_delay();
+  failed_nodes_.clear();
+  has_reachable_node_ = false;
+  has_busy_node_ = false;
+  retry_after_ = {};
+  return delay;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,68 @@
+// Requests for objects by id, and the records that answer them and fill checkout slices.
+
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "git/object_id.h"
+#include "util/codec.h"
+
+namespace weir::wire {
+
+struct WantedObject {
+  git::ObjectId id;
+  // A similar blob that the client holds, usually the previous version at the same path.
+  std::optional<git::ObjectId> base_id;
+
+  bool operator==(const WantedObject&) const = default;
+};
+
+// The response has a record for each of the first objects, at least one, until it reaches the
+// server's size target. The client asks again for the rest.
+struct ObjectsRequest {
+  git::HashAlgorithm algorithm = git::HashAlgorithm::sha1;
+  std::vector<WantedObject> objects;  // At most kMaxObjectsPerRequest.
+
+  Bytes encode() const;
+  static ObjectsRequest decode(ByteView message);
+  bool operator==(const ObjectsRequest&) const = default;
+};
+
+// The values are sent.
+enum class RecordKind : uint8_t {
+  entry = 0,
+  large_blob = 1,  // The content streams from kBlobEndpoint.
+  expired = 2,
+  unknown = 3,
+};
+
+struct Record {
+  RecordKind kind = RecordKind::entry;
+  git::ObjectId id;
+  ByteView entry;     // For `entry`: a Git pack entry that is a whole object or a REF_DELTA.
+  uint64_t size = 0;  // For `large_blob`.
+
+  bool operator==(const Record&) const = default;
+};
+
+// A message is this header, then any number of records.
+Bytes encode_records_header(git::HashAlgorithm algorithm);
+void append_record(Bytes& message, const Record& record);
+// Appends the part of an `entry` record that precedes its `entry_size` bytes.
+void append_entry_record_prefix(Bytes& message, const git::ObjectId& id, uint64_t entry_size);
+
+// The message must outlive the reader and its records. Malformed input throws corruption.
+class RecordReader {
+ public:
+  explicit RecordReader(ByteView message);
+
+  // Returns nullopt at the end.
+  std::optional<Record> read_next();
+
+ private:
+  Decoder decoder_;
+  git::HashAlgorithm algorithm_;
+};
+
+}  // namespace weir::wire
