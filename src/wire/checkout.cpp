@@ -43,6 +43,7 @@ Bytes CheckoutPlan::encode() const {
     encoder.write_varint(slice.content_bytes);
   });
   write_large_blobs(encoder, large_blobs);
+  append_checksum(message);
   return message;
 }
 
@@ -56,7 +57,7 @@ CheckoutPlan CheckoutPlan::decode(ByteView message) {
                          .content_bytes = decoder.read_varint()};
   });
   plan.large_blobs = read_large_blobs(decoder, plan.algorithm);
-  decoder.expect_end();
+  expect_checksum(decoder, message);
   return plan;
 }
 

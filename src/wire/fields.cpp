@@ -18,6 +18,18 @@ git::HashAlgorithm read_header(Decoder& decoder) {
   return algorithm;
 }
 
+void append_checksum(Bytes& message) {
+  Encoder(message).write_fixed(compute_checksum(message));
+}
+
+void expect_checksum(Decoder& decoder, ByteView message) {
+  message.remove_suffix(decoder.get_remaining().size());
+  if (decoder.read_fixed<uint64_t>() != compute_checksum(message)) {
+    decoder.fail("the checksum does not match");
+  }
+  decoder.expect_end();
+}
+
 git::ObjectId read_id(Decoder& decoder, git::HashAlgorithm algorithm) {
   return {algorithm, decoder.read_raw(git::get_hash_size(algorithm)).data()};
 }

@@ -14,6 +14,11 @@ namespace weir::wire {
 void write_header(Encoder& encoder, git::HashAlgorithm algorithm);
 git::HashAlgorithm read_header(Decoder& decoder);
 
+// No object id vouches for a ref list or a plan, so these end with a checksum of the whole message.
+void append_checksum(Bytes& message);
+// Reads the checksum that ends `message`, which is the decoder's whole input.
+void expect_checksum(Decoder& decoder, ByteView message);
+
 git::ObjectId read_id(Decoder& decoder, git::HashAlgorithm algorithm);
 
 void write_optional_id(Encoder& encoder, const std::optional<git::ObjectId>& id);

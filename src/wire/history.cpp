@@ -35,6 +35,7 @@ Bytes HistoryPlan::encode() const {
     write_flag(encoder, slice.holds_blobs);
   });
   write_large_blobs(encoder, large_blobs);
+  append_checksum(message);
   return message;
 }
 
@@ -45,10 +46,10 @@ HistoryPlan HistoryPlan::decode(ByteView message) {
     return HistorySlice{.key = Bytes(decoder.read_string()),
                         .object_count = decoder.read_varint(),
                         .estimated_bytes = decoder.read_varint(),
- .holds_blobs = read_flag(decoder)};
+                        .holds_blobs = read_flag(decoder)};
   });
   plan.large_blobs = read_large_blobs(decoder, plan.algorithm);
-  decoder.expect_end();
+  expect_checksum(decoder, message);
   return plan;
 }
 

@@ -4,6 +4,14 @@
 #include "wire/protocol.h"
 
 namespace weir::wire {
+namespace {
+
+// An entry is checked against its id. The other kinds of record carry this checksum instead.
+uint64_t compute_status_checksum(const Record& record) {
+  return compute_checksum(record.id.get_bytes(), record.size * 4 + static_cast<int>(record.kind));
+}
+
+}  // namespace
 
 Bytes ObjectsRequest::encode() const {
   Bytes message;
@@ -40,24 +48,15 @@ Bytes encode_records_header(git::HashAlgorithm algorithm) {
 }
 
 void append_record(Bytes& message, const Record& record) {
-  if (record.kind == RecordKind::entry) {
-    append_entry_record_prefix(message, record.id, record.entry.size());
-    message.append(record.entry);
-    return;
-  }
   Encoder encoder(message);
   encoder.write_fixed(static_cast<uint8_t>(record.kind));
   encoder.write_raw(record.id.get_bytes());
-  if (record.kind == RecordKind::large_blob) {
-    encoder.write_varint(record.size);
+  if (record.kind == RecordKind::entry) {
+    encoder.write_string(record.entry);
+    return;
   }
-}
-
-void append_entry_record_prefix(Bytes& message, const git::ObjectId& id, uint64_t entry_size) {
-  Encoder encoder(message);
-  encoder.write_fixed(static_cast<uint8_t>(RecordKind::entry));
-  encoder.write_raw(id.get_bytes());
-  encoder.write_varint(entry_size);
+  encoder.write_varint(record.size);
+  encoder.write_fixed(compute_status_checksum(record));
 }
 
 RecordReader::RecordReader(ByteView message)
@@ -75,10 +74,12 @@ std::optional<Record> RecordReader::read_next() {
       record.entry = decoder_.read_string();
       return record;
     case RecordKind::large_blob:
-      record.size = decoder_.read_varint();
-      return record;
     case RecordKind::expired:
     case RecordKind::unknown:
+      record.size = decoder_.read_varint();
+      if (decoder_.read_fixed<uint64_t>() != compute_status_checksum(record)) {
+        decoder_.fail("the checksum of a record does not match");
+      }
       return record;
   }
   decoder_.fail(fmt::format("record kind {} is unknown", static_cast<int>(record.kind)));

@@ -49,8 +49,6 @@ struct Record {
 // A message is this header, then any number of records.
 Bytes encode_records_header(git::HashAlgorithm algorithm);
 void append_record(Bytes& message, const Record& record);
-// Appends the part of an `entry` record that precedes its `entry_size` bytes.
-void append_entry_record_prefix(Bytes& message, const git::ObjectId& id, uint64_t entry_size);
 
 // The message must outlive the reader and its records. Malformed input throws corruption.
 class RecordReader {

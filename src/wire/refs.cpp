@@ -30,7 +30,6 @@ const Ref* RefList::find(std::string_view name) const {
   return position != refs.end() && position->name == name ? &*position : nullptr;
 }
 
-// Nothing else verifies a ref's value, so the message ends with a checksum.
 Bytes RefList::encode() const {
   Bytes message;
   Encoder encoder(message);
@@ -43,7 +42,7 @@ Bytes RefList::encode() const {
     encoder.write_raw(ref.id.get_bytes());
     write_optional_id(encoder, ref.peeled_id);
   });
-  encoder.write_fixed(compute_checksum(message));
+  append_checksum(message);
   return message;
 }
 
@@ -58,11 +57,7 @@ RefList RefList::decode(ByteView message) {
                .id = read_id(decoder, list.algorithm),
                .peeled_id = read_optional_id(decoder, list.algorithm)};
   });
-  const ByteView content = message.substr(0, message.size() - decoder.get_remaining().size());
-  if (decoder.read_fixed<uint64_t>() != compute_checksum(content)) {
-    decoder.fail("the checksum does not match");
-  }
-  decoder.expect_end();
+  expect_checksum(decoder, message);
   if (!std::ranges::is_sorted(list.refs, {}, &Ref::name)) {
     decoder.fail("the refs are not sorted by name");
   }
@@ -74,6 +69,7 @@ Bytes NodeList::encode() const {
   Encoder encoder(message);
   encoder.write_varint(kProtocolVersion);
   write_strings(encoder, urls);
+  append_checksum(message);
   return message;
 }
 
@@ -81,7 +77,7 @@ NodeList NodeList::decode(ByteView message) {
   Decoder decoder(message, "node list", ErrorCode::corruption);
   decoder.expect_version(kProtocolVersion);
   NodeList list{.urls = read_strings(decoder, kMaxNodes)};
-  decoder.expect_end();
+  expect_checksum(decoder, message);
   return list;
 }
 

@@ -1,5 +1,6 @@
-// A fetch has three steps. The checkout's plan and slices, if they pay, deliver most blobs. Whatever
-// is still pending is then requested by id, so a plan is only an optimisation. Large blobs stream.
+// A fetch has three steps. The checkout's plan and slices, if they pay, deliver most blobs.
+// Whatever is still pending is then requested by id, so a plan is only an optimisation. Large blobs
+// stream.
 
 #include "client/fetch/blob_fetch.h"
 

@@ -26,8 +26,8 @@ class RecordReceiver {
         progress_(progress) {}
 
   // Settles the pending blobs that `message` answers and ignores its other records. Throws
-  // corruption for wrong bytes; the records before them stay settled. A delta that cannot be used is
-  // only rejected, since the fault may be in the local base.
+  // corruption for wrong bytes; the records before them stay settled. A delta that cannot be used
+  // is only rejected, since the fault may be in the local base.
   void receive(ByteView message, Buffers& buffers);
 
   // Counts a blob that was delivered by other means.

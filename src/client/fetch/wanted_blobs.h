@@ -30,7 +30,9 @@ class WantedBlobs {
   std::vector<size_t> list_pending() const;
 
   // Returns false if the blob was settled already.
-  bool try_settle(size_t index) { return states_[index].exchange(State::settled) != State::settled; }
+  bool try_settle(size_t index) {
+    return states_[index].exchange(State::settled) != State::settled;
+  }
   void settle_as_missing(size_t index, bool is_expired);
   // Leaves the blob to be streamed by the caller of take_large_blobs().
   void settle_as_large(size_t index, uint64_t size);

@@ -27,7 +27,7 @@ struct RemoteOptions {
 
 // A request of the native protocol. It must be safe to repeat. The views must outlive the call.
 struct RemoteRequest {
-  std::string endpoint;  // Below wire::kPathPrefix, with any query.
+  std::string endpoint;          // Below wire::kPathPrefix, with any query.
   std::optional<ByteView> body;  // POST if set, otherwise GET.
   // Set for one of many parallel requests of similar cost. Equal values tend to reach one node.
   std::optional<uint64_t> affinity;

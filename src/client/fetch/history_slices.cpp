@@ -1,0 +1,79 @@
+#include "client/fetch/history_slices.h"
+
+#include <bit>
+
+#include "client/fetch/verification.h"
+#include "util/codec.h"
+#include "util/text.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+constexpr uint64_t kMinGroupBytes = 16 * kMebibyte;
+constexpr uint64_t kMaxGroupCount = 16;
+
+}  // namespace
+
+wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request) {
+  const Bytes body = request.encode();
+  auto plan = remote.download_message<wire::HistoryPlan>(
+      {.endpoint = std::string(wire::kHistoryPlanEndpoint), .body = body});
+  if (plan.slices.size() > 1) {
+    remote.discover_nodes();
+  }
+  return plan;
+}
+
+void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,
+                            Bytes& buffer, absl::FunctionRef<void(ByteView)> accept) {
+  RemoteRequest request{fmt::format("{}/{}", wire::kHistorySliceEndpoint, encode_hex(slice.key))};
+  if (is_one_of_many) {
+    request.affinity = compute_checksum(slice.key);
+  }
+  remote.download(request, buffer, accept);
+}
+
+void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
+                           ByteView data, git::ResolvedObjectVisitor visit) {
+  const uint32_t count = parse_received([&] {
+    return git::resolve_run(data, {.algorithm = algorithm}, [&](const git::ResolvedObject& object) {
+      if ((object.type == git::ObjectType::blob) != slice.holds_blobs) {
+        throw Error(ErrorCode::corruption, "received an unexpected {} in a history slice",
+                    git::to_string(object.type));
+      }
+      visit(object);
+    });
+  });
+  if (count != slice.object_count) {
+    throw Error(ErrorCode::corruption, "received {} objects in a history slice of {}", count,
+                slice.object_count);
+  }
+}
+
+std::vector<SliceGroup> group_slices(const std::vector<wire::HistorySlice>& slices) {
+  uint64_t total_bytes = 0;
+  for (const wire::HistorySlice& slice : slices) {
+    total_bytes += slice.estimated_bytes;
+  }
+  const uint64_t target_bytes =
+      std::max(kMinGroupBytes, std::bit_ceil(total_bytes / kMaxGroupCount));
+
+  std::vector<SliceGroup> groups;
+  for (size_t begin = 0; begin < slices.size(); begin = groups.back().end) {
+    SliceGroup group{.begin = begin, .end = begin};
+    Bytes keys;
+    for (uint64_t bytes = 0; group.end < slices.size() && bytes < target_bytes &&
+                             slices[group.end].holds_blobs == slices[begin].holds_blobs;
+         ++group.end) {
+      bytes += slices[group.end].estimated_bytes;
+      group.object_count += slices[group.end].object_count;
+      Encoder(keys).write_string(slices[group.end].key);
+    }
+    group.name = encode_hex(compute_sha256(keys));
+    groups.push_back(std::move(group));
+  }
+  return groups;
+}
+
+}  // namespace weir::client

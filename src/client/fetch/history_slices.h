@@ -1,0 +1,35 @@
+// Downloading history slices, and grouping them into packs.
+
+#pragma once
+
+#include "client/transport/remote.h"
+#include "git/delta_resolver.h"
+#include "wire/history.h"
+
+namespace weir::client {
+
+wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request);
+
+// Downloads `slice` and calls `accept` with its bytes, as Remote::download() does.
+void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,
+                            Bytes& buffer, absl::FunctionRef<void(ByteView)> accept);
+
+// Builds and hashes each object of `data`. Throws corruption unless it is a valid run with the
+// count and the kind of objects that `slice` declares, or if `visit` throws invalid_input.
+void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
+                           ByteView data, git::ResolvedObjectVisitor visit);
+
+// Consecutive slices of a plan that become one pack.
+struct SliceGroup {
+  size_t begin = 0;
+  size_t end = 0;
+  uint64_t object_count = 0;
+  std::string name;  // A hash of the slices' keys.
+};
+
+// A large plan gets several packs. They are hashed, indexed and synced in parallel, and are the
+// units in which an interrupted fetch resumes. The boundaries stay the same when later pushes add
+// slices at the end. Blobs never share a group with history.
+std::vector<SliceGroup> group_slices(const std::vector<wire::HistorySlice>& slices);
+
+}  // namespace weir::client

@@ -1,0 +1,64 @@
+#include "client/fetch/incoming_packs.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kDirectoryName = "weir-incoming-1";
+
+}  // namespace
+
+IncomingPacks::IncomingPacks(const ObjectStore& store) : store_(store) {
+  const Path pack_directory = store.get_directory() / "pack";
+  create_directories_durably(pack_directory);
+  // The lock is on a directory that is never removed.
+  lock_ = File::open(store.get_directory(), O_RDONLY | O_DIRECTORY);
+  if (lock_->try_lock()) {
+    directory_ = store.get_directory() / kDirectoryName;
+    create_directories_durably(directory_);
+  } else {
+    directory_ = private_directory_.emplace(store.get_directory()).get_path();
+  }
+}
+
+IncomingPacks::~IncomingPacks() {
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory_, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == ".idx") {
+      return;
+    }
+  }
+  std::filesystem::remove_all(directory_, error);
+}
+
+void IncomingPacks::keep_only(const std::vector<std::string>& names) const {
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    if (std::ranges::find(names, entry.path().filename().string()) == names.end()) {
+      std::filesystem::remove_all(entry.path());
+    }
+  }
+}
+
+// A pack is visible once its index is, so the index moves last.
+void IncomingPacks::publish(const std::vector<const Pack*>& packs) const {
+  const Path pack_directory = store_.get_directory() / "pack";
+  const auto move_files = [&](std::string_view extension) {
+    for (const Pack* pack : packs) {
+      const Path source = Path(pack->get_path()).replace_extension(extension);
+      rename_file(source, pack_directory / source.filename());
+    }
+  };
+  move_files(".promisor");
+  move_files(".pack");
+  sync_directory(pack_directory);
+  move_files(".idx");
+  sync_directory(pack_directory);
+  keep_only({});
+  store_.refresh();
+}
+
+}  // namespace weir::client

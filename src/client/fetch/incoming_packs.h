@@ -1,0 +1,33 @@
+#pragma once
+
+#include "client/store/object_store.h"
+
+namespace weir::client {
+
+// The directory in which the packs of a history fetch wait, invisible to Git, until the history is
+// known to be complete. It outlives an interrupted fetch, so the next one finds its finished packs.
+// Each pack has an objects directory of its own, under a name that identifies its content.
+class IncomingPacks {
+ public:
+  // `store` must outlive this object. While another process uses the store's directory, this one
+  // uses a private directory, which cannot be resumed.
+  explicit IncomingPacks(const ObjectStore& store);
+  // Removes the directory unless it holds a finished pack.
+  ~IncomingPacks();
+
+  Path get_objects_directory(const std::string& name) const { return directory_ / name; }
+
+  // Removes every pack whose name is not in `names`.
+  void keep_only(const std::vector<std::string>& names) const;
+
+  // Moves `packs` into the store, durably and in this order, and removes all others.
+  void publish(const std::vector<const Pack*>& packs) const;
+
+ private:
+  const ObjectStore& store_;
+  Path directory_;
+  std::optional<File> lock_;
+  std::optional<TemporaryDirectory> private_directory_;
+};
+
+}  // namespace weir::client
