@@ -22,7 +22,8 @@ void append_deflated(Bytes& output, ByteView data, int level = kDefaultCompressi
 size_t inflate_into(ByteView input, MutableByteView output);
 
 // As inflate_into(). An `inflated_size` that `input` cannot hold throws before any allocation.
-Bytes inflate_bytes(ByteView input, uint64_t inflated_size);
+// The stream's length is stored in `stream_size` unless that is null.
+Bytes inflate_bytes(ByteView input, uint64_t inflated_size, size_t* stream_size = nullptr);
 
 // Inflates the zlib stream at the start of `input` in constant memory and returns the stream's
 // length. Throws invalid_input unless the stream is valid and holds `inflated_size` bytes.

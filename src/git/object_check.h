@@ -1,7 +1,7 @@
 // Syntax checks for objects from outside. They reject what `git fsck` reports as an error, and the
 // tree entries that could write outside a working tree or into `.git`. They accept the harmless
 // irregularities of old histories: tags with no tagger, modes such as 0100664 or 040000, and
-// malformed names, addresses and dates in author lines.
+// irregular spacing, dates and time zones in author lines.
 
 #pragma once
 

@@ -28,6 +28,10 @@ PeeledObject peel_tags(const ObjectReader& reader, const ObjectId& id);
 // Returns the tree of the tag, commit or tree `id`. Throws not_found, or invalid_input for a blob.
 ObjectId peel_to_tree(const ObjectReader& reader, const ObjectId& id);
 
+// Whether the commit `ancestor` is `descendant` or one of its ancestors. It walks newest first and
+// stops at their common history. Absent commits, as behind a shallow boundary, end a path.
+bool is_ancestor(const ObjectReader& reader, const ObjectId& ancestor, const ObjectId& descendant);
+
 struct PathEntry {
   uint32_t mode = 0;
   ObjectId id;

@@ -4,6 +4,7 @@
 
 #include "git/hasher.h"
 #include "git/pack_format.h"
+#include "git/read_buffer.h"
 
 namespace weir::git {
 
@@ -33,20 +34,16 @@ class PackStreamReader {
   void read_entry_data(Sink* raw_output, Sink* inflated_output);
 
  private:
-  // Returns false if the source has ended.
-  bool fill_buffer();
-  void buffer_at_least(size_t size);
-  void consume(size_t size);
+  void require_input(size_t size);
+  void consume(size_t size, Sink* raw_output);
   void verify_trailer();
 
-  Source& source_;
+  ReadBuffer input_;
   const HashAlgorithm algorithm_;
-  Hasher hasher_;  // Has seen every byte before `available_`.
+  Hasher hasher_;  // Has seen every consumed byte.
   Inflater inflater_;
-  Bytes input_buffer_;
   Bytes inflated_buffer_;
-  ByteView available_;   // The unconsumed part of `input_buffer_`.
-  uint64_t offset_ = 0;  // Of `available_` in the pack.
+  uint64_t offset_ = 0;  // The number of consumed bytes.
   uint64_t entry_offset_ = 0;
   uint32_t entry_count_ = 0;
   uint32_t started_count_ = 0;

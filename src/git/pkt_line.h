@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "util/stream.h"
+#include "git/read_buffer.h"
 
 namespace weir::git {
 
@@ -38,12 +38,7 @@ class PacketReader final : public Source {
   size_t read(MutableByteView buffer) override;
 
  private:
-  // Returns false if the source ends first.
-  bool buffer_at_least(size_t size);
-
-  Source& source_;
-  Bytes buffer_;
-  ByteView available_;  // The unconsumed part of `buffer_`.
+  ReadBuffer input_;
 };
 
 // These throw limit_exceeded past kMaxPacketPayloadSize. The "line" forms add a line feed.

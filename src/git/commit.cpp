@@ -1,0 +1,103 @@
+#include "git/commit.h"
+
+#include <charconv>
+
+#include "util/error.h"
+
+namespace weir::git {
+namespace {
+
+// If `remaining` starts with the line "PREFIXVALUE\n", removes the line and returns the value.
+std::optional<std::string_view> take_header(ByteView& remaining, std::string_view prefix) {
+  if (!remaining.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  const size_t line_end = remaining.find('\n');
+  if (line_end == ByteView::npos) {
+    throw Error(ErrorCode::invalid_input, "the {}header has no line feed", prefix);
+  }
+  const std::string_view value = remaining.substr(prefix.size(), line_end - prefix.size());
+  remaining.remove_prefix(line_end + 1);
+  return value;
+}
+
+std::string_view take_required_header(ByteView& remaining, std::string_view prefix) {
+  if (const auto value = take_header(remaining, prefix)) {
+    return *value;
+  }
+  throw Error(ErrorCode::invalid_input, "the {}header is missing", prefix);
+}
+
+// `remaining` starts at a header line, or at the blank line after the headers.
+std::string_view find_message(ByteView remaining) {
+  if (remaining.starts_with('\n')) {
+    return remaining.substr(1);
+  }
+  const size_t separator = remaining.find("\n\n");
+  return separator == ByteView::npos ? std::string_view() : remaining.substr(separator + 2);
+}
+
+}  // namespace
+
+int64_t Commit::get_commit_time() const {
+  const size_t email_end = committer.rfind('>');
+  if (email_end == std::string_view::npos) {
+    return 0;
+  }
+  const size_t time_start = committer.find_first_not_of(" \t", email_end + 1);
+  if (time_start == std::string_view::npos) {
+    return 0;
+  }
+  int64_t seconds = 0;
+  std::from_chars(committer.begin() + time_start, committer.end(), seconds);
+  return std::max<int64_t>(seconds, 0);
+}
+
+Commit parse_commit(HashAlgorithm algorithm, ByteView content) {
+  Commit commit;
+  commit.tree = ObjectId::parse_hex(algorithm, take_required_header(content, "tree "));
+  while (const auto parent = take_header(content, "parent ")) {
+    commit.parents.push_back(ObjectId::parse_hex(algorithm, *parent));
+  }
+  commit.author = take_header(content, "author ").value_or("");
+  commit.committer = take_header(content, "committer ").value_or("");
+  commit.message = find_message(content);
+  return commit;
+}
+
+Bytes build_commit(const Commit& commit) {
+  Bytes content = fmt::format("tree {}\n", commit.tree);
+  for (const ObjectId& parent : commit.parents) {
+    content += fmt::format("parent {}\n", parent);
+  }
+  content += fmt::format("author {}\ncommitter {}\n\n", commit.author, commit.committer);
+  content += commit.message;
+  return content;
+}
+
+Tag parse_tag(HashAlgorithm algorithm, ByteView content) {
+  Tag tag;
+  tag.target = ObjectId::parse_hex(algorithm, take_required_header(content, "object "));
+  const auto target_type = parse_object_type(take_required_header(content, "type "));
+  if (!target_type) {
+    throw Error(ErrorCode::invalid_input, "the type header names no object type");
+  }
+  tag.target_type = *target_type;
+  tag.name = take_required_header(content, "tag ");
+  tag.tagger = take_header(content, "tagger ").value_or("");
+  tag.message = find_message(content);
+  return tag;
+}
+
+Bytes build_tag(const Tag& tag) {
+  Bytes content =
+      fmt::format("object {}\ntype {}\ntag {}\n", tag.target, to_string(tag.target_type), tag.name);
+  if (!tag.tagger.empty()) {
+    content += fmt::format("tagger {}\n", tag.tagger);
+  }
+  content += '\n';
+  content += tag.message;
+  return content;
+}
+
+}  // namespace weir::git

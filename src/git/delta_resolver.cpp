@@ -1,0 +1,344 @@
+#include "git/delta_resolver.h"
+
+#include <tbb/parallel_for.h>
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+#include "git/delta.h"
+#include "git/hasher.h"
+#include "util/error.h"
+
+namespace weir::git {
+namespace {
+
+constexpr uint32_t kNoEntry = ResolvedObject::kNoBase;
+constexpr uint32_t kExternalBase = ResolvedObject::kExternalBase;
+constexpr uint32_t kUnresolvedBase = kExternalBase - 1;
+
+// resolve_run() keeps this much of what it inflates while it looks for the entry boundaries.
+constexpr uint64_t kMaxPreinflatedBytes = 64 * kMebibyte;
+
+// Inflates the data of `entry`, which may be followed by other bytes.
+Bytes inflate_entry(ByteView entry, const EntryHeader& header, size_t& entry_size) {
+  if (header.inflated_size > kMaxDeltaObjectBytes) {
+    throw Error(ErrorCode::limit_exceeded,
+                "a pack entry of {} bytes is needed in memory; the limit is {}",
+                header.inflated_size, kMaxDeltaObjectBytes);
+  }
+  Bytes data = inflate_bytes(entry.substr(header.encoded_size), header.inflated_size, &entry_size);
+  entry_size += header.encoded_size;
+  return data;
+}
+
+// The entries and the links from bases to deltas. Different threads use different entries, except
+// that two copies of one base may race to claim a REF_DELTA.
+class DeltaForest {
+ public:
+  struct RefDelta {
+    ObjectId base_id;
+    uint32_t index = 0;
+  };
+
+  DeltaForest(ByteView data, std::span<const uint64_t> offsets, HashAlgorithm algorithm,
+              std::vector<Bytes> preinflated)
+      : data_(data),
+        offsets_(offsets),
+        algorithm_(algorithm),
+        preinflated_(std::move(preinflated)),
+        nodes_(offsets.size()) {
+    for (uint32_t index = 0; index < nodes_.size(); ++index) {
+      link_entry(index);
+    }
+    // An OFS_DELTA follows its base, so a weight is final before it is added to the base's.
+    for (uint32_t index = nodes_.size(); index-- > 0;) {
+      if (const uint32_t base = get_base(index); base < kUnresolvedBase) {
+        nodes_[base].weight += nodes_[index].weight;
+      }
+    }
+    std::ranges::sort(ref_deltas_, {}, &RefDelta::base_id);
+  }
+
+  uint32_t get_entry_count() const { return nodes_.size(); }
+  uint32_t get_base(uint32_t index) const { return nodes_[index].base.load(); }
+  const std::vector<RefDelta>& get_ref_deltas() const { return ref_deltas_; }
+
+  // Fills the fields that need no inflation.
+  ResolvedObject describe_entry(uint32_t index) const {
+    const uint64_t offset = offsets_[index];
+    const uint64_t end = index + 1 < offsets_.size() ? offsets_[index + 1] : data_.size();
+    const ByteView entry = data_.substr(offset, end - offset);
+    return {.index = index,
+            .offset = offset,
+            .entry = entry,
+            .header = parse_entry_header(algorithm_, entry),
+            .base_index = get_base(index)};
+  }
+
+  Bytes inflate(const ResolvedObject& object) {
+    if (object.index < preinflated_.size() && !preinflated_[object.index].empty()) {
+      return std::exchange(preinflated_[object.index], {});
+    }
+    size_t entry_size = 0;
+    Bytes data = inflate_entry(object.entry, object.header, entry_size);
+    if (entry_size != object.entry.size()) {
+      throw Error(ErrorCode::invalid_input, "data follows the pack entry at offset {}",
+                  object.offset);
+    }
+    return data;
+  }
+
+  // Appends the deltas on the object `id`, which is entry `index` or external. Those with the
+  // fewest descendants come last.
+  void claim_deltas(uint32_t index, const ObjectId& id, std::vector<uint32_t>& deltas) {
+    const size_t start = deltas.size();
+    uint32_t child = index == kExternalBase ? kNoEntry : nodes_[index].first_child;
+    for (; child != kNoEntry; child = nodes_[child].next_sibling) {
+      deltas.push_back(child);
+    }
+    auto match = std::ranges::lower_bound(ref_deltas_, id, {}, &RefDelta::base_id);
+    for (; match != ref_deltas_.end() && match->base_id == id; ++match) {
+      uint32_t expected = kUnresolvedBase;
+      if (!nodes_[match->index].base.compare_exchange_strong(expected, index)) {
+        break;  // Whoever claims the first delta on an id claims them all.
+      }
+      deltas.push_back(match->index);
+    }
+    std::sort(deltas.begin() + start, deltas.end(), [&](uint32_t left, uint32_t right) {
+      return std::pair(nodes_[left].weight, left) > std::pair(nodes_[right].weight, right);
+    });
+  }
+
+ private:
+  struct Node {
+    std::atomic<uint32_t> base = kNoEntry;
+    uint32_t first_child = kNoEntry;  // These three cover OFS_DELTA links only.
+    uint32_t next_sibling = kNoEntry;
+    uint32_t weight = 1;  // The entry and its descendants.
+  };
+
+  void link_entry(uint32_t index) {
+    const EntryHeader header = describe_entry(index).header;
+    if (header.type == EntryType::ref_delta) {
+      nodes_[index].base = kUnresolvedBase;
+      ref_deltas_.push_back({header.base_id, index});
+    } else if (header.type == EntryType::offset_delta) {
+      const uint32_t base = find_base(index, header.base_distance);
+      nodes_[index].base.store(base, std::memory_order_relaxed);
+      nodes_[index].next_sibling = std::exchange(nodes_[base].first_child, index);
+    }
+  }
+
+  uint32_t find_base(uint32_t index, uint64_t distance) const {
+    // Each entry has at least one byte, which bounds how many entries back the base can be.
+    const uint64_t candidate_count = std::min<uint64_t>(index, distance);
+    const auto candidates = offsets_.subspan(index - candidate_count, candidate_count);
+    const uint64_t base_offset = offsets_[index] - distance;
+    const auto base = std::ranges::lower_bound(candidates, base_offset);
+    if (base == candidates.end() || *base != base_offset) {
+      throw Error(ErrorCode::invalid_input,
+                  "the delta at offset {} names a base {} bytes earlier, where no entry starts",
+                  offsets_[index], distance);
+    }
+    return &*base - offsets_.data();
+  }
+
+  ByteView data_;
+  std::span<const uint64_t> offsets_;
+  HashAlgorithm algorithm_;
+  std::vector<Bytes> preinflated_;  // For a prefix of the entries. Each is used once.
+  std::vector<Node> nodes_;
+  std::vector<RefDelta> ref_deltas_;  // Sorted by base id.
+};
+
+// Resolves whole families on one thread. A base is released when its last delta starts, and the
+// largest subtree goes last, so an OFS_DELTA family holds a logarithmic number of bases.
+class FamilyWalker {
+ public:
+  FamilyWalker(DeltaForest& forest, const ResolveOptions& options, ResolvedObjectVisitor visit)
+      : forest_(forest), options_(options), visit_(visit) {}
+
+  void walk_from_entry(uint32_t index) {
+    ResolvedObject root = forest_.describe_entry(index);
+    type_ = root.header.get_object_type();
+    const auto known_id = options_.get_known_id ? options_.get_known_id(index) : std::nullopt;
+    if (known_id) {
+      push_base(index, *known_id, 0, std::nullopt);
+    } else {
+      Bytes content = forest_.inflate(root);
+      visit_object(root, content);
+      push_base(index, root.id, 0, std::move(content));
+    }
+    resolve_pending();
+  }
+
+  void walk_from_external_base(const ObjectId& id, Object base) {
+    type_ = base.type;
+    external_content_ = std::move(base.data);
+    push_base(kExternalBase, id, 0, std::nullopt);
+    resolve_pending();
+  }
+
+ private:
+  struct Base {
+    uint32_t index = 0;
+    uint32_t depth = 0;
+    size_t pending_start = 0;  // Its unresolved deltas are in `pending_` from here on.
+    std::optional<Bytes> content;
+  };
+
+  void visit_object(ResolvedObject& object, ByteView content) const {
+    object.type = type_;
+    object.content = content;
+    object.id = hash_object(options_.algorithm, type_, content);
+    visit_(object);
+  }
+
+  void push_base(uint32_t index, const ObjectId& id, uint32_t depth, std::optional<Bytes> content) {
+    const size_t pending_start = pending_.size();
+    forest_.claim_deltas(index, id, pending_);
+    if (pending_.size() == pending_start) {
+      return;
+    }
+    if (depth >= kMaxDeltaDepth) {
+      throw Error(ErrorCode::limit_exceeded, "a delta chain is longer than {}", kMaxDeltaDepth);
+    }
+    for (auto base = bases_.begin();
+         base != bases_.end() && retained_bytes_ > options_.max_retained_base_bytes; ++base) {
+      set_content(*base, std::nullopt);
+    }
+    set_content(bases_.emplace_back(Base{index, depth, pending_start}), std::move(content));
+  }
+
+  void set_content(Base& base, std::optional<Bytes> content) {
+    retained_bytes_ -= base.content ? base.content->size() : 0;
+    base.content = std::move(content);
+    retained_bytes_ += base.content ? base.content->size() : 0;
+  }
+
+  void resolve_pending() {
+    while (!pending_.empty()) {
+      Base& base = bases_.back();
+      if (!base.content && base.index != kExternalBase) {
+        set_content(base, build_content(base.index));
+      }
+      ResolvedObject object = forest_.describe_entry(pending_.back());
+      pending_.pop_back();
+      object.depth = base.depth + 1;
+      object.base_content = base.content ? *base.content : external_content_;
+      Bytes content = apply_delta(object.base_content, forest_.inflate(object));
+      visit_object(object, content);
+      if (pending_.size() == base.pending_start) {
+        set_content(base, std::nullopt);
+        bases_.pop_back();
+      }
+      push_base(object.index, object.id, object.depth, std::move(content));
+    }
+  }
+
+  // Builds entry `index` from the root of its family.
+  Bytes build_content(uint32_t index) {
+    std::vector<uint32_t> chain;
+    for (; index < kUnresolvedBase; index = forest_.get_base(index)) {
+      chain.push_back(index);
+    }
+    Bytes content = index == kExternalBase ? external_content_ : Bytes();
+    for (auto link = chain.rbegin(); link != chain.rend(); ++link) {
+      const ResolvedObject object = forest_.describe_entry(*link);
+      Bytes data = forest_.inflate(object);
+      content = object.header.is_delta() ? apply_delta(content, data) : std::move(data);
+    }
+    return content;
+  }
+
+  DeltaForest& forest_;
+  const ResolveOptions& options_;
+  ResolvedObjectVisitor visit_;
+  ObjectType type_ = ObjectType::blob;
+  Bytes external_content_;
+  std::vector<Base> bases_;  // The ancestors of the current object that have unresolved deltas.
+  std::vector<uint32_t> pending_;
+  uint64_t retained_bytes_ = 0;
+};
+
+// Calls `task` for each index below `count`, with a walker that no other thread uses.
+void walk_families(DeltaForest& forest, const ResolveOptions& options, ResolvedObjectVisitor visit,
+                   size_t count, absl::FunctionRef<void(FamilyWalker&, size_t)> task) {
+  const auto walk_range = [&](const tbb::blocked_range<size_t>& range) {
+    FamilyWalker walker(forest, options, visit);
+    for (size_t index = range.begin(); index != range.end(); ++index) {
+      task(walker, index);
+    }
+  };
+  if (options.is_parallel) {
+    // Families differ widely in cost, so the ranges stay small.
+    const size_t grain_size = std::clamp<size_t>(count / 4096, 1, 256);
+    tbb::parallel_for(tbb::blocked_range<size_t>(0, count, grain_size), walk_range,
+                      tbb::simple_partitioner());
+  } else {
+    walk_range({0, count});
+  }
+}
+
+void resolve_forest(DeltaForest& forest, const ResolveOptions& options,
+                    ResolvedObjectVisitor visit) {
+  walk_families(forest, options, visit, forest.get_entry_count(),
+                [&](FamilyWalker& walker, size_t index) {
+                  if (forest.get_base(index) == kNoEntry) {
+                    walker.walk_from_entry(index);
+                  }
+                });
+
+  const auto& ref_deltas = forest.get_ref_deltas();
+  const auto is_unresolved = [&](const DeltaForest::RefDelta& delta) {
+    return forest.get_base(delta.index) == kUnresolvedBase;
+  };
+  if (options.read_external_base) {
+    walk_families(forest, options, visit, ref_deltas.size(),
+                  [&](FamilyWalker& walker, size_t rank) {
+                    const ObjectId& id = ref_deltas[rank].base_id;
+                    if ((rank == 0 || ref_deltas[rank - 1].base_id != id) &&
+                        is_unresolved(ref_deltas[rank])) {
+                      if (std::optional<Object> base = options.read_external_base(id)) {
+                        walker.walk_from_external_base(id, std::move(*base));
+                      }
+                    }
+                  });
+  }
+  if (const auto delta = std::ranges::find_if(ref_deltas, is_unresolved);
+      delta != ref_deltas.end()) {
+    throw Error(ErrorCode::invalid_input, "the delta base {} is missing", delta->base_id);
+  }
+}
+
+}  // namespace
+
+void resolve_entries(ByteView data, std::span<const uint64_t> offsets,
+                     const ResolveOptions& options, ResolvedObjectVisitor visit) {
+  DeltaForest forest(data, offsets, options.algorithm, {});
+  resolve_forest(forest, options, visit);
+}
+
+uint32_t resolve_run(ByteView run, const ResolveOptions& options, ResolvedObjectVisitor visit) {
+  std::vector<uint64_t> offsets;
+  std::vector<Bytes> preinflated;
+  uint64_t inflated_bytes = 0;
+  for (uint64_t offset = 0; offset < run.size();) {
+    const ByteView remaining = run.substr(offset);
+    size_t entry_size = 0;
+    Bytes data =
+        inflate_entry(remaining, parse_entry_header(options.algorithm, remaining), entry_size);
+    inflated_bytes += data.size();
+    if (inflated_bytes <= kMaxPreinflatedBytes || offsets.empty()) {
+      preinflated.push_back(std::move(data));
+    }
+    offsets.push_back(offset);
+    offset += entry_size;
+  }
+  DeltaForest forest(run, offsets, options.algorithm, std::move(preinflated));
+  resolve_forest(forest, options, visit);
+  return offsets.size();
+}
+
+}  // namespace weir::git

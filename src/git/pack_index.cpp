@@ -1,0 +1,144 @@
+#include "git/pack_index.h"
+
+#include <tbb/parallel_sort.h>
+
+#include "git/checksummed_writer.h"
+#include "util/codec.h"
+
+namespace weir::git {
+namespace {
+
+constexpr ByteView kSignatureAndVersion{"\xfftOc\0\0\0\2", 8};
+constexpr size_t kFanoutCount = 256;
+constexpr uint32_t kLargeOffsetFlag = 0x80000000;
+
+// The number of ids whose first byte is at most `first_byte`.
+uint32_t load_fanout(ByteView data, size_t first_byte) {
+  return load_big_endian<uint32_t>(&data[kSignatureAndVersion.size() + 4 * first_byte]);
+}
+
+// The four bytes after the first, which are close to uniform within one fanout bucket.
+uint64_t load_search_key(const char* id_bytes) {
+  return load_big_endian<uint32_t>(id_bytes + 1);
+}
+
+}  // namespace
+
+void write_pack_index(Sink& output, std::span<PackIndexEntry> entries,
+                      const ObjectId& pack_checksum) {
+  tbb::parallel_sort(entries.begin(), entries.end(),
+                     [](const auto& left, const auto& right) { return left.id < right.id; });
+  ChecksummedWriter writer(output, pack_checksum.get_algorithm());
+  writer.write(kSignatureAndVersion);
+  writer.write_fanout(entries, &PackIndexEntry::id);
+  for (const PackIndexEntry& entry : entries) {
+    writer.write(entry.id.get_bytes());
+  }
+  for (const PackIndexEntry& entry : entries) {
+    writer.write_integer(entry.crc);
+  }
+  std::vector<uint64_t> large_offsets;
+  for (const PackIndexEntry& entry : entries) {
+    if (entry.offset < kLargeOffsetFlag) {
+      writer.write_integer<uint32_t>(entry.offset);
+    } else {
+      writer.write_integer<uint32_t>(kLargeOffsetFlag | large_offsets.size());
+      large_offsets.push_back(entry.offset);
+    }
+  }
+  for (const uint64_t offset : large_offsets) {
+    writer.write_integer(offset);
+  }
+  writer.write(pack_checksum.get_bytes());
+  writer.finish();
+}
+
+PackIndex::PackIndex(HashAlgorithm algorithm, ByteView data) : algorithm_(algorithm), data_(data) {
+  Decoder decoder(data, "pack index", ErrorCode::corruption);
+  if (decoder.read_raw(kSignatureAndVersion.size()) != kSignatureAndVersion) {
+    decoder.fail("it is not of version 2");
+  }
+  for (size_t first_byte = 0; first_byte < kFanoutCount; ++first_byte) {
+    const auto count = decoder.read_fixed<uint32_t>();
+    if (count < entry_count_) {
+      decoder.fail("the fanout table is not ascending");
+    }
+    entry_count_ = count;
+  }
+  const size_t hash_size = get_hash_size(algorithm);
+  ids_ = decoder.read_raw(hash_size * entry_count_).data();
+  crcs_ = decoder.read_raw(sizeof(uint32_t) * entry_count_).data();
+  offsets_ = decoder.read_raw(sizeof(uint32_t) * entry_count_).data();
+  large_offsets_ = decoder.get_remaining();
+  decoder.read_raw(2 * hash_size);
+  large_offsets_.remove_suffix(2 * hash_size);
+}
+
+std::optional<uint32_t> PackIndex::find_position(const ObjectId& id) const {
+  const uint32_t position = find_lower_bound(id);
+  if (position < entry_count_ && get_id(position) == id) {
+    return position;
+  }
+  return std::nullopt;
+}
+
+uint32_t PackIndex::find_lower_bound(const ObjectId& id) const {
+  // Interpolation needs about three probes on uniform ids. Bisection bounds the worst case.
+  constexpr int kMaxInterpolationProbes = 6;
+  const ByteView key = id.get_bytes();
+  const auto first_byte = static_cast<uint8_t>(key.front());
+  uint64_t low = first_byte == 0 ? 0 : load_fanout(data_, first_byte - 1);
+  uint64_t high = load_fanout(data_, first_byte);
+  const uint64_t search_key = load_search_key(key.data());
+  uint64_t low_key = 0;
+  uint64_t high_key = std::numeric_limits<uint32_t>::max();
+  for (int probe_count = 0; low < high; ++probe_count) {
+    const uint64_t probe =
+        probe_count < kMaxInterpolationProbes
+            ? low + (high - low) * (search_key - low_key) / (high_key - low_key + 1)
+            : low + (high - low) / 2;
+    const char* probed_id = ids_ + probe * get_hash_size(algorithm_);
+    if (std::memcmp(probed_id, key.data(), get_hash_size(algorithm_)) < 0) {
+      low = probe + 1;
+      low_key = std::min(load_search_key(probed_id), search_key);
+    } else {
+      high = probe;
+      high_key = std::max(load_search_key(probed_id), search_key);
+    }
+  }
+  return low;
+}
+
+ObjectId PackIndex::get_id(uint32_t position) const {
+  return {algorithm_, ids_ + get_hash_size(algorithm_) * position};
+}
+
+uint32_t PackIndex::get_crc(uint32_t position) const {
+  return load_big_endian<uint32_t>(crcs_ + sizeof(uint32_t) * position);
+}
+
+uint64_t PackIndex::get_offset(uint32_t position) const {
+  const auto offset = load_big_endian<uint32_t>(offsets_ + sizeof(uint32_t) * position);
+  if (offset < kLargeOffsetFlag) {
+    return offset;
+  }
+  const size_t start = sizeof(uint64_t) * (offset - kLargeOffsetFlag);
+  if (start + sizeof(uint64_t) > large_offsets_.size()) {
+    throw Error(ErrorCode::corruption, "the pack index has no offset for {}", get_id(position));
+  }
+  return load_big_endian<uint64_t>(&large_offsets_[start]);
+}
+
+ObjectId PackIndex::get_pack_checksum() const {
+  return {algorithm_, large_offsets_.end()};
+}
+
+void PackIndex::verify_checksum() const {
+  const size_t body_size = data_.size() - get_hash_size(algorithm_);
+  if (hash_bytes(algorithm_, data_.substr(0, body_size)).get_bytes() != data_.substr(body_size)) {
+    throw Error(ErrorCode::corruption, "the index of pack {} does not match its checksum",
+                get_pack_checksum());
+  }
+}
+
+}  // namespace weir::git

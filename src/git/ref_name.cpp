@@ -1,0 +1,55 @@
+#include "git/ref_name.h"
+
+#include <algorithm>
+
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::git {
+namespace {
+
+bool is_forbidden(unsigned char character) {
+  return character <= ' ' || character == 0x7f || character == '~' || character == '^' ||
+         character == ':' || character == '?' || character == '*' || character == '[' ||
+         character == '\\';
+}
+
+std::optional<std::string> find_defect(std::string_view name) {
+  const auto contains = [&](std::string_view text) { return name.find(text) != name.npos; };
+  if (name.size() > kMaxRefNameBytes) {
+    return fmt::format("it is longer than {} bytes", kMaxRefNameBytes);
+  }
+  if (!name.starts_with("refs/")) {
+    return "it does not start with 'refs/'";
+  }
+  if (std::ranges::any_of(name, is_forbidden)) {
+    return "it contains a space, a control character or one of ~^:?*[\\";
+  }
+  if (contains("..") || contains("@{")) {
+    return "it contains '..' or '@{'";
+  }
+  if (contains("//") || name.ends_with('/')) {
+    return "a component is empty";
+  }
+  if (contains("/.") || name.ends_with('.')) {
+    return "a component starts with '.', or the name ends with it";
+  }
+  if (contains(".lock/") || name.ends_with(".lock")) {
+    return "a component ends with '.lock'";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_valid_ref_name(std::string_view name) {
+  return !find_defect(name);
+}
+
+void check_ref_name(std::string_view name) {
+  if (const auto defect = find_defect(name)) {
+    throw Error(ErrorCode::invalid_input, "invalid ref name {}: {}", quote_text(name), *defect);
+  }
+}
+
+}  // namespace weir::git
