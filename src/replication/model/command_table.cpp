@@ -5,6 +5,8 @@
 #include "replication/model/members.h"
 #include "replication/model/pins.h"
 #include "replication/model/retention.h"
+#include "replication/model/protection.h"
+#include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
 #include "replication/state/command.h"
 #include "util/text.h"
@@ -32,12 +34,15 @@ const CommandTable& get_command_table() {
       make_row<CommitSweep>(),
       make_row<CompleteMemberChange>(),
       make_row<CreateRepository>(),
+      make_row<CreateToken>(),
       make_row<DeleteRepository>(),
       make_row<InitializeMembership>(),
       make_row<RemoveMember>(),
       make_row<RemovePins>(),
       make_row<RenewPins>(),
+      make_row<RevokeToken>(),
       make_row<SetDefaultBranch>(),
+      make_row<SetProtection>(),
       make_row<UpdateRefs>(),
   };
   return table;

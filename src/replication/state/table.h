@@ -29,6 +29,8 @@ enum class TableId : uint8_t {
   membership = 15,
   locks = 16,
   lock_paths = 17,
+  tokens = 18,
+  protection_patterns = 19,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.

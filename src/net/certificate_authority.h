@@ -1,0 +1,26 @@
+// The private certificate authority of a cluster. Keys are ECDSA P-256, and files are PEM.
+
+#pragma once
+
+#include <memory>
+
+#include "net/tls_credentials.h"
+
+namespace weir::net {
+
+class CertificateAuthority {
+ public:
+  // Reads ca.pem and ca-key.pem in `directory`, after creating both if ca.pem is absent.
+  explicit CertificateAuthority(const Path& directory);
+  ~CertificateAuthority();
+
+  // Writes node.pem, node-key.pem and a copy of ca.pem into `directory`. The certificate is valid
+  // as a server and as a client, for `host` (a DNS name or an IP address) and for loopback.
+  TlsCredentials issue_node_certificate(const std::string& host, const Path& directory) const;
+
+ private:
+  struct Identity;
+  std::unique_ptr<Identity> identity_;
+};
+
+}  // namespace weir::net

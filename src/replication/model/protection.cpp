@@ -1,0 +1,51 @@
+#include "replication/model/protection.h"
+
+#include <algorithm>
+
+#include "git/patterns.h"
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr RepositoryTable<std::vector<std::string>> kPatterns{TableId::protection_patterns};
+
+}  // namespace
+
+std::vector<std::string> list_protection_patterns(const State& state, RepositoryId repository_id) {
+  return state.find(kPatterns.make_key(repository_id))
+      .value_or(std::vector{std::string(kDefaultBranchPattern)});
+}
+
+bool is_ref_protected(const State& state, const Repository& repository, std::string_view name) {
+  return std::ranges::any_of(
+      list_protection_patterns(state, repository.id), [&](const std::string& pattern) {
+        return pattern == kDefaultBranchPattern ? name == repository.default_branch
+                                                : git::match_glob(pattern, name);
+      });
+}
+
+Empty SetProtection::apply(State& state) const {
+  if (pattern != kDefaultBranchPattern && !pattern.starts_with("refs/")) {
+    throw Error(ErrorCode::invalid_input,
+                "invalid pattern {}: expected HEAD or a full name such as refs/heads/release/*",
+                quote_text(pattern));
+  }
+  std::vector<std::string> patterns =
+      list_protection_patterns(state, get_repository(state, repository_id).id);
+  const bool was_listed = std::erase(patterns, pattern) > 0;
+  if (is_protected) {
+    patterns.push_back(pattern);
+  } else if (!was_listed) {
+    throw Error(ErrorCode::not_found, "{} is not a protection pattern; the patterns are: {}",
+                quote_text(pattern), escape_text(fmt::to_string(fmt::join(patterns, ", "))));
+  }
+  if (patterns.size() > kMaxProtectionPatternCount) {
+    throw Error(ErrorCode::limit_exceeded, "a repository has at most {} protection patterns",
+                kMaxProtectionPatternCount);
+  }
+  state.put(kPatterns.make_key(repository_id), patterns);
+  return {};
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,66 @@
+// Access tokens. The state holds only a hash of each secret.
+
+#pragma once
+
+#include "replication/state/state.h"
+
+namespace weir::replication {
+
+inline constexpr size_t kMaxIdentityLength = 200;
+
+// Each scope includes the ones before it.
+enum class Scope : uint8_t { read = 0, write = 1, admin = 2 };
+
+std::string_view to_string(Scope scope);
+// Throws invalid_input.
+Scope parse_scope(std::string_view name);
+
+struct Grant {
+  // Absent for all repositories, present and future, and for the cluster itself. Ids are never
+  // reused, so a grant does not pass to a new repository that takes an old name.
+  std::optional<RepositoryId> repository_id;
+  Scope scope = Scope::read;
+
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.scope); }
+};
+
+struct Token {
+  std::string id;
+  Bytes secret_hash;
+  std::string identity;
+  uint64_t expiry_unix_time = 0;
+  std::vector<Grant> grants;
+
+  // Without `repository_id`, only a grant for all repositories counts.
+  bool has_scope(std::optional<RepositoryId> repository_id, Scope scope) const;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.secret_hash, self.identity, self.expiry_unix_time, self.grants);
+  }
+};
+
+std::optional<Token> find_token(const State& state, std::string_view id);
+std::vector<Token> list_tokens(const State& state);
+
+// Throws invalid_input for an identity that is empty, too long or has control characters, and
+// conflict if the id is taken.
+struct CreateToken {
+  static constexpr std::string_view kName = "create_token";
+
+  Token token;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.token); }
+};
+
+// Throws not_found.
+struct RevokeToken {
+  static constexpr std::string_view kName = "revoke_token";
+
+  std::string id;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.id); }
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,94 @@
+#include "server/auth/token_authorizer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replication/model/repositories.h"
+#include "server/auth/token_text.h"
+#include "server/http/credentials.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+using replication::Scope;
+
+constexpr std::chrono::seconds kRefreshInterval{1};
+constexpr std::string_view kNodeIdentity = "node";
+
+Scope get_required_scope(Access access) {
+  return access == Access::read ? Scope::read : access == Access::write ? Scope::write : Scope::admin;
+}
+
+// Fills in the caller of `request`, or returns the refusal. A repository that does not exist is
+// refused like one that the token does not cover, so a refusal reveals no name.
+std::optional<Error> check_token(const replication::State& state, std::string_view text,
+                                 net::Request& request, Access access,
+                                 std::string_view repository_name) {
+  const std::optional<replication::Token> token = find_token_by_text(state, text);
+  if (!token) {
+    return Error(ErrorCode::unauthenticated, "the token is not valid, or has been revoked");
+  }
+  if (token->expiry_unix_time <= static_cast<uint64_t>(get_unix_time())) {
+    return Error(ErrorCode::unauthenticated, "token {} has expired", token->id);
+  }
+  const auto repository = replication::find_repository(state, repository_name);
+  const auto repository_id = repository ? std::optional(repository->id) : std::nullopt;
+  const Scope scope = get_required_scope(access);
+  if (access != Access::user && !token->has_scope(repository_id, scope)) {
+    return Error(ErrorCode::permission_denied, "the token of {} has no {} scope on {}",
+                 quote_text(token->identity), to_string(scope),
+                 repository_name.empty() ? "the cluster"
+                                         : "repository " + quote_text(repository_name));
+  }
+  request.identity = token->identity;
+  request.is_administrator = token->has_scope(repository_id, Scope::admin);
+  return std::nullopt;
+}
+
+}  // namespace
+
+TokenAuthorizer::TokenAuthorizer(replication::Replica& replica)
+    : replica_(replica), refresh_task_("token refresh", kRefreshInterval, [this](const auto&) {
+        try {
+          read_current_state(kRefreshInterval);
+        } catch (const Error& error) {
+          spdlog::debug("cannot refresh the tokens: {}", error.what());
+        }
+      }) {}
+
+void TokenAuthorizer::authorize(net::Request& request, Access access, std::string_view repository) {
+  if (access == Access::anyone) {
+    return;
+  }
+  // A forwarded request has both a node's certificate and a user's token, and acts as the user.
+  const std::string text = parse_credentials(request.headers).secret;
+  if (request.has_trusted_certificate && (text.empty() || access == Access::peer)) {
+    request.identity = kNodeIdentity;
+    request.is_administrator = true;
+    return;
+  }
+  if (access == Access::peer) {
+    throw Error(ErrorCode::permission_denied, "this endpoint requires the certificate of a node");
+  }
+  if (text.empty()) {
+    throw Error(ErrorCode::unauthenticated, "a token is required; send it as the password");
+  }
+  const bool is_state_recent = barrier_time_.load() > Clock::now() - kMaxStateAge;
+  if (is_state_recent && !check_token(*replica_.get_state(), text, request, access, repository)) {
+    return;
+  }
+  const replication::StatePtr state = read_current_state(replication::kDefaultTimeout);
+  if (const std::optional<Error> refusal = check_token(*state, text, request, access, repository)) {
+    throw Error(*refusal);
+  }
+}
+
+replication::StatePtr TokenAuthorizer::read_current_state(Milliseconds timeout) {
+  const Clock::time_point start = Clock::now();
+  replication::StatePtr state = replica_.read_current_state(timeout);
+  // A race can store an earlier time, which only causes one more barrier.
+  barrier_time_ = start;
+  return state;
+}
+
+}  // namespace weir::server

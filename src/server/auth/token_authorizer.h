@@ -1,0 +1,39 @@
+// Decides who may call a route, from tokens and node certificates (docs/security.md).
+//
+// Revocation: a request is granted only from a state that was proved current within the last
+// kMaxStateAge. So a revoked token stops working everywhere within that time, and a node that is
+// cut off from the quorum refuses token holders. A request is refused only from a state that is
+// current now, so a new token works on every node at once.
+
+#pragma once
+
+#include <atomic>
+
+#include "replication/replica.h"
+#include "server/http/router.h"
+#include "util/threads.h"
+
+namespace weir::server {
+
+// Thread-safe.
+class TokenAuthorizer {
+ public:
+  static constexpr std::chrono::seconds kMaxStateAge{4};
+
+  // `replica` must outlive it.
+  explicit TokenAuthorizer(replication::Replica& replica);
+
+  // Has the contract of Authorizer.
+  void authorize(net::Request& request, Access access, std::string_view repository);
+
+ private:
+  replication::StatePtr read_current_state(Milliseconds timeout);
+
+  replication::Replica& replica_;
+  // The start of the latest read barrier that succeeded.
+  std::atomic<Clock::time_point> barrier_time_{Clock::time_point::min()};
+  // Keeps barrier_time_ recent, so that requests do not wait for a barrier.
+  PeriodicTask refresh_task_;
+};
+
+}  // namespace weir::server
