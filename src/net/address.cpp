@@ -65,6 +65,11 @@ Url Url::parse(std::string_view text) {
   return url;
 }
 
+std::string Url::get_authority() const {
+  const std::string text = address.to_string();
+  return address.port == (scheme == "https" ? 443 : 80) ? text.substr(0, text.rfind(':')) : text;
+}
+
 std::string Url::get_origin() const {
   return fmt::format("{}://{}", scheme, address.to_string());
 }

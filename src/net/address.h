@@ -32,6 +32,8 @@ struct Url {
 
   // Returns "SCHEME://HOST:PORT".
   std::string get_origin() const;
+  // Returns "HOST:PORT", or "HOST" for the scheme's default port.
+  std::string get_authority() const;
 };
 
 }  // namespace weir::net

@@ -38,7 +38,9 @@ std::string format_alternative_name(const std::string& host) {
       inet_pton(AF_INET6, host.c_str(), &address) == 1) {
     return "IP:" + host;
   }
-  const auto is_name_character = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '.'; };
+  const auto is_name_character = [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '.';
+  };
   if (host.empty() || !std::ranges::all_of(host, is_name_character)) {
     throw Error(ErrorCode::invalid_input, "{} is neither a DNS name nor an IP address",
                 quote_text(host));
@@ -99,7 +101,8 @@ struct CertificateAuthority::Identity {
   }
 
   void write_certificate(const Path& path) const {
-    write_pem_file(path, 0644, [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+    write_pem_file(path, 0644,
+                   [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
   }
 
   void write_key(const Path& path) const {

@@ -12,6 +12,31 @@ class HttpClient::Pool {
  public:
   explicit Pool(HttpClientOptions options) : options_(std::move(options)) {}
 
+  std::unique_ptr<Transfer> start_authenticated_transfer(const ClientRequest& request) {
+    Authenticator* authenticator = options_.authenticator.get();
+    if (authenticator == nullptr || request.headers.find("Authorization")) {
+      return start_transfer(request);
+    }
+    while (true) {
+      const std::string authorization = authenticator->get_authorization();
+      ClientRequest authenticated_request = request;
+      authenticated_request.headers.set("Authorization", authorization);
+      try {
+        std::unique_ptr<Transfer> transfer = start_transfer(authenticated_request);
+        authenticator->handle_acceptance();
+        return transfer;
+      } catch (const Error& error) {
+        if (error.get_code() != ErrorCode::unauthenticated || request.body_source != nullptr ||
+            !authenticator->handle_refusal(authorization)) {
+          throw;
+        }
+      }
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxIdleSessionsPerOrigin = 64;
+
   std::unique_ptr<Transfer> start_transfer(const ClientRequest& request) {
     std::string origin = request.url.substr(0, request.url.find('/', sizeof("https://") - 1));
     CurlSession session = acquire_session(origin);
@@ -23,9 +48,6 @@ class HttpClient::Pool {
     transfer->wait_for_header();
     return transfer;
   }
-
- private:
-  static constexpr size_t kMaxIdleSessionsPerOrigin = 64;
 
   CurlSession acquire_session(const std::string& origin) {
     std::unique_lock lock(mutex_);
@@ -58,14 +80,14 @@ HttpClient::HttpClient(HttpClientOptions options)
 HttpClient::~HttpClient() = default;
 
 ClientResponse HttpClient::send(const ClientRequest& request) {
-  const std::unique_ptr<Transfer> transfer = pool_->start_transfer(request);
+  const std::unique_ptr<Transfer> transfer = pool_->start_authenticated_transfer(request);
   return {.status = transfer->get_status(),
           .headers = transfer->get_headers(),
           .body = transfer->read_remaining_body(request.max_response_bytes)};
 }
 
 std::unique_ptr<ResponseStream> HttpClient::open(const ClientRequest& request) {
-  return pool_->start_transfer(request);
+  return pool_->start_authenticated_transfer(request);
 }
 
 }  // namespace weir::net

@@ -1,4 +1,4 @@
-// A blocking HTTP client on libcurl, with a pool of open connections. It never retries.
+// A blocking HTTP client on libcurl, with a pool of open connections. Retries are the caller's.
 //
 // A failure to connect, a timeout, a cut connection and a cancellation throw unavailable. A status
 // outside 2xx throws make_response_error() unless the request sets `is_error_status_accepted`.
@@ -15,9 +15,24 @@
 
 namespace weir::net {
 
+// Supplies the Authorization header. Implementations are thread-safe.
+class Authenticator {
+ public:
+  virtual ~Authenticator() = default;
+
+  // Returns an empty string while there are no credentials.
+  virtual std::string get_authorization() = 0;
+  virtual void handle_acceptance() = 0;
+  // Called when a server refuses `authorization`. Returns true if there is another value to try.
+  virtual bool handle_refusal(const std::string& authorization) = 0;
+};
+
 struct HttpClientOptions {
   TlsCredentials tls;
   Headers headers;  // Sent with every request.
+  // If set, a request that is refused as unauthenticated is repeated with the next credentials,
+  // unless its body is streamed.
+  std::shared_ptr<Authenticator> authenticator;
   // nullopt follows the http_proxy, https_proxy and no_proxy variables; "" connects directly.
   std::optional<std::string> proxy = "";
 };

@@ -4,8 +4,8 @@
 
 #include "replication/model/members.h"
 #include "replication/model/pins.h"
-#include "replication/model/retention.h"
 #include "replication/model/protection.h"
+#include "replication/model/retention.h"
 #include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
 #include "replication/state/command.h"

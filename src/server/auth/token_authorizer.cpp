@@ -16,7 +16,9 @@ constexpr std::chrono::seconds kRefreshInterval{1};
 constexpr std::string_view kNodeIdentity = "node";
 
 Scope get_required_scope(Access access) {
-  return access == Access::read ? Scope::read : access == Access::write ? Scope::write : Scope::admin;
+  return access == Access::read    ? Scope::read
+         : access == Access::write ? Scope::write
+                                   : Scope::admin;
 }
 
 // Fills in the caller of `request`, or returns the refusal. A repository that does not exist is
@@ -35,10 +37,10 @@ std::optional<Error> check_token(const replication::State& state, std::string_vi
   const auto repository_id = repository ? std::optional(repository->id) : std::nullopt;
   const Scope scope = get_required_scope(access);
   if (access != Access::user && !token->has_scope(repository_id, scope)) {
-    return Error(ErrorCode::permission_denied, "the token of {} has no {} scope on {}",
-                 quote_text(token->identity), to_string(scope),
-                 repository_name.empty() ? "the cluster"
-                                         : "repository " + quote_text(repository_name));
+    return Error(
+        ErrorCode::permission_denied, "the token of {} has no {} scope on {}",
+        quote_text(token->identity), to_string(scope),
+        repository_name.empty() ? "the cluster" : "repository " + quote_text(repository_name));
   }
   request.identity = token->identity;
   request.is_administrator = token->has_scope(repository_id, Scope::admin);

@@ -22,7 +22,8 @@ class TlsTest : public testing::Test {
   const TlsCredentials server_credentials_ = issue("cluster", "server");
   const HttpServer server_{{.address = {"127.0.0.1", 0}, .tls = server_credentials_},
                            [](Request& request, Response& response) {
-                             response.headers.set("Trusted", request.has_trusted_certificate ? "yes" : "no");
+                             response.headers.set("Trusted",
+                                                  request.has_trusted_certificate ? "yes" : "no");
                              response.send(kBinaryContentType, request.read_body(UINT64_MAX));
                            }};
 };

@@ -1,0 +1,74 @@
+#include "client/auth/git_authenticator.h"
+
+#include "util/child_process.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+std::string format_basic_authorization(std::string_view user, std::string_view password) {
+  return "Basic " + encode_base64(fmt::format("{}:{}", user, password));
+}
+
+ProcessResult run_git_credential(const std::string& action, ByteView description) {
+  return run_process({.arguments = {"git", "credential", action}}, description);
+}
+
+std::string_view find_attribute(std::string_view description, std::string_view prefix) {
+  for (const std::string_view line : split_trimmed_lines(description)) {
+    if (line.starts_with(prefix)) {
+      return line.substr(prefix.size());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+GitAuthenticator::GitAuthenticator(net::Url url) : url_(std::move(url)) {
+  const char* variable = std::getenv("WEIR_TOKEN");
+  // The variable is often filled from a file, with that file's line ending.
+  const auto token_lines = split_trimmed_lines(variable == nullptr ? "" : variable);
+  const std::string_view password = token_lines.empty() ? url_.password : token_lines.front();
+  if (!password.empty() || !url_.user.empty()) {
+    authorization_ = format_basic_authorization(url_.user, password);
+  }
+  can_ask_helpers_ = password.empty();
+}
+
+std::string GitAuthenticator::get_authorization() {
+  const std::scoped_lock lock(mutex_);
+  return authorization_;
+}
+
+void GitAuthenticator::handle_acceptance() {
+  const std::scoped_lock lock(mutex_);
+  if (const auto credential = std::exchange(unconfirmed_credential_, std::nullopt)) {
+    run_git_credential("approve", *credential);
+  }
+}
+
+bool GitAuthenticator::handle_refusal(const std::string& authorization) {
+  const std::scoped_lock lock(mutex_);
+  if (authorization == authorization_) {
+    if (const auto credential = std::exchange(unconfirmed_credential_, std::nullopt)) {
+      run_git_credential("reject", *credential);
+    } else if (std::exchange(can_ask_helpers_, false)) {
+      ask_credential_helpers();
+    }
+  }
+  return authorization != authorization_;
+}
+
+void GitAuthenticator::ask_credential_helpers() {
+  const std::string user = url_.user.empty() ? "" : net::encode_url_component(url_.user) + "@";
+  const ProcessResult result = run_git_credential(
+      "fill", fmt::format("url={}://{}{}{}\n", url_.scheme, user, url_.get_authority(), url_.path));
+  if (result.exit.code == 0) {
+    authorization_ = format_basic_authorization(find_attribute(result.output, "username="),
+                                                find_attribute(result.output, "password="));
+    unconfirmed_credential_ = result.output;
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,63 @@
+#include "client/auth/http_settings.h"
+
+#include "client/auth/git_authenticator.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kSection = "http.";
+
+// Returns the length of the part of `url` that `scope` matches, or nullopt.
+std::optional<size_t> match_scope(std::string_view scope, const net::Url& url) {
+  if (scope.empty()) {
+    return 0;
+  }
+  try {
+    const net::Url prefix = net::Url::parse(scope);
+    if (prefix.get_origin() == url.get_origin() &&
+        (url.path + "/").starts_with(prefix.path + "/")) {
+      return 1 + prefix.path.size();
+    }
+    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;  // The scope is not an http or https URL.
+  }
+}
+
+std::optional<std::string> find_setting(const Config& config, std::string_view name,
+                                        const net::Url& url) {
+  std::optional<std::string> best_value;
+  size_t best_length = 0;
+  for (const auto& [key, value] : config.list(kSection)) {
+    const size_t name_begin = key.rfind('.') + 1;
+    if (key.substr(name_begin) != name) {
+      continue;
+    }
+    const size_t scope_size = std::max(name_begin - 1, kSection.size()) - kSection.size();
+    const std::optional<size_t> length = match_scope(key.substr(kSection.size(), scope_size), url);
+    if (length && *length >= best_length) {
+      best_length = *length;
+      best_value = value;
+    }
+  }
+  return best_value;
+}
+
+Path expand_home_directory(const std::string& path) {
+  const char* home = std::getenv("HOME");
+  return path.starts_with("~/") && home != nullptr ? home + path.substr(1) : path;
+}
+
+}  // namespace
+
+net::HttpClientOptions load_http_settings(std::string_view url, const Config& config) {
+  const net::Url parsed = net::Url::parse(url);
+  const char* ca_variable = std::getenv("GIT_SSL_CAINFO");
+  const std::string ca_file =
+      ca_variable != nullptr ? ca_variable : find_setting(config, "sslcainfo", parsed).value_or("");
+  return {.tls = {.ca_file = expand_home_directory(ca_file)},
+          .authenticator = std::make_shared<GitAuthenticator>(parsed),
+          .proxy = find_setting(config, "proxy", parsed)};
+}
+
+}  // namespace weir::client
