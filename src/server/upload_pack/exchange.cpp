@@ -1,0 +1,72 @@
+#include "server/upload_pack/exchange.h"
+
+#include <spdlog/spdlog.h>
+
+namespace weir::server::upload_pack {
+namespace {
+
+// A failure of this node, after which a retry or another node may succeed.
+bool is_server_failure(ErrorCode code) {
+  return net::get_http_status(code) >= 500 || code == ErrorCode::overloaded;
+}
+
+}  // namespace
+
+Exchange::Exchange(RepositoryPointer repository, AdmissionController& admission,
+                   net::Response& response, std::string_view content_type)
+    : repository_(std::move(repository)),
+      admission_(admission),
+      response_(response),
+      content_type_(content_type) {}
+
+void Exchange::admit(CostClass cost_class) {
+  if (!slot_ || slot_->cost_class != cost_class) {
+    slot_.emplace(admission_, cost_class, QueuePolicy{Deadline::max(), [this] { keep_alive(); }});
+  }
+}
+
+RefSnapshot Exchange::read_refs() {
+  slot_.reset();
+  RefSnapshot refs = repository_->read_refs();
+  admit(CostClass::small);
+  return refs;
+}
+
+void Exchange::keep_alive() {
+  if (!response_.is_client_connected()) {
+    throw Error(ErrorCode::unavailable, "the client disconnected while its fetch was queued");
+  }
+  if (band_data_size_.value_or(0) > 0) {
+    git::write_band(get_output(), git::Band::data, {});
+    get_output().flush();
+  }
+}
+
+Sink& Exchange::get_output() {
+  if (output_ == nullptr) {
+    response_.headers.set("Cache-Control", "no-cache");
+    output_ = &response_.start_stream(content_type_);
+  }
+  return *output_;
+}
+
+bool Exchange::try_report_error(const Error& error) {
+  if (is_server_failure(error.get_code())) {
+    if (output_ == nullptr || !response_.is_client_connected()) {
+      return false;
+    }
+    spdlog::warn("fetch from {} failed: {}", repository_->get_name(), error.what());
+  }
+  if (!band_data_size_) {
+    write_line(fmt::format("ERR upload-pack: {}", error.what()));
+    return true;
+  }
+  if (*band_data_size_ == 0) {
+    return false;
+  }
+  git::write_band(get_output(), git::Band::error, fmt::format("upload-pack: {}\n", error.what()),
+                  *band_data_size_);
+  return true;
+}
+
+}  // namespace weir::server::upload_pack

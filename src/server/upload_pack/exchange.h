@@ -1,0 +1,60 @@
+#pragma once
+
+#include "git/pkt_line.h"
+#include "server/http/admission.h"
+#include "server/repository/repository.h"
+
+namespace weir::server::upload_pack {
+
+inline constexpr std::string_view kAgent = "agent=weir/" WEIR_VERSION;
+
+// The response to one upload-pack request, and the admission slot under which it is produced.
+// The response starts with the first write, so until then a failure can still be an HTTP status.
+class Exchange {
+ public:
+  Exchange(RepositoryPointer repository, AdmissionController& admission, net::Response& response,
+           std::string_view content_type);
+
+  Repository& get_repository() const { return *repository_; }
+
+  // Gives up the current slot and waits for one of `cost_class`, unless it has one. Stock Git
+  // cannot retry, so the wait has no deadline; inside the side band it sends keepalives.
+  void admit(CostClass cost_class);
+
+  // Takes a read barrier, then a small slot. It holds no slot meanwhile, so that a lost quorum does
+  // not stop the requests that need none.
+  RefSnapshot read_refs();
+
+  Sink& get_output();
+  void write_line(std::string_view line) { git::write_packet_line(get_output(), line); }
+  void write_flush_packet() { get_output().write(git::kFlushPacket); }
+
+  // Declares that only the pack follows, in side-band packets of `band_data_size` bytes or, if that
+  // is zero, unframed.
+  void begin_pack(size_t band_data_size) { band_data_size_ = band_data_size; }
+
+  // Tells the client about `error` in the form that Git shows to its user. Returns false if the
+  // caller should rethrow instead, for a retryable HTTP status or to cut an unframed pack.
+  bool try_report_error(const Error& error);
+
+ private:
+  struct Slot {
+    Slot(AdmissionController& admission, CostClass admitted_class, const QueuePolicy& policy)
+        : cost_class(admitted_class), ticket(admission.admit(admitted_class, policy)) {}
+
+    CostClass cost_class;
+    AdmissionController::Ticket ticket;
+  };
+
+  void keep_alive();
+
+  const RepositoryPointer repository_;
+  AdmissionController& admission_;
+  net::Response& response_;
+  const std::string_view content_type_;
+  Sink* output_ = nullptr;  // Null until the response has started.
+  std::optional<Slot> slot_;
+  std::optional<size_t> band_data_size_;  // Set by begin_pack().
+};
+
+}  // namespace weir::server::upload_pack

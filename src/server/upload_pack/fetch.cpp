@@ -1,0 +1,196 @@
+#include "server/upload_pack/fetch.h"
+
+#include <algorithm>
+
+#include "replication/model/refs.h"
+#include "server/upload_pack/revision.h"
+#include "storage/pack/pack_assembler.h"
+
+namespace weir::server::upload_pack {
+namespace {
+
+using storage::Ordinal;
+
+// A pack within both limits is sent in the admission class of small requests.
+constexpr uint64_t kMaxSmallPackObjectCount = 1024;
+constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
+
+std::optional<Snapshot> read_snapshot_for_names(Exchange& exchange, const FetchRequest& request) {
+  const bool has_names = !request.deepen_not.empty() ||
+                         (request.filter && !request.filter->sparse_expressions.empty());
+  if (!has_names) {
+    return std::nullopt;
+  }
+  return exchange.get_repository().catch_up(exchange.read_refs());
+}
+
+Ordinal resolve_want(const storage::ObjectReader& reader, const git::ObjectId& id) {
+  if (const std::optional<Ordinal> ordinal = reader.find(id)) {
+    return *ordinal;
+  }
+  if (reader.get_status(id) == storage::ObjectStatus::expired) {
+    throw Error(ErrorCode::expired,
+                "object {} has expired: no ref reached it during the retention period", id);
+  }
+  throw Error(ErrorCode::not_found, "not our ref {}", id);
+}
+
+CostClass classify_pack(const storage::ObjectReader& reader, const storage::ObjectSet& objects) {
+  if (objects.cardinality() > kMaxSmallPackObjectCount) {
+    return CostClass::bulk;
+  }
+  uint64_t byte_count = 0;
+  for (const Ordinal object : objects) {
+    byte_count += reader.get_size(object);
+  }
+  return byte_count > kMaxSmallPackBytes ? CostClass::bulk : CostClass::small;
+}
+
+}  // namespace
+
+Fetch::Fetch(Exchange& exchange, const FetchRequest& request)
+    : Fetch(exchange, request, read_snapshot_for_names(exchange, request)) {}
+
+Fetch::Fetch(Exchange& exchange, const FetchRequest& request,
+             const std::optional<Snapshot>& snapshot)
+    : exchange_(exchange),
+      request_(request),
+      history_(exchange.get_repository().get_history()),
+      reader_(snapshot ? snapshot->objects : exchange.get_repository().open_reader(request.wants)),
+      selection_{.filter = request.filter.value_or(git::ObjectFilter())},
+      depth_limit_{request.depth, request.is_depth_relative, request.deepen_since} {
+  for (const git::ObjectId& id : request.wants) {
+    selection_.wants.push_back(resolve_want(reader_, id));
+  }
+  for (const git::ObjectId& id : request.haves) {
+    if (const std::optional<Ordinal> ordinal = reader_.find(id)) {
+      selection_.haves.push_back(*ordinal);
+      common_ids_.push_back(id);
+    }
+  }
+  for (const git::ObjectId& id : request.shallow_commits) {
+    if (const std::optional<Ordinal> ordinal = reader_.find(id)) {
+      selection_.shallow_commits.push_back(*ordinal);
+    }
+  }
+  for (const std::string& expression : selection_.filter.sparse_expressions) {
+    selection_.sparse_blobs.push_back(resolve_revision(*snapshot, history_, expression));
+    // A blob that is unfit fails here, where Git shows the message best.
+    history_.get_sparse_matcher(reader_, selection_.sparse_blobs.back());
+  }
+  for (const std::string& name : request.deepen_not) {
+    const Ordinal commit = history_.get_tags().peel(reader_, resolve_name(*snapshot, name));
+    depth_limit_.excluded.push_back(history_.get_positions(reader_, std::array{commit}).front());
+  }
+}
+
+graph::CommitList Fetch::get_commit_positions(std::span<const Ordinal> objects) const {
+  std::vector<Ordinal> commits;
+  for (const Ordinal object : objects) {
+    const Ordinal target = history_.get_tags().peel(reader_, object);
+    if (reader_.get_type(target) == git::ObjectType::commit) {
+      commits.push_back(target);
+    }
+  }
+  return history_.get_positions(reader_, commits);
+}
+
+bool Fetch::is_ready() const {
+  if (common_ids_.empty()) {
+    return false;
+  }
+  const graph::CommitGraph& graph = history_.get_graph();
+  graph::CommitSet common;
+  for (const graph::CommitPosition position : get_commit_positions(selection_.haves)) {
+    const auto parents = graph.get_record(position).parents;
+    common.insert(position);
+    common.insert(parents.begin(), parents.end());
+  }
+  return graph::do_all_extend(graph, get_commit_positions(selection_.wants), common);
+}
+
+void Fetch::update_shallow_boundary() {
+  if (!depth_limit_.is_given()) {
+    return;
+  }
+  const graph::CommitGraph& graph = history_.get_graph();
+  const graph::CommitList client_shallow =
+      history_.get_positions(reader_, selection_.shallow_commits);
+  const graph::ShallowUpdate update =
+      graph::compute_shallow_update(graph, get_commit_positions(selection_.wants),
+                                    {client_shallow.begin(), client_shallow.end()}, depth_limit_);
+  for (const graph::CommitPosition position : update.shallow) {
+    const Ordinal commit = graph.get_record(position).commit;
+    exchange_.write_line(fmt::format("shallow {}", reader_.get_id(commit)));
+    selection_.shallow_commits.push_back(commit);
+  }
+  // Such a commit stays in `shallow_commits`, because the client's haves still end at it.
+  for (const graph::CommitPosition position : update.unshallow) {
+    const graph::CommitRecord& record = graph.get_record(position);
+    exchange_.write_line(fmt::format("unshallow {}", reader_.get_id(record.commit)));
+    selection_.haves.push_back(record.commit);
+    for (const graph::CommitPosition parent : record.parents) {
+      selection_.wants.push_back(graph.get_record(parent).commit);
+    }
+  }
+}
+
+// Even the selection for such a request can cost as much as the whole history. Git's lazy fetch of
+// one missing commit is an example.
+bool Fetch::is_clone() const {
+  return common_ids_.empty() && std::ranges::any_of(selection_.wants, [&](Ordinal want) {
+           return reader_.get_type(want) != git::ObjectType::blob;
+         });
+}
+
+// The refs may be stale: the client takes tag names only from a ref listing, and asks again for any
+// tag object that it then lacks.
+void Fetch::add_tags(storage::ObjectSet& objects) const {
+  graph::TagIndex& tags = history_.get_tags();
+  tags.update(reader_);
+  if (!tags.is_any_tagged(objects)) {
+    return;
+  }
+  Repository& repository = exchange_.get_repository();
+  std::vector<Ordinal> included_tags;
+  replication::visit_refs(*repository.get_replica().get_state(), repository.get_id(), "refs/tags/",
+                          [&](std::string_view /*name*/, const replication::Ref& ref) {
+                            if (!ref.peeled_value) {
+                              return;
+                            }
+                            const std::optional<Ordinal> target = reader_.find(*ref.peeled_value);
+                            if (target && objects.contains(*target)) {
+                              if (const std::optional<Ordinal> tag = reader_.find(ref.value)) {
+                                tags.peel(reader_, *tag, &included_tags);
+                              }
+                            }
+                          });
+  objects.addMany(included_tags.size(), included_tags.data());
+}
+
+void Fetch::send_pack(size_t band_data_size) {
+  exchange_.begin_pack(band_data_size);
+  if (is_clone()) {
+    exchange_.admit(CostClass::bulk);
+  }
+  storage::ObjectSet objects = graph::select_objects(reader_, history_, selection_);
+  if (request_.includes_tags) {
+    add_tags(objects);
+  }
+  if (classify_pack(reader_, objects) == CostClass::bulk) {
+    exchange_.admit(CostClass::bulk);
+  }
+
+  const storage::PackAssembler assembler(reader_, objects,
+                                         {.allow_offset_deltas = request_.allows_offset_deltas});
+  if (band_data_size == 0) {
+    assembler.write_pack(exchange_.get_output());
+    return;
+  }
+  git::SidebandSink band(exchange_.get_output(), git::Band::data, band_data_size);
+  assembler.write_pack(band);
+  band.flush();
+  exchange_.write_flush_packet();
+}
+
+}  // namespace weir::server::upload_pack
