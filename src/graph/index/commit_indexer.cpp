@@ -1,7 +1,6 @@
 #include "graph/index/commit_indexer.h"
 
 #include <tbb/parallel_for.h>
-#include <tbb/parallel_pipeline.h>
 #include <tbb/task_arena.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include "git/commit.h"
 #include "graph/index/tree_changes.h"
 #include "util/error.h"
+#include "util/pipeline.h"
 
 namespace weir::graph {
 namespace {
@@ -56,19 +56,17 @@ class CommitIndexer {
   void append_commits(const std::stop_token& stop_token) {
     const std::vector<uint32_t> order = sort_topologically();
     std::span<const uint32_t> remaining = order;
-    const auto take_batch = [&](tbb::flow_control& control) {
+    const auto take_batch = [&]() -> std::optional<Batch> {
       if (remaining.empty() || stop_token.stop_requested()) {
-        control.stop();
+        return std::nullopt;
       }
-      Batch batch{.indexes = remaining.first(std::min(kCommitsPerBatch, remaining.size()))};
-      remaining = remaining.subspan(batch.indexes.size());
-      return batch;
+      const size_t count = std::min(kCommitsPerBatch, remaining.size());
+      return Batch{std::exchange(remaining, remaining.subspan(count)).first(count)};
     };
-    const auto compare_batch = [&](Batch batch) {
+    const auto compare_batch = [&](Batch& batch) {
       for (const uint32_t index : batch.indexes) {
         batch.changes.push_back(compare_with_parents(commits_[index]));
       }
-      return batch;
     };
     const auto append_batch = [&](const Batch& batch) {
       for (size_t offset = 0; offset < batch.indexes.size(); ++offset) {
@@ -77,14 +75,12 @@ class CommitIndexer {
     };
     // Starting the pipeline would wake other threads, and cost more than a small push does.
     if (order.size() <= kCommitsPerBatch) {
-      append_batch(compare_batch({.indexes = order}));
-      return;
+      Batch batch{order};
+      compare_batch(batch);
+      append_batch(batch);
+    } else {
+      run_pipeline<Batch>(take_batch, compare_batch, append_batch);
     }
-    tbb::parallel_pipeline(
-        4 * static_cast<size_t>(tbb::this_task_arena::max_concurrency()),
-        tbb::make_filter<void, Batch>(tbb::filter_mode::serial_in_order, take_batch) &
-            tbb::make_filter<Batch, Batch>(tbb::filter_mode::parallel, compare_batch) &
-            tbb::make_filter<Batch, void>(tbb::filter_mode::serial_in_order, append_batch));
   }
 
  private:

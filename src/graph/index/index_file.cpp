@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <tbb/parallel_pipeline.h>
-#include <tbb/task_arena.h>
 
 #include "graph/index/index_block.h"
 #include "util/codec.h"
+#include "util/pipeline.h"
 
 namespace weir::graph {
 namespace {
@@ -52,18 +51,6 @@ Bytes make_frame(ByteView payload) {
   return frame;
 }
 
-// Runs `transform` on all cores, between a `produce` and a `consume` that run in order.
-template <typename Item>
-void run_pipeline(const auto& produce, const auto& transform, const auto& consume) {
-  tbb::this_task_arena::isolate([&] {
-    tbb::parallel_pipeline(
-        2 * static_cast<size_t>(tbb::this_task_arena::max_concurrency()),
-        tbb::make_filter<void, Item>(tbb::filter_mode::serial_in_order, produce) &
-            tbb::make_filter<Item, Item>(tbb::filter_mode::parallel, transform) &
-            tbb::make_filter<Item, void>(tbb::filter_mode::serial_in_order, consume));
-  });
-}
-
 }  // namespace
 
 void IndexFile::load(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph) {
@@ -88,28 +75,20 @@ void IndexFile::read_blocks(const storage::ObjectReader& reader, ByteView data, 
   uint64_t valid_bytes = header.size();
   uint64_t stored_commit_count = 0;
   bool is_intact = true;
-  run_pipeline<Frame>(
-      [&](tbb::flow_control& control) {
-        std::optional<Frame> frame = take_frame(data);
-        if (!frame) {
-          control.stop();
-        }
-        return frame.value_or(Frame());
-      },
-      [&](Frame frame) {
-        if (compute_checksum(frame.payload) == frame.checksum) {
-          frame.block = IndexBlock::decode(reader, frame.payload);
-        }
-        return frame;
-      },
-      [&](const Frame& frame) {
-        is_intact = is_intact && frame.block;
-        if (is_intact) {
-          frame.block->append_to(paths, graph);
-          valid_bytes += kFrameHeaderBytes + frame.payload.size();
-          stored_commit_count += frame.block->get_stored_commit_count();
-        }
-      });
+  run_pipeline<Frame>([&] { return take_frame(data); },
+                      [&](Frame& frame) {
+                        if (compute_checksum(frame.payload) == frame.checksum) {
+                          frame.block = IndexBlock::decode(reader, frame.payload);
+                        }
+                      },
+                      [&](const Frame& frame) {
+                        is_intact = is_intact && frame.block;
+                        if (is_intact) {
+                          frame.block->append_to(paths, graph);
+                          valid_bytes += kFrameHeaderBytes + frame.payload.size();
+                          stored_commit_count += frame.block->get_stored_commit_count();
+                        }
+                      });
   // If most of the file describes deleted commits, the next save() writes it anew.
   if (stored_commit_count <= 2 * uint64_t{graph.get_count()}) {
     saved_ = {valid_bytes, paths.get_count(), graph.get_count()};
@@ -141,17 +120,16 @@ void IndexFile::write_blocks(const storage::ObjectReader& reader, const PathTabl
   };
   IndexBlockRange range{.path_end = saved_.path_count, .commit_end = saved_.commit_count};
   run_pipeline<Output>(
-      [&](tbb::flow_control& control) {
+      [&]() -> std::optional<Output> {
         if (range.commit_end == graph.get_count()) {
-          control.stop();
+          return std::nullopt;
         }
         range = {range.path_end, paths.get_count(), range.commit_end,
                  std::min(graph.get_count(), range.commit_end + kCommitsPerBlock)};
         return Output{.range = range};
       },
-      [&](Output output) {
+      [&](Output& output) {
         output.frame = make_frame(IndexBlock::encode(reader, paths, graph, output.range));
-        return output;
       },
       [&](const Output& output) {
         file.write_at(saved_.byte_count, output.frame);
