@@ -51,7 +51,7 @@ class PeerClient {
   bool is_suspected(const Peer& peer) const;
 
  private:
-  void suspect(const Peer& peer);
+  void record_failure(const Peer& peer, const Error& error);
   void probe_suspected_peers();
 
   replication::Replica& replica_;

@@ -83,11 +83,14 @@ class Repository {
     uint64_t removed_segment_count = 0;
   };
 
+  replication::Repository get_latest_record() const;
   // Moves the object database to the catalog in the replica's latest state. Calls do not overlap.
   void apply_latest_catalog();
   std::vector<storage::SegmentPointer> open_segments(
-      const std::vector<replication::Segment>& segments);
-  void retire_segments(const std::vector<storage::SegmentPointer>& segments);
+      const std::vector<replication::Segment>& records);
+  // Returns the ids of `segments`.
+  std::vector<storage::SegmentId> retire_segments(
+      const std::vector<storage::SegmentPointer>& segments);
 
   const replication::RepositoryId id_;
   const std::string name_;

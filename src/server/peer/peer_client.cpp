@@ -1,0 +1,154 @@
+#include "server/peer/peer_client.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace weir::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Milliseconds kProbeInterval = 500ms;
+constexpr Milliseconds kProbeTimeout = 1s;
+// The first round finds a peer that answers promptly. Later rounds tolerate busy ones.
+constexpr Milliseconds kFirstStallTimeout = 2s;
+constexpr Milliseconds kLaterStallTimeout = 15s;
+// No round after the second starts later than this.
+constexpr Milliseconds kRetryPeriod = 5s;
+
+uint64_t get_rank(const Peer& peer, ByteView key) {
+  return compute_checksum(key, compute_checksum(peer.name));
+}
+
+// A peer's failing disk is, for this node, only a reason to try another peer.
+[[noreturn]] void throw_peer_error(const Error& error) {
+  const bool is_disk_failure = error.get_code() == ErrorCode::io_failure;
+  throw Error(is_disk_failure ? ErrorCode::unavailable : error.get_code(), "{}", error.what());
+}
+
+}  // namespace
+
+PeerClient::PeerClient(replication::Replica& replica)
+    : replica_(replica),
+      http_({.tls = replica.get_options().tls}),
+      probe_task_("peer probe", kProbeInterval, [this](const auto&) { probe_suspected_peers(); }) {}
+
+std::vector<Peer> PeerClient::list_voters(ByteView key) const {
+  std::vector<Peer> voters = replica_.get_membership().list_voters();
+  std::erase_if(voters, [&](const Peer& voter) { return voter.name == get_self().name; });
+  std::ranges::sort(voters, std::greater(), [&](const Peer& peer) { return get_rank(peer, key); });
+  std::ranges::stable_partition(voters, [&](const Peer& peer) { return !is_suspected(peer); });
+  return voters;
+}
+
+std::vector<Peer> PeerClient::list_sources(ByteView key) const {
+  std::vector<Peer> sources = list_voters(key);
+  if (!is_edge()) {
+    return sources;
+  }
+  const replication::Membership membership = replica_.get_membership();
+  const Peer* owner = &get_self();
+  for (const Peer& peer : membership.members) {
+    if (peer.role == replication::Role::edge && get_rank(peer, key) > get_rank(*owner, key) &&
+        !is_suspected(peer)) {
+      owner = &peer;
+    }
+  }
+  if (owner != &get_self()) {
+    sources.insert(sources.begin(), *owner);
+  }
+  return sources;
+}
+
+net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method,
+                                            std::string_view target) const {
+  return {.method = std::move(method),
+          .url = peer.url + std::string(target),
+          .stop_token = stop_source_.get_token()};
+}
+
+net::ClientResponse PeerClient::send(const Peer& peer, const net::ClientRequest& request) {
+  try {
+    return http_.send(request);
+  } catch (const Error& error) {
+    record_failure(peer, error);
+    throw_peer_error(error);
+  }
+}
+
+std::unique_ptr<net::ResponseStream> PeerClient::open(const Peer& peer,
+                                                      const net::ClientRequest& request) {
+  try {
+    return http_.open(request);
+  } catch (const Error& error) {
+    record_failure(peer, error);
+    throw_peer_error(error);
+  }
+}
+
+void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subject,
+                           Attempt attempt) {
+  const Deadline deadline = get_deadline_after(kRetryPeriod);
+  Backoff backoff(50ms, 1s);
+  for (bool is_first_round = true;; is_first_round = false) {
+    std::vector<std::string> failures;
+    bool is_transient = false;
+    for (const Peer& peer : peers) {
+      try {
+        attempt(peer, is_first_round ? kFirstStallTimeout : kLaterStallTimeout);
+        return;
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::io_failure) {
+          throw;
+        }
+        record_failure(peer, error);
+        is_transient = is_transient || error.get_code() == ErrorCode::unavailable ||
+                       error.get_code() == ErrorCode::overloaded;
+        failures.push_back(fmt::format("{}: {}", peer.name, error.what()));
+      }
+    }
+    if (!is_transient || (!is_first_round && Clock::now() > deadline) ||
+        !sleep_unless_stopped(stop_source_.get_token(), backoff.get_next_delay())) {
+      throw Error(ErrorCode::unavailable, "none of {} peers supplied {} [{}]", peers.size(),
+                  subject, fmt::join(failures, "; "));
+    }
+  }
+}
+
+bool PeerClient::is_suspected(const Peer& peer) const {
+  const std::scoped_lock lock(mutex_);
+  return suspected_names_.contains(peer.name);
+}
+
+void PeerClient::record_failure(const Peer& peer, const Error& error) {
+  if (error.get_code() != ErrorCode::unavailable || stop_source_.stop_requested()) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (suspected_names_.insert(peer.name).second) {
+    spdlog::info("peer {} is suspected: {}", peer.name, error.what());
+  }
+}
+
+void PeerClient::probe_suspected_peers() {
+  std::vector<Peer> peers = replica_.get_membership().members;
+  std::erase_if(peers, [&](const Peer& peer) { return !is_suspected(peer); });
+  if (peers.empty()) {
+    return;
+  }
+  run_on_threads(peers.size(), peers.size(), [&](size_t index) {
+    net::ClientRequest request = make_request(peers[index], "GET", "/healthz");
+    request.deadline = get_deadline_after(kProbeTimeout);
+    try {
+      http_.send(request);
+    } catch (const Error&) {
+      return;
+    }
+    const std::scoped_lock lock(mutex_);
+    suspected_names_.erase(peers[index].name);
+  });
+}
+
+}  // namespace weir::server

@@ -1,0 +1,34 @@
+#include "server/peer/segment_fetcher.h"
+
+#include "server/edge/block_reader.h"
+#include "server/peer/segment_protocol.h"
+#include "server/peer/voter_range_reader.h"
+
+namespace weir::server {
+
+storage::SegmentPointer SegmentFetcher::fetch_segment(replication::RepositoryId repository_id,
+                                                      storage::SegmentStore& store,
+                                                      const storage::SegmentId& id,
+                                                      storage::SegmentPart part) {
+  const std::string target = make_segment_target(repository_id, id, part);
+  return downloads_.run(target, [&] {
+    storage::SegmentPointer segment;
+    const auto download = [&](const Peer& peer, Milliseconds stall_timeout) {
+      net::ClientRequest request = peers_.make_request(peer, "GET", target);
+      request.stall_timeout = stall_timeout;
+      segment = store.install(id, part, *peers_.open(peer, request));
+    };
+    peers_.try_peers(peers_.list_sources(target), fmt::format("segment {}", id), download);
+    return segment;
+  });
+}
+
+std::shared_ptr<storage::RemoteRangeReader> SegmentFetcher::make_range_reader(
+    replication::RepositoryId repository_id) {
+  if (edge_cache_ != nullptr) {
+    return std::make_shared<BlockReader>(*edge_cache_, peers_, repository_id);
+  }
+  return std::make_shared<VoterRangeReader>(peers_, repository_id);
+}
+
+}  // namespace weir::server

@@ -1,0 +1,131 @@
+#include "server/peer/write_forwarder.h"
+
+namespace weir::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kWritablePath = "/peer/v1/writable";
+constexpr std::string_view kForwardedHeader = "Weir-Forwarded-By";
+constexpr Milliseconds kBarrierTimeout = 1500ms;
+// A forwarded request may be queued, or may run a garbage collection, with no byte in between.
+constexpr Milliseconds kStallTimeout = 1h;
+constexpr Milliseconds kWatchInterval = 1s;
+constexpr Milliseconds kVoterSilenceTimeout = 10s;
+constexpr size_t kRelayBufferBytes = 64 * kKibibyte;
+
+constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept", "Git-Protocol"};
+constexpr std::array kResponseHeaders = {"Weir-Error", "Retry-After", "WWW-Authenticate",
+                                         "Cache-Control"};
+
+void copy_headers(std::span<const char* const> names, const net::Headers& source,
+                  net::Headers& destination) {
+  for (const char* name : names) {
+    if (const auto value = source.find(name)) {
+      destination.set(name, *value);
+    }
+  }
+}
+
+// Flushes after each read, so that keepalives reach the client.
+void relay_response(net::ResponseStream& input, net::Response& response) {
+  response.status = input.get_status();
+  copy_headers(kResponseHeaders, input.get_headers(), response.headers);
+  Sink& output = response.start_stream(
+      input.get_headers().find("Content-Type").value_or(net::kBinaryContentType));
+  Bytes buffer(kRelayBufferBytes, '\0');
+  while (const size_t length = input.read(buffer)) {
+    output.write(ByteView(buffer).substr(0, length));
+    output.flush();
+  }
+}
+
+// Tells a busy voter from a paused or partitioned one, which a timeout on the request cannot do:
+// it requests a stop once the voter has not answered its health probe for kVoterSilenceTimeout.
+class VoterWatch {
+ public:
+  VoterWatch(PeerClient& peers, const Peer& voter)
+      : thread_([this, &peers, &voter](const std::stop_token& stop_token) {
+          watch_voter(peers, voter, stop_token);
+        }) {}
+
+  std::stop_token get_stop_token() const { return voter_lost_.get_token(); }
+
+ private:
+  void watch_voter(PeerClient& peers, const Peer& voter, const std::stop_token& stop_token) {
+    Deadline deadline = get_deadline_after(kVoterSilenceTimeout);
+    while (sleep_unless_stopped(stop_token, kWatchInterval)) {
+      net::ClientRequest probe = peers.make_request(voter, "GET", "/healthz");
+      probe.deadline = deadline;
+      probe.stop_token = stop_token;
+      try {
+        peers.send(voter, probe);
+        deadline = get_deadline_after(kVoterSilenceTimeout);
+      } catch (const Error&) {
+        if (Clock::now() >= deadline) {
+          voter_lost_.request_stop();
+          return;
+        }
+      }
+    }
+  }
+
+  std::stop_source voter_lost_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+net::Handler WriteForwarder::wrap_handler(net::Handler handler) {
+  return [this, handler = std::move(handler)](net::Request& request, net::Response& response) {
+    const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
+    if (!peers_.is_edge() &&
+        (is_forwarded || disk_.has_room() || peers_.list_voters({}).empty())) {
+      handler(request, response);
+    } else if (is_forwarded) {
+      throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",
+                  peers_.get_self().name);
+    } else {
+      forward_request(request, response);
+    }
+  };
+}
+
+void WriteForwarder::register_routes(Router& router) {
+  const auto check_writable = [this](net::Request& /*request*/, net::Response& /*response*/) {
+    disk_.check_room();
+    replica_.read_current_state(kBarrierTimeout);
+  };
+  router.add_route({"GET", std::string(kWritablePath), Access::peer, check_writable});
+}
+
+// A request cannot be repeated once its body has been read, so the voter is asked first.
+Peer WriteForwarder::choose_voter() {
+  Peer chosen_voter;
+  const auto ask_voter = [&](const Peer& voter, Milliseconds stall_timeout) {
+    net::ClientRequest request = peers_.make_request(voter, "GET", kWritablePath);
+    request.stall_timeout = stall_timeout;
+    peers_.send(voter, request);
+    chosen_voter = voter;
+  };
+  peers_.try_peers(peers_.list_voters(peers_.get_self().name), "a quorum and disk space",
+                   ask_voter);
+  return chosen_voter;
+}
+
+void WriteForwarder::forward_request(net::Request& request, net::Response& response) {
+  const Peer voter = choose_voter();
+  const VoterWatch watch(peers_, voter);
+  net::ClientRequest forwarded = peers_.make_request(voter, request.method, request.target);
+  copy_headers(kRequestHeaders, request.headers, forwarded.headers);
+  forwarded.headers.set(kForwardedHeader, peers_.get_self().name);
+  if (request.method != "GET") {
+    forwarded.body_source = &request.body;
+  }
+  forwarded.stall_timeout = kStallTimeout;
+  forwarded.stop_token = watch.get_stop_token();
+  forwarded.is_error_status_accepted = true;
+  relay_response(*peers_.open(voter, forwarded), response);
+}
+
+}  // namespace weir::server

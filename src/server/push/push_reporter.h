@@ -1,0 +1,43 @@
+#pragma once
+
+#include <thread>
+
+#include "net/exchange.h"
+#include "server/push/receive_pack_request.h"
+
+namespace weir::server {
+
+inline constexpr std::string_view kReceivePackResultContentType =
+    "application/x-git-receive-pack-result";
+
+// The response to one receive-pack request: keepalives while the push runs, then one result.
+// Its methods are called by one thread at a time.
+class PushReporter {
+ public:
+  // Both must outlive the reporter.
+  PushReporter(const ReceivePackRequest& request, net::Response& response)
+      : request_(request), response_(response) {}
+
+  // Call it once the request's body has been read to its end: many proxies stop an upload when the
+  // response starts.
+  void start_keepalives();
+
+  // `rejections` is in ascending index. Every other ref is reported as updated.
+  void report_result(const std::vector<replication::RefRejection>& rejections);
+  // Reports every ref as rejected because of `error`.
+  void report_failure(const Error& error);
+  // Makes the client fail with the message of `error`, and claims nothing about any ref.
+  void report_unknown_outcome(const Error& error);
+
+ private:
+  void send_keepalives(const std::stop_token& stop_token);
+  Sink& get_output();
+  void send_report(ByteView lines);
+
+  const ReceivePackRequest& request_;
+  net::Response& response_;
+  Sink* output_ = nullptr;         // Null until the response has started.
+  std::jthread keepalive_thread_;  // While it runs, no other thread uses the fields above.
+};
+
+}  // namespace weir::server

@@ -1,0 +1,159 @@
+#include "server/push/push_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/push/update_check.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+using replication::RefRejection;
+
+// Each attempt after the first follows a garbage collection.
+constexpr int kMaxCommitAttempts = 8;
+// A segment of this size is sent on while the push is still arriving. A smaller one waits for the
+// checks of the ref updates, so that a refused push leaves no file.
+constexpr uint64_t kMinEarlyTransferBytes = 16 * kMebibyte;
+
+prometheus::Counter& add_push_counter(Metrics& metrics, const std::string& outcome) {
+  return metrics.add_counter("weir_pushes_total", "Pushes that this node executed",
+                             {{"outcome", outcome}});
+}
+
+// A transaction that is verified during a sweep can never be committed.
+Snapshot read_snapshot_outside_sweep(Repository& repository) {
+  const Deadline deadline = get_deadline_after(3 * replication::kMaxSweepDuration);
+  RefSnapshot refs = repository.read_refs();
+  while (refs.record.is_sweeping) {
+    if (Clock::now() >= deadline) {
+      throw Error(ErrorCode::unavailable, "garbage collection of repository {} has not finished",
+                  repository.get_name());
+    }
+    repository.get_replica().wait_for_change(refs.state->get_position().sequence, deadline);
+    refs = repository.read_refs();
+  }
+  return repository.catch_up(std::move(refs));
+}
+
+// One push. Not thread-safe.
+class Push {
+ public:
+  Push(SegmentReplicator& replicator, const DiskSpace& disk, const storage::IngestLimits& limits,
+       Repository& repository, const PushRequest& request)
+      : replicator_(replicator), repository_(repository), request_(request) {
+    options_.limits = limits;
+    options_.on_segment = [this, &disk](const storage::SegmentPointer& segment) {
+      disk.check_room();
+      if (segment->get_info().size >= kMinEarlyTransferBytes) {
+        start_transfer(segment);
+      }
+    };
+  }
+
+  std::vector<RefRejection> execute() {
+    for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
+      const Snapshot snapshot = read_snapshot_outside_sweep(repository_);
+      verify_objects(snapshot);
+      CheckedUpdates checked = check_updates(request_, *pack_, repository_.get_algorithm());
+      if (checked.accepted.empty() && !request_.updates.empty()) {
+        return checked.rejections;
+      }
+      const replication::UpdateRefsResult result = commit_updates(checked.accepted);
+      if (!result.is_epoch_stale) {
+        return checked.merge_rejections(result.rejections);
+      }
+    }
+    throw Error(ErrorCode::unavailable, "garbage collection interrupted the push {} times",
+                kMaxCommitAttempts);
+  }
+
+ private:
+  void verify_objects(const Snapshot& snapshot) {
+    options_.epoch = snapshot.record.epoch;
+    transfers_.clear();
+    storage::SegmentStore& store = repository_.get_segment_store();
+    if (!request_.ingest) {
+      pack_.emplace(snapshot.objects, std::vector<storage::SegmentPointer>(), storage::ObjectSet());
+    } else if (pack_) {
+      pack_->revalidate(store, snapshot.objects, options_);
+    } else {
+      pack_.emplace(request_.ingest(store, snapshot.objects, options_));
+    }
+  }
+
+  void start_transfer(const storage::SegmentPointer& segment) {
+    SegmentReplicator::TransferPointer& transfer = transfers_[segment->get_id()];
+    if (!transfer) {
+      transfer = replicator_.start_transfer(repository_.get_id(), segment);
+    }
+  }
+
+  std::vector<replication::Segment> replicate_segments() {
+    for (const storage::SegmentPointer& segment : pack_->get_segments()) {
+      start_transfer(segment);
+    }
+    std::vector<replication::Segment> records;
+    for (const storage::SegmentPointer& segment : pack_->get_segments()) {
+      records.push_back(replicator_.wait_for_majority(transfers_.at(segment->get_id())));
+    }
+    return records;
+  }
+
+  replication::UpdateRefsResult commit_updates(const std::vector<replication::RefUpdate>& updates) {
+    const replication::UpdateRefs command{.repository_id = repository_.get_id(),
+                                          .epoch = options_.epoch,
+                                          .updates = updates,
+                                          .is_atomic = request_.is_atomic,
+                                          .segments = replicate_segments(),
+                                          .author = request_.author,
+                                          .unix_time = static_cast<uint64_t>(get_unix_time())};
+    try {
+      return repository_.get_replica().submit(command);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::unavailable) {
+        throw UnknownPushOutcome(error);
+      }
+      throw;
+    }
+  }
+
+  SegmentReplicator& replicator_;
+  Repository& repository_;
+  const PushRequest& request_;
+  storage::IngestOptions options_;
+  std::optional<storage::IngestedPack> pack_;
+  std::map<storage::SegmentId, SegmentReplicator::TransferPointer> transfers_;
+};
+
+}  // namespace
+
+PushService::PushService(SegmentReplicator& replicator, const DiskSpace& disk,
+                         storage::IngestLimits limits, Metrics& metrics)
+    : replicator_(replicator),
+      disk_(disk),
+      limits_(limits),
+      accepted_count_(add_push_counter(metrics, "accepted")),
+      rejected_count_(add_push_counter(metrics, "rejected")),
+      failed_count_(add_push_counter(metrics, "failed")),
+      duration_(metrics.add_duration_histogram("weir_push_duration_seconds",
+                                               "Time from the start of a push to its result")) {}
+
+std::vector<RefRejection> PushService::execute_push(Repository& repository,
+                                                    const PushRequest& request) {
+  const Clock::time_point start = Clock::now();
+  try {
+    std::vector<RefRejection> rejections =
+        Push(replicator_, disk_, limits_, repository, request).execute();
+    (rejections.empty() ? accepted_count_ : rejected_count_).Increment();
+    duration_.Observe(get_seconds_since(start));
+    return rejections;
+  } catch (const Error& error) {
+    failed_count_.Increment();
+    spdlog::warn("a push by {} to repository {} failed: {}", quote_text(request.author),
+                 repository.get_name(), escape_text(error.what()));
+    throw;
+  }
+}
+
+}  // namespace weir::server

@@ -1,0 +1,144 @@
+#include "server/push/receive_pack.h"
+
+#include "replication/model/refs.h"
+#include "server/push/push_reporter.h"
+
+namespace weir::server {
+namespace {
+
+constexpr std::string_view kAdvertisementContentType =
+    "application/x-git-receive-pack-advertisement";
+// Without no-thin, Git in a partial clone downloads the old version of each file that it pushes.
+constexpr std::string_view kCapabilities =
+    "report-status report-status-v2 delete-refs side-band-64k quiet atomic ofs-delta no-thin "
+    "push-options agent=weir/" WEIR_VERSION;
+// A client reads the response only after it has sent its request, so the rest of a refused pack is
+// read and dropped. Past this size the client may see a closed connection instead of the cause.
+constexpr uint64_t kMaxDiscardedBytes = 8 * kGibibyte;
+constexpr size_t kDiscardBufferBytes = 64 * kKibibyte;
+
+// Stock Git cannot retry, so it waits for as long as the queue has room.
+QueuePolicy make_queue_policy() {
+  return {.deadline = Deadline::max()};
+}
+
+// Reads one byte ahead, to report the end of `source` as soon as its last byte has been consumed.
+class EndDetectingSource final : public Source {
+ public:
+  EndDetectingSource(Source& source, std::function<void()> on_end)
+      : source_(source), on_end_(std::move(on_end)) {
+    read_ahead();
+  }
+
+  size_t read(MutableByteView buffer) override {
+    if (is_at_end_) {
+      return 0;
+    }
+    buffer.front() = next_byte_;
+    const size_t length = 1 + (buffer.size() > 1 ? source_.read(buffer.subspan(1)) : 0);
+    read_ahead();
+    return length;
+  }
+
+ private:
+  void read_ahead() {
+    is_at_end_ = source_.read({&next_byte_, 1}) == 0;
+    if (is_at_end_) {
+      on_end_();
+    }
+  }
+
+  Source& source_;
+  const std::function<void()> on_end_;
+  char next_byte_ = 0;
+  bool is_at_end_ = false;
+};
+
+void discard_rest(Source& source) {
+  Bytes buffer(kDiscardBufferBytes, '\0');
+  for (uint64_t total_bytes = 0; total_bytes < kMaxDiscardedBytes;) {
+    const size_t length = source.read(buffer);
+    if (length == 0) {
+      return;
+    }
+    total_bytes += length;
+  }
+}
+
+void advertise_refs(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const RefSnapshot refs = repository->read_refs();
+  const auto ticket = services.admission.admit(CostClass::small, make_queue_policy());
+  response.headers.set("Cache-Control", "no-cache");
+  Sink& output = response.start_stream(kAdvertisementContentType);
+  git::write_packet_line(output, "# service=git-receive-pack");
+  output.write(git::kFlushPacket);
+
+  // They follow the first ref, or a placeholder if there is none.
+  std::string capabilities = fmt::format("{}{} object-format={}", '\0', kCapabilities,
+                                         git::to_string(repository->get_algorithm()));
+  const auto write_ref = [&](std::string_view name, const replication::Ref& ref) {
+    git::write_packet_line(output, fmt::format("{} {}{}", ref.value, name, capabilities));
+    capabilities.clear();
+  };
+  replication::visit_refs(*refs.state, refs.record.id, "refs/", write_ref);
+  if (!capabilities.empty()) {
+    write_ref("capabilities^{}", {git::ObjectId(repository->get_algorithm())});
+  }
+  output.write(git::kFlushPacket);
+}
+
+PushRequest make_push_request(const ReceivePackRequest& commands, const net::Request& request,
+                              Source& pack) {
+  PushRequest push{.updates = commands.updates,
+                   .is_atomic = commands.is_atomic,
+                   .author = request.identity,
+                   .is_administrator = request.is_administrator,
+                   .options = commands.options};
+  if (commands.has_pack()) {
+    push.ingest = [&pack](auto& store, const auto& reader, const auto& options) {
+      return storage::ingest_pack(store, reader, pack, options);
+    };
+  }
+  return push;
+}
+
+void receive_push(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const auto ticket = services.admission.admit(CostClass::push, make_queue_policy());
+  git::PacketReader reader(request.body);
+  const ReceivePackRequest commands =
+      read_receive_pack_request(reader, repository->get_algorithm());
+  response.headers.set("Cache-Control", "no-cache");
+  if (commands.updates.empty()) {
+    response.send(kReceivePackResultContentType, {});
+    return;
+  }
+  PushReporter reporter(commands, response);
+  EndDetectingSource pack(reader, [&] { reporter.start_keepalives(); });
+  std::vector<replication::RefRejection> rejections;
+  try {
+    rejections =
+        services.pushes.execute_push(*repository, make_push_request(commands, request, pack));
+  } catch (const UnknownPushOutcome& error) {
+    reporter.report_unknown_outcome(error);
+    return;
+  } catch (const Error& error) {
+    discard_rest(pack);
+    reporter.report_failure(error);
+    return;
+  }
+  reporter.report_result(rejections);
+}
+
+}  // namespace
+
+void register_receive_pack_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/{repository}.git/info/refs", Access::write,
+                    std::bind_front(advertise_refs, std::ref(services)), "git-receive-pack"});
+  router.add_route(
+      {"POST", "/{repository}.git/git-receive-pack", Access::write,
+       services.forwarder.wrap_handler(std::bind_front(receive_push, std::ref(services)))});
+}
+
+}  // namespace weir::server

@@ -1,0 +1,131 @@
+#include "server/repository/registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "graph/history_index.h"
+
+namespace weir::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Lets a burst of pushes share one pass over the repositories.
+constexpr Milliseconds kCatalogPassInterval = 10ms;
+// A catalog that failed to load is tried again after this time, even if the log is idle.
+constexpr Milliseconds kCatalogRetryInterval = 1s;
+// Each change of a catalog also wakes the task.
+constexpr Milliseconds kHistoryUpdateInterval = 10s;
+
+}  // namespace
+
+RepositoryRegistry::RepositoryRegistry(Path directory, replication::Replica& replica,
+                                       SegmentFetcher& fetcher,
+                                       std::shared_ptr<storage::StorageCaches> caches)
+    : directory_(std::move(directory)),
+      replica_(replica),
+      fetcher_(fetcher),
+      caches_(std::move(caches)),
+      history_task_("history indexing", kHistoryUpdateInterval,
+                    [this](const auto& stop_token) { update_history_indexes(stop_token); }),
+      catalog_task_("catalog update", kCatalogPassInterval,
+                    [this](const auto& stop_token) { follow_catalogs(stop_token); }) {}
+
+RepositoryPointer RepositoryRegistry::get_repository(std::string_view name) {
+  const auto record = replication::find_repository(*replica_.get_state(), name);
+  return open_repository(record ? *record
+                                : replication::get_repository(*replica_.read_current_state(), name));
+}
+
+RepositoryPointer RepositoryRegistry::get_repository(replication::RepositoryId id) {
+  const auto record = replication::find_repository(*replica_.get_state(), id);
+  return open_repository(record ? *record
+                                : replication::get_repository(*replica_.read_current_state(), id));
+}
+
+RepositoryPointer RepositoryRegistry::get_repository(const net::Request& request) {
+  return get_repository(request.get_parameter("repository"));
+}
+
+std::vector<RepositoryPointer> RepositoryRegistry::list_repositories() {
+  std::vector<RepositoryPointer> repositories;
+  for (const auto& record : replication::list_repositories(*replica_.get_state())) {
+    repositories.push_back(open_repository(record));
+  }
+  return repositories;
+}
+
+RepositoryPointer RepositoryRegistry::open_repository(const replication::Repository& record) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto position = repositories_.find(record.id); position != repositories_.end()) {
+    return position->second;
+  }
+  auto repository = std::make_shared<Repository>(record, directory_ / std::to_string(record.id),
+                                                 replica_, fetcher_, caches_);
+  repositories_.emplace(record.id, repository);
+  return repository;
+}
+
+void RepositoryRegistry::follow_catalogs(const std::stop_token& stop_token) {
+  const replication::StatePtr state = replica_.get_state();
+  for (const replication::Repository& record : replication::list_repositories(*state)) {
+    if (!stop_token.stop_requested() && apply_catalog({state, record})) {
+      history_task_.wake();
+    }
+  }
+  is_loaded_ = true;
+  remove_deleted_repositories();
+  replica_.wait_for_change(state->get_position().sequence,
+                           get_deadline_after(kCatalogRetryInterval), stop_token);
+}
+
+bool RepositoryRegistry::apply_catalog(const RefSnapshot& refs) {
+  try {
+    const RepositoryPointer repository = open_repository(refs.record);
+    if (repository->has_catalog(refs.record)) {
+      return false;
+    }
+    repository->catch_up(refs);
+    return true;
+  } catch (const Error& error) {
+    spdlog::warn("the catalog of repository {} is not applied: {}", refs.record.name, error.what());
+    return false;
+  }
+}
+
+// Only a repository that this process has seen in the log is removed, never a directory that the
+// log merely does not name. A node that is started with the wrong cluster therefore loses no files.
+void RepositoryRegistry::remove_deleted_repositories() {
+  std::vector<RepositoryPointer> deleted;
+  std::unique_lock lock(mutex_);
+  const replication::StatePtr state = replica_.get_state();
+  std::erase_if(repositories_, [&](const auto& entry) {
+    // A repository that is still in use is removed by a later call.
+    if (entry.second.use_count() > 1 || replication::find_repository(*state, entry.first)) {
+      return false;
+    }
+    deleted.push_back(entry.second);
+    return true;
+  });
+  lock.unlock();
+  for (const RepositoryPointer& repository : deleted) {
+    std::filesystem::remove_all(directory_ / std::to_string(repository->get_id()));
+    spdlog::info("removed the files of deleted repository {}", repository->get_name());
+  }
+}
+
+void RepositoryRegistry::update_history_indexes(const std::stop_token& stop_token) {
+  for (const RepositoryPointer& repository : list_repositories()) {
+    const storage::ObjectReader reader = repository->get_objects().open_reader();
+    if (reader.get_ordinal_limit() == 0 || stop_token.stop_requested()) {
+      continue;
+    }
+    try {
+      repository->get_history().update(reader, stop_token);
+    } catch (const Error& error) {
+      spdlog::warn("the history index of repository {} is not extended: {}",
+                   repository->get_name(), error.what());
+    }
+  }
+}
+
+}  // namespace weir::server

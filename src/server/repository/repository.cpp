@@ -1,0 +1,154 @@
+#include "server/repository/repository.h"
+
+#include "graph/history_index.h"
+#include "util/threads.h"
+
+namespace weir::server {
+namespace {
+
+constexpr size_t kMaxParallelDownloads = 16;
+// A voter takes a segment up to this size whole. For a larger one it waits only for the tail.
+constexpr uint64_t kMaxEagerSegmentBytes = kMebibyte;
+
+bool has_all_objects(const storage::ObjectReader& reader, std::span<const git::ObjectId> ids) {
+  return std::ranges::all_of(ids, [&](const auto& id) { return reader.find(id).has_value(); });
+}
+
+// Returns the segments of `reader` that the catalog in `state` lacks.
+std::vector<storage::SegmentPointer> list_removed_segments(
+    const storage::ObjectReader& reader, const replication::State& state,
+    replication::RepositoryId repository_id) {
+  std::vector<storage::SegmentPointer> segments = reader.list_segments();
+  std::erase_if(segments, [&](const storage::SegmentPointer& segment) {
+    return find_segment(state, repository_id, segment->get_id().get_bytes()).has_value();
+  });
+  return segments;
+}
+
+}  // namespace
+
+Repository::Repository(const replication::Repository& record, const Path& directory,
+                       replication::Replica& replica, SegmentFetcher& fetcher,
+                       std::shared_ptr<storage::StorageCaches> caches)
+    : id_(record.id),
+      name_(record.name),
+      replica_(replica),
+      fetcher_(fetcher),
+      store_(directory / "segments", record.hash_algorithm, std::move(caches),
+             fetcher.make_range_reader(record.id)),
+      objects_(record.hash_algorithm),
+      history_(std::make_unique<graph::HistoryIndex>(directory / "history-index")) {}
+
+Repository::~Repository() = default;
+
+RefSnapshot Repository::read_refs() {
+  replication::StatePtr state = replica_.read_current_state();
+  replication::Repository record = replication::get_repository(*state, id_);
+  return {std::move(state), std::move(record)};
+}
+
+Snapshot Repository::catch_up(RefSnapshot refs) {
+  while (!has_catalog(refs.record)) {
+    const uint64_t removed_count = get_latest_record().removed_segment_count;
+    try {
+      catalog_updates_.run(0, [this] { apply_latest_catalog(); });
+    } catch (const Error& error) {
+      // A segment that no peer supplies may have left the catalog meanwhile.
+      if (get_latest_record().removed_segment_count == removed_count) {
+        throw Error(ErrorCode::unavailable, "this node cannot load repository {}: {}", name_,
+                    error.what());
+      }
+    }
+  }
+  return {std::move(refs), objects_.open_reader()};
+}
+
+storage::ObjectReader Repository::open_reader(std::span<const git::ObjectId> ids) {
+  storage::ObjectReader reader = objects_.open_reader();
+  if (reader.get_ordinal_limit() == 0) {
+    // The process has just started. Its own disk may have the objects, so no quorum is needed yet.
+    reader = catch_up({replica_.get_state(), get_latest_record()}).objects;
+  }
+  return has_all_objects(reader, ids) ? reader : read_snapshot().objects;
+}
+
+bool Repository::has_catalog(const replication::Repository& record) const {
+  const std::scoped_lock lock(mutex_);
+  return applied_version_.last_segment_index >= record.last_segment_index &&
+         applied_version_.removed_segment_count >= record.removed_segment_count;
+}
+
+std::vector<storage::SegmentId> Repository::take_retired_segments() {
+  const std::scoped_lock lock(mutex_);
+  absl::erase_if(retired_tails_, [](const auto& entry) { return entry.second.expired(); });
+  return std::exchange(retired_ids_, {});
+}
+
+bool Repository::is_borrowing_segment(const storage::SegmentId& id) const {
+  if (const storage::SegmentPointer segment = objects_.open_reader().find_segment(id)) {
+    return segment->get_local_part() == storage::SegmentPart::tail;
+  }
+  const std::scoped_lock lock(mutex_);
+  const auto retired = retired_tails_.find(id);
+  return retired != retired_tails_.end() && !retired->second.expired();
+}
+
+replication::Repository Repository::get_latest_record() const {
+  return replication::get_repository(*replica_.get_state(), id_);
+}
+
+void Repository::apply_latest_catalog() {
+  const replication::StatePtr state = replica_.get_state();
+  const replication::Repository record = replication::get_repository(*state, id_);
+  // Only this method writes `applied_version_`, so it reads it without the lock.
+  const std::vector<storage::SegmentPointer> added =
+      open_segments(list_segments(*state, id_, applied_version_.last_segment_index));
+  std::vector<storage::SegmentId> removed_ids;
+  if (record.removed_segment_count != applied_version_.removed_segment_count) {
+    removed_ids = retire_segments(list_removed_segments(objects_.open_reader(), *state, id_));
+  }
+  objects_.replace_segments(removed_ids, added);
+  const std::scoped_lock lock(mutex_);
+  applied_version_ = {record.last_segment_index, record.removed_segment_count};
+}
+
+std::vector<storage::SegmentPointer> Repository::open_segments(
+    const std::vector<replication::Segment>& records) {
+  std::vector<storage::SegmentId> ids;
+  ids.reserve(records.size());
+  for (const replication::Segment& record : records) {
+    ids.push_back(storage::SegmentId::from_bytes(record.id));
+  }
+  std::vector<storage::SegmentPointer> segments = store_.find_segments(ids);
+  std::vector<size_t> missing_indexes;
+  for (size_t index = 0; index < segments.size(); ++index) {
+    if (!segments[index]) {
+      missing_indexes.push_back(index);
+    }
+  }
+  const bool is_voter = replica_.get_options().self.role == replication::Role::voter;
+  run_on_threads(missing_indexes.size(), kMaxParallelDownloads, [&](size_t task_index) {
+    const size_t index = missing_indexes[task_index];
+    const bool is_whole = is_voter && records[index].size_bytes <= kMaxEagerSegmentBytes;
+    segments[index] =
+        fetcher_.fetch_segment(id_, store_, ids[index],
+                               is_whole ? storage::SegmentPart::whole : storage::SegmentPart::tail);
+  });
+  return segments;
+}
+
+std::vector<storage::SegmentId> Repository::retire_segments(
+    const std::vector<storage::SegmentPointer>& segments) {
+  std::vector<storage::SegmentId> ids;
+  const std::scoped_lock lock(mutex_);
+  for (const storage::SegmentPointer& segment : segments) {
+    ids.push_back(segment->get_id());
+    if (segment->get_local_part() == storage::SegmentPart::tail) {
+      retired_tails_.emplace(segment->get_id(), segment);
+    }
+  }
+  retired_ids_.insert(retired_ids_.end(), ids.begin(), ids.end());
+  return ids;
+}
+
+}  // namespace weir::server
