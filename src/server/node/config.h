@@ -4,6 +4,7 @@
 
 #include "replication/replica_options.h"
 #include "server/http/admission.h"
+#include "server/node/logging.h"
 #include "storage/ingest/ingest_options.h"
 #include "storage/storage_caches.h"
 
@@ -18,17 +19,14 @@ struct StorageConfig {
   uint64_t edge_cache_bytes = 20 * kGibibyte;
 };
 
-enum class LogFormat : uint8_t { text, json };
-
 struct NodeConfig {
   replication::ReplicaOptions replica;  // Also the node's name, role, URL and data directory.
   net::Address listen_address;
   bool is_authentication_disabled = false;
   // How long requests in progress may run after SIGTERM.
   Milliseconds drain_timeout = std::chrono::seconds(30);
-  LogFormat log_format = LogFormat::text;
-  std::string log_level = "info";
 
+  LogOptions log;
   StorageConfig storage;
   storage::CacheOptions caches;
   storage::IngestLimits push_limits;
@@ -38,5 +36,7 @@ struct NodeConfig {
 // Relative paths in the file are relative to its directory.
 // Throws invalid_input, naming the file, the line and the key, also for a key that is not known.
 NodeConfig load_node_config(const Path& path);
+// The same, as if `path` held `text`.
+NodeConfig parse_node_config(const Path& path, std::string_view text);
 
 }  // namespace weir::server

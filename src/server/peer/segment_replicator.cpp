@@ -15,14 +15,26 @@ constexpr size_t kMaxQueuedCopiesPerVoter = 2048;
 // The receiver is silent while it syncs the file.
 constexpr Milliseconds kStallTimeout = 30s;
 constexpr Milliseconds kRetryInterval = 200ms;
-// Counted from the moment at which failures first rule out a majority.
+// Counted, for each voter, from its first failure.
 constexpr Milliseconds kRetryPeriod = 5s;
 
 enum class CopyStatus : uint8_t { not_started, running, synced, failed };
 
 struct Copy {
+  bool can_start() const {
+    return status == CopyStatus::not_started ||
+           (status == CopyStatus::failed && Clock::now() < retry_deadline);
+  }
+
+  void record_failure(std::string cause) {
+    status = CopyStatus::failed;
+    failure = std::move(cause);
+    retry_deadline = std::min(retry_deadline, get_deadline_after(kRetryPeriod));
+  }
+
   CopyStatus status = CopyStatus::not_started;
   std::string failure;
+  Deadline retry_deadline = Deadline::max();
 };
 
 // The whole segment, unchecked: the receiver checks every byte before it answers.
@@ -65,9 +77,10 @@ struct SegmentReplicator::Transfer {
 
   replication::RepositoryId repository_id = 0;
   storage::SegmentPointer segment;
+  std::atomic<bool> has_started_sync = false;
 
   std::mutex mutex;  // Guards `copies`. It is taken before SegmentReplicator::mutex_.
-  std::condition_variable copy_finished;
+  std::condition_variable copy_synced;
   std::map<std::string, Copy> copies;  // By voter name.
 };
 
@@ -92,28 +105,24 @@ SegmentReplicator::TransferPointer SegmentReplicator::start_transfer(
 
 replication::Segment SegmentReplicator::wait_for_majority(const TransferPointer& transfer) {
   const storage::SegmentInfo& info = transfer->segment->get_info();
-  std::optional<Deadline> deadline;
   std::unique_lock lock(transfer->mutex);
   while (true) {
     const std::vector<Peer> voters = replica_.get_membership().list_active_voters();
     const size_t majority = replication::get_majority(voters.size());
     const auto count = [&](CopyStatus status) { return transfer->count_copies(voters, status); };
-    const auto is_synced = [&] { return count(CopyStatus::synced) >= majority; };
-    const auto is_blocked = [&] {
-      return count(CopyStatus::synced) + count(CopyStatus::running) < majority;
-    };
-    transfer->copy_finished.wait(lock, [&] { return is_synced() || is_blocked(); });
-    if (transfer->copy_finished.wait_for(lock, kRetryInterval, is_synced)) {
+    if (transfer->copy_synced.wait_for(lock, kRetryInterval,
+                                       [&] { return count(CopyStatus::synced) >= majority; })) {
       return {.id = Bytes(info.id.get_bytes()), .size_bytes = info.size};
     }
-    deadline = deadline.value_or(get_deadline_after(kRetryPeriod));
-    if (Clock::now() > *deadline) {
+    for (const Peer& voter : voters) {
+      if (transfer->copies[voter.name].can_start()) {
+        start_copy(transfer, voter);
+      }
+    }
+    if (count(CopyStatus::synced) + count(CopyStatus::running) < majority) {
       throw Error(ErrorCode::unavailable, "{} of {} voters stored the objects, but {} must [{}]",
                   count(CopyStatus::synced), voters.size(), majority,
                   transfer->describe_failures());
-    }
-    for (const Peer& voter : voters) {
-      start_copy(transfer, voter);
     }
   }
 }
@@ -131,29 +140,32 @@ std::vector<replication::Segment> SegmentReplicator::replicate_segments(
 
 void SegmentReplicator::start_copy(const TransferPointer& transfer, const Peer& voter) {
   Copy& copy = transfer->copies[voter.name];
-  if (copy.status == CopyStatus::running || copy.status == CopyStatus::synced) {
-    return;
-  }
-  const auto run_copy = [this, transfer, voter] {
-    Copy result{CopyStatus::synced};
+  const auto run_copy = [this, transfer, voter, &copy] {
     try {
       copy_segment(*transfer, voter);
+      const std::scoped_lock lock(transfer->mutex);
+      copy.status = CopyStatus::synced;
+      transfer->copy_synced.notify_all();
     } catch (const std::exception& error) {
-      result = {CopyStatus::failed, error.what()};
       failed_copy_count_.Increment();
       spdlog::debug("voter {} did not store a segment: {}", voter.name, error.what());
+      const std::scoped_lock lock(transfer->mutex);
+      copy.record_failure(error.what());
     }
-    const std::scoped_lock lock(transfer->mutex);
-    transfer->copies[voter.name] = std::move(result);
-    transfer->copy_finished.notify_all();
   };
-  copy = get_queue(voter).try_add_task(run_copy) ? Copy{CopyStatus::running}
-                                                 : Copy{CopyStatus::failed, "its queue is full"};
+  copy.status = CopyStatus::running;
+  if (!get_queue(voter).try_add_task(run_copy)) {
+    copy.record_failure("its queue is full");
+  }
 }
 
-void SegmentReplicator::copy_segment(const Transfer& transfer, const Peer& voter) {
+void SegmentReplicator::copy_segment(Transfer& transfer, const Peer& voter) {
   storage::Segment& segment = *transfer.segment;
   if (voter.name == peers_.get_self().name) {
+    // A second sync after a failed one can succeed although the data is lost.
+    if (transfer.has_started_sync.exchange(true)) {
+      throw Error(ErrorCode::io_failure, "the file could not be synced");
+    }
     segment.make_durable();
     return;
   }

@@ -40,7 +40,7 @@ class SegmentReplicator {
  private:
   // The caller holds the transfer's mutex.
   void start_copy(const TransferPointer& transfer, const Peer& voter);
-  void copy_segment(const Transfer& transfer, const Peer& voter);
+  void copy_segment(Transfer& transfer, const Peer& voter);
   WorkQueue& get_queue(const Peer& voter);
 
   replication::Replica& replica_;

@@ -79,8 +79,7 @@ class VoterWatch {
 net::Handler WriteForwarder::wrap_handler(net::Handler handler) {
   return [this, handler = std::move(handler)](net::Request& request, net::Response& response) {
     const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
-    if (!peers_.is_edge() &&
-        (is_forwarded || disk_.has_room() || peers_.list_voters({}).empty())) {
+    if (!peers_.is_edge() && (is_forwarded || disk_.has_room() || peers_.list_voters({}).empty())) {
       handler(request, response);
     } else if (is_forwarded) {
       throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",

@@ -24,8 +24,8 @@ void append_rejection(Bytes& report, std::string_view ref_name, std::string_view
 
 void PushReporter::start_keepalives() {
   if (request_.uses_sideband) {
-    keepalive_thread_ = std::jthread(
-        [this](const std::stop_token& stop_token) { send_keepalives(stop_token); });
+    keepalive_thread_ =
+        std::jthread([this](const std::stop_token& stop_token) { send_keepalives(stop_token); });
   }
 }
 

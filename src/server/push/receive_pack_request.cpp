@@ -102,7 +102,8 @@ class RequestParser {
 }  // namespace
 
 bool ReceivePackRequest::has_pack() const {
-  return std::ranges::any_of(updates, [](const auto& update) { return !update.new_value.is_zero(); });
+  return std::ranges::any_of(updates,
+                             [](const auto& update) { return !update.new_value.is_zero(); });
 }
 
 ReceivePackRequest read_receive_pack_request(git::PacketReader& reader,

@@ -32,8 +32,8 @@ RepositoryRegistry::RepositoryRegistry(Path directory, replication::Replica& rep
 
 RepositoryPointer RepositoryRegistry::get_repository(std::string_view name) {
   const auto record = replication::find_repository(*replica_.get_state(), name);
-  return open_repository(record ? *record
-                                : replication::get_repository(*replica_.read_current_state(), name));
+  return open_repository(
+      record ? *record : replication::get_repository(*replica_.read_current_state(), name));
 }
 
 RepositoryPointer RepositoryRegistry::get_repository(replication::RepositoryId id) {
@@ -122,8 +122,8 @@ void RepositoryRegistry::update_history_indexes(const std::stop_token& stop_toke
     try {
       repository->get_history().update(reader, stop_token);
     } catch (const Error& error) {
-      spdlog::warn("the history index of repository {} is not extended: {}",
-                   repository->get_name(), error.what());
+      spdlog::warn("the history index of repository {} is not extended: {}", repository->get_name(),
+                   error.what());
     }
   }
 }

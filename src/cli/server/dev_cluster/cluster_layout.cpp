@@ -1,0 +1,145 @@
+#include "cli/server/dev_cluster/cluster_layout.h"
+
+#include <sstream>
+
+#include "server/node/config_table.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr size_t kDefaultVoterCount = 3;
+constexpr std::string_view kVoterRole = "voter";
+constexpr std::string_view kEdgeRole = "edge";
+
+std::string make_node_name(std::string_view role, size_t index) {
+  return fmt::format("{}{}", role, index + 1);
+}
+
+Path get_config_path(const Path& directory, const std::string& name) {
+  return directory / (name + ".toml");
+}
+
+std::string make_loopback_url(uint16_t port) {
+  return fmt::format("http://127.0.0.1:{}", port);
+}
+
+size_t count_existing_nodes(const Path& directory, std::string_view role) {
+  size_t count = 0;
+  while (std::filesystem::exists(get_config_path(directory, make_node_name(role, count)))) {
+    ++count;
+  }
+  return count;
+}
+
+size_t choose_voter_count(const Path& directory, const DevClusterOptions& options) {
+  const size_t existing_count = count_existing_nodes(directory, kVoterRole);
+  if (existing_count == 0) {
+    return options.voter_count.value_or(kDefaultVoterCount);
+  }
+  if (options.voter_count.value_or(existing_count) != existing_count) {
+    throw Error(ErrorCode::invalid_input, "--voters is {}, but the cluster in {} has {}",
+                *options.voter_count, directory.string(), existing_count);
+  }
+  return existing_count;
+}
+
+// The membership records each node's URL, so an existing cluster keeps its ports.
+PortRange reserve_ports(const Path& directory, const DevClusterOptions& options) {
+  const Path first_path = get_config_path(directory, make_node_name(kVoterRole, 0));
+  if (!std::filesystem::exists(first_path)) {
+    return options.base_port ? PortRange::reserve_at(*options.base_port) : PortRange::reserve_any();
+  }
+  const uint16_t base_port = server::load_node_config(first_path).listen_address.port;
+  if (options.base_port.value_or(base_port) != base_port) {
+    throw Error(ErrorCode::invalid_input, "--base-port is {}, but the cluster in {} uses {}",
+                *options.base_port, directory.string(), base_port);
+  }
+  return PortRange::reserve_at(base_port);
+}
+
+toml::table make_config(const std::string& name, size_t node_index, size_t voter_count,
+                        const PortRange& ports) {
+  toml::array voters;
+  for (size_t index = 0; index < voter_count; ++index) {
+    voters.push_back(
+        toml::table{{"name", make_node_name(kVoterRole, index)},
+                    {"url", make_loopback_url(ports.get_node_port(index))},
+                    {"etcd_peer_url", make_loopback_url(ports.get_etcd_peer_port(index))}});
+  }
+  const bool is_voter = node_index < voter_count;
+  toml::table config{{"name", name},
+                     {"role", is_voter ? kVoterRole : kEdgeRole},
+                     {"url", make_loopback_url(ports.get_node_port(node_index))},
+                     {"data_directory", name},
+                     {"runtime_directory", "runtime"},
+                     {"voters", std::move(voters)}};
+  if (is_voter) {
+    config.insert("etcd", toml::table{{"client_port", ports.get_etcd_client_port(node_index)}});
+  }
+  return config;
+}
+
+// The value is an integer or a Boolean if it looks like one, and otherwise text.
+void apply_setting(toml::table& config, std::string_view setting) {
+  const size_t separator = setting.find('=');
+  if (separator == std::string_view::npos) {
+    throw Error(ErrorCode::invalid_input, "--set {} is not KEY=VALUE", quote_text(setting));
+  }
+  std::string_view key = setting.substr(0, separator);
+  const std::string_view value = setting.substr(separator + 1);
+  toml::table* table = &config;
+  for (size_t dot = key.find('.'); dot != std::string_view::npos; dot = key.find('.')) {
+    table = table->insert(key.substr(0, dot), toml::table()).first->second.as_table();
+    if (table == nullptr) {
+      throw Error(ErrorCode::invalid_input, "--set {} names no known key", quote_text(setting));
+    }
+    key.remove_prefix(dot + 1);
+  }
+  if (const std::optional<uint64_t> number = parse_unsigned(value)) {
+    table->insert_or_assign(key, static_cast<int64_t>(*number));
+  } else if (value == "true" || value == "false") {
+    table->insert_or_assign(key, value == "true");
+  } else {
+    table->insert_or_assign(key, value);
+  }
+}
+
+void apply_options(toml::table& config, const DevClusterOptions& options) {
+  config.insert_or_assign("no_auth", options.is_authentication_disabled);
+  if (options.retention) {
+    config.insert_or_assign("retention", *options.retention);
+  }
+  for (const std::string& setting : options.settings) {
+    if (!setting.starts_with("etcd.") || config.contains("etcd")) {
+      apply_setting(config, setting);
+    }
+  }
+}
+
+}  // namespace
+
+ClusterLayout prepare_cluster_layout(const Path& directory, const DevClusterOptions& options) {
+  const size_t voter_count = choose_voter_count(directory, options);
+  const size_t edge_count = options.edge_count.value_or(count_existing_nodes(directory, kEdgeRole));
+  ClusterLayout layout{reserve_ports(directory, options)};
+  std::vector<std::string> config_texts;
+  for (size_t index = 0; index < voter_count + edge_count; ++index) {
+    const std::string name = index < voter_count ? make_node_name(kVoterRole, index)
+                                                 : make_node_name(kEdgeRole, index - voter_count);
+    const Path path = get_config_path(directory, name);
+    toml::table config = std::filesystem::exists(path)
+                             ? server::parse_toml(path, read_file(path))
+                             : make_config(name, index, voter_count, layout.ports);
+    apply_options(config, options);
+    config_texts.push_back((std::ostringstream() << config << '\n').str());
+    layout.nodes.push_back(
+        {path, directory / (name + ".log"), server::parse_node_config(path, config_texts.back())});
+  }
+  for (size_t index = 0; index < layout.nodes.size(); ++index) {
+    write_file_atomically(layout.nodes[index].config_path, config_texts[index]);
+  }
+  return layout;
+}
+
+}  // namespace weir::cli

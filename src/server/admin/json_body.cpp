@@ -1,0 +1,44 @@
+#include "server/admin/json_body.h"
+
+namespace weir::server {
+namespace {
+
+constexpr uint64_t kMaxBodyBytes = kMebibyte;
+
+}  // namespace
+
+nlohmann::json read_json_object(net::Request& request) {
+  nlohmann::json value = nlohmann::json::parse(request.read_body(kMaxBodyBytes), nullptr,
+                                               /*allow_exceptions=*/false);
+  if (!value.is_object()) {
+    throw Error(ErrorCode::invalid_input, "the request body is not a JSON object");
+  }
+  return value;
+}
+
+std::optional<std::string> find_string_field(const nlohmann::json& object,
+                                             const std::string& name) {
+  const auto field = object.find(name);
+  if (field == object.end()) {
+    return std::nullopt;
+  }
+  if (!field->is_string()) {
+    throw Error(ErrorCode::invalid_input, "field '{}' is not a string", name);
+  }
+  return field->get<std::string>();
+}
+
+std::string get_string_field(const nlohmann::json& object, const std::string& name) {
+  std::optional<std::string> value = find_string_field(object, name);
+  if (!value) {
+    throw Error(ErrorCode::invalid_input, "field '{}' is required", name);
+  }
+  return std::move(*value);
+}
+
+void send_json(net::Response& response, const nlohmann::json& value) {
+  response.send(net::kJsonContentType,
+                value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+}
+
+}  // namespace weir::server

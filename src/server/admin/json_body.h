@@ -1,0 +1,21 @@
+// JSON bodies of the administration routes.
+
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "net/exchange.h"
+
+namespace weir::server {
+
+// Returns the request's JSON object. Throws invalid_input or limit_exceeded.
+nlohmann::json read_json_object(net::Request& request);
+
+// These throw invalid_input, naming the field, if it is not a string, or is required and absent.
+std::string get_string_field(const nlohmann::json& object, const std::string& name);
+std::optional<std::string> find_string_field(const nlohmann::json& object, const std::string& name);
+
+// Bytes that are not UTF-8, which a ref name may contain, become U+FFFD.
+void send_json(net::Response& response, const nlohmann::json& value);
+
+}  // namespace weir::server

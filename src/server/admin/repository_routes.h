@@ -1,0 +1,15 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "server/node/services.h"
+
+namespace weir::server {
+
+// Returns an array with the settings and sizes of each repository.
+nlohmann::json describe_repositories(const replication::State& state);
+
+// Adds the routes that create, list, change and delete repositories.
+void register_repository_routes(Router& router, Services& services);
+
+}  // namespace weir::server

@@ -1,0 +1,90 @@
+#include "server/admin/status_routes.h"
+
+#include "server/admin/json_body.h"
+#include "server/admin/repository_routes.h"
+#include "server/node/probe_routes.h"
+#include "server/repository/segment_repair.h"
+
+namespace weir::server {
+namespace {
+
+constexpr std::string_view kNodeStatusPath = "/peer/v1/status";
+constexpr std::chrono::seconds kPeerTimeout{5};
+
+nlohmann::json describe_self(Services& services) {
+  const std::optional<std::string> problem = find_readiness_problem(services);
+  const replication::ReplicaStatus status = services.replica.get_status();
+  const MissingSegments missing =
+      services.peers.is_edge() ? MissingSegments() : count_missing_segments(services.repositories);
+  return {{"state", problem ? "not_ready" : "ready"},
+          {"problem", problem.value_or("")},
+          {"version", WEIR_VERSION},
+          {"is_leader", status.is_leader},
+          {"applied_sequence", status.applied_sequence},
+          {"missing_segment_count", missing.count},
+          {"missing_bytes", missing.size_bytes},
+          {"disk_capacity_bytes", services.disk.get_capacity_bytes()},
+          {"disk_available_bytes", services.disk.get_available_bytes()}};
+}
+
+nlohmann::json fetch_description(Services& services, const Peer& peer) {
+  net::ClientRequest request = services.peers.make_request(peer, "GET", kNodeStatusPath);
+  request.deadline = get_deadline_after(kPeerTimeout);
+  try {
+    return nlohmann::json::parse(services.peers.send(peer, request).body);
+  } catch (const std::exception& error) {
+    return {{"state", "unreachable"}, {"problem", error.what()}};
+  }
+}
+
+nlohmann::json describe_member(Services& services, const Peer& member) {
+  nlohmann::json node = member.name == services.peers.get_self().name
+                            ? describe_self(services)
+                            : fetch_description(services, member);
+  node.update({{"name", member.name},
+               {"role", to_string(member.role)},
+               {"phase", to_string(member.phase)},
+               {"url", member.url}});
+  return node;
+}
+
+void add_lag(std::vector<nlohmann::json>& nodes) {
+  uint64_t last_sequence = 0;
+  for (const nlohmann::json& node : nodes) {
+    last_sequence = std::max(last_sequence, node.value("applied_sequence", uint64_t{0}));
+  }
+  for (nlohmann::json& node : nodes) {
+    if (node.contains("applied_sequence")) {
+      node["lag_entries"] = last_sequence - node["applied_sequence"].get<uint64_t>();
+    }
+  }
+}
+
+void send_cluster_status(Services& services, net::Request& /*request*/, net::Response& response) {
+  const std::vector<Peer> members = services.replica.get_membership().members;
+  std::vector<nlohmann::json> nodes(members.size());
+  run_on_threads(members.size(), members.size(),
+                 [&](size_t index) { nodes[index] = describe_member(services, members[index]); });
+  add_lag(nodes);
+  uint64_t missing_bytes = 0;
+  for (const nlohmann::json& node : nodes) {
+    missing_bytes += node.value("missing_bytes", uint64_t{0});
+  }
+  send_json(response, {{"nodes", nodes},
+                       {"under_replicated_bytes", missing_bytes},
+                       {"retention_ms", services.config.replica.retention.count()},
+                       {"repositories", describe_repositories(*services.replica.get_state())}});
+}
+
+}  // namespace
+
+void register_status_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/admin/v1/status", Access::admin,
+                    std::bind_front(send_cluster_status, std::ref(services))});
+  router.add_route({"GET", std::string(kNodeStatusPath), Access::peer,
+                    [&services](net::Request& /*request*/, net::Response& response) {
+                      send_json(response, describe_self(services));
+                    }});
+}
+
+}  // namespace weir::server

@@ -1,0 +1,187 @@
+#include "server/node/config.h"
+
+#include <algorithm>
+
+#include "server/node/config_table.h"
+#include "util/text.h"
+#include "util/threads.h"
+
+namespace weir::server {
+namespace {
+
+using replication::Member;
+using replication::Role;
+
+constexpr size_t kMaxNodeNameLength = 63;
+
+std::string parse_node_name(const std::string& name) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
+  };
+  if (name.size() > kMaxNodeNameLength || !std::ranges::all_of(name, is_allowed)) {
+    throw Error(ErrorCode::invalid_input, "{} is not up to {} letters, digits, '-', '_' and '.'",
+                quote_text(name), kMaxNodeNameLength);
+  }
+  return name;
+}
+
+std::string parse_origin(std::string_view text) {
+  const net::Url url = net::Url::parse(text);
+  if (!url.path.empty() || !url.user.empty()) {
+    throw Error(ErrorCode::invalid_input, "expected SCHEME://HOST:PORT with no user and no path");
+  }
+  return url.get_origin();
+}
+
+// Returns a parser that accepts the names of `choices`.
+template <typename Value>
+auto make_choice_parser(std::vector<std::pair<std::string_view, Value>> choices) {
+  return [choices = std::move(choices)](std::string_view text) {
+    std::string names;
+    for (const auto& [name, value] : choices) {
+      if (name == text) {
+        return value;
+      }
+      names += fmt::format("{}{}", names.empty() ? "" : ", ", name);
+    }
+    throw Error(ErrorCode::invalid_input, "{} is not one of {}", quote_text(text), names);
+  };
+}
+
+void read_identity(ConfigTable& table, NodeConfig& config) {
+  for (const char* key : {"name", "url", "data_directory"}) {
+    table.require_key(key);
+  }
+  Member& self = config.replica.self;
+  table.read_parsed("name", self.name, parse_node_name);
+  table.read_parsed("role", self.role,
+                    make_choice_parser<Role>({{"voter", Role::voter}, {"edge", Role::edge}}));
+  table.read_parsed("url", self.url, parse_origin);
+  config.listen_address = net::Url::parse(self.url).address;
+  table.read_parsed("listen", config.listen_address, net::Address::parse);
+  table.read_path("data_directory", config.replica.data_directory);
+  table.read_path("runtime_directory", config.replica.runtime_directory);
+}
+
+void read_voters(ConfigTable& table, std::vector<Member>& voters) {
+  table.require_key("voters");
+  for (size_t index = 0; index < table.get_table_count("voters"); ++index) {
+    const auto get_key = [&](std::string_view field) {
+      std::string key = fmt::format("voters[{}].{}", index, field);
+      table.require_key(key);
+      return key;
+    };
+    Member voter;
+    table.read_parsed(get_key("name"), voter.name, parse_node_name);
+    table.read_parsed(get_key("url"), voter.url, parse_origin);
+    table.read_parsed(get_key("etcd_peer_url"), voter.etcd_peer_url, parse_origin);
+    for (const Member& other : voters) {
+      if (other.name == voter.name || other.url == voter.url ||
+          other.etcd_peer_url == voter.etcd_peer_url) {
+        table.fail(get_key("name"), fmt::format("it shares a name or a URL with {}", other.name));
+      }
+    }
+    voters.push_back(std::move(voter));
+  }
+}
+
+// A founding voter finds its own etcd URL in the list. A voter that joins later states it.
+void read_etcd(ConfigTable& table, replication::ReplicaOptions& options) {
+  Member& self = options.self;
+  table.read_parsed("etcd.peer_url", self.etcd_peer_url, parse_origin);
+  const auto listed = std::ranges::find(options.initial_voters, self.name, &Member::name);
+  if (listed == options.initial_voters.end()) {
+    table.require_key("etcd.peer_url");
+  } else if (self.etcd_peer_url.empty()) {
+    self.etcd_peer_url = listed->etcd_peer_url;
+  }
+  std::string program = options.etcd.program;
+  table.read_text("etcd.program", program);
+  options.etcd.program = program;
+  table.require_key("etcd.client_port");
+  table.read_count("etcd.client_port", options.etcd.client_port);
+  table.read_text("etcd.peer_listen_host", options.etcd.peer_listen_host);
+  table.read_duration("etcd.election_timeout", options.etcd.election_timeout);
+}
+
+void read_cluster(ConfigTable& table, replication::ReplicaOptions& options) {
+  read_voters(table, options.initial_voters);
+  if (options.self.role == Role::voter) {
+    read_etcd(table, options);
+  }
+  const auto listed = std::ranges::find(options.initial_voters, options.self.name, &Member::name);
+  if (listed != options.initial_voters.end() && *listed != options.self) {
+    table.fail("name", "the entry of this name in [[voters]] has another role or URL");
+  }
+  table.read_duration("retention", options.retention);
+  table.read_count("retained_log_entries", options.retained_entry_count);
+}
+
+void read_storage(ConfigTable& table, NodeConfig& config) {
+  table.read_byte_count("storage.reserved_space", config.storage.reserved_bytes);
+  table.read_duration("storage.scrub_interval", config.storage.scrub_interval);
+  table.read_byte_count("storage.scrub_rate", config.storage.scrub_bytes_per_second);
+  if (config.storage.scrub_bytes_per_second == 0) {
+    table.fail("storage.scrub_rate", "expected a positive size");
+  }
+  table.read_byte_count("cache.edge_disk", config.storage.edge_cache_bytes);
+  table.read_byte_count("cache.objects", config.caches.object_cache_bytes);
+  table.read_byte_count("cache.expanded_entries", config.caches.expanded_entry_cache_bytes);
+  table.read_count("cache.open_files", config.caches.max_open_segment_files);
+}
+
+void read_limits(ConfigTable& table, NodeConfig& config) {
+  table.read_count("push.max_objects", config.push_limits.max_object_count);
+  table.read_byte_count("push.max_pack_size", config.push_limits.max_pack_bytes);
+  table.read_byte_count("push.max_blob_size", config.push_limits.max_blob_bytes);
+  config.admission = AdmissionOptions::make_default(get_core_count());
+  for (size_t index = 0; index < kCostClassCount; ++index) {
+    const std::string prefix = fmt::format("admission.{}.", to_string(CostClass(index)));
+    AdmissionLimits& limits = config.admission.limits[index];
+    table.read_count(prefix + "max_running", limits.max_running_count);
+    table.read_count(prefix + "max_admitted", limits.max_admitted_count);
+    table.read_count(prefix + "max_queued", limits.max_queued_count);
+  }
+}
+
+void read_logging(ConfigTable& table, LogOptions& options) {
+  table.read_parsed(
+      "log.format", options.format,
+      make_choice_parser<LogFormat>({{"text", LogFormat::text}, {"json", LogFormat::json}}));
+  table.read_parsed(
+      "log.level", options.level,
+      make_choice_parser<LogLevel>(
+          {{"debug", LogLevel::debug}, {"info", LogLevel::info}, {"warning", LogLevel::warning}}));
+}
+
+void check_loopback(const ConfigTable& table, const NodeConfig& config) {
+  if (!config.listen_address.is_loopback()) {
+    table.fail("listen", "a node without authentication listens on loopback only");
+  }
+  if (!net::Address{config.replica.etcd.peer_listen_host}.is_loopback()) {
+    table.fail("etcd.peer_listen_host", "a node without authentication listens on loopback only");
+  }
+}
+
+}  // namespace
+
+NodeConfig load_node_config(const Path& path) {
+  return parse_node_config(path, read_file(path));
+}
+
+NodeConfig parse_node_config(const Path& path, std::string_view text) {
+  ConfigTable table(path, text);
+  NodeConfig config;
+  read_identity(table, config);
+  read_cluster(table, config.replica);
+  read_storage(table, config);
+  read_limits(table, config);
+  read_logging(table, config.log);
+  table.read_flag("no_auth", config.is_authentication_disabled);
+  table.read_duration("drain_timeout", config.drain_timeout);
+  table.reject_unknown_keys();
+  check_loopback(table, config);
+  return config;
+}
+
+}  // namespace weir::server

@@ -1,0 +1,119 @@
+#include "server/node/node.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "server/admin/repository_routes.h"
+#include "server/admin/status_routes.h"
+#include "server/node/node_metrics.h"
+#include "server/node/probe_routes.h"
+#include "server/peer/segment_routes.h"
+#include "server/push/receive_pack.h"
+#include "server/upload_pack/routes.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+File lock_data_directory(const Path& directory) {
+  create_directories_durably(directory);
+  File lock = File::open(directory / "lock", O_RDWR | O_CREAT);
+  if (!lock.try_lock()) {
+    throw Error(ErrorCode::conflict, "another process is using data directory {}",
+                directory.string());
+  }
+  return lock;
+}
+
+std::unique_ptr<EdgeCache> make_edge_cache(const NodeConfig& config, PeerClient& peers,
+                                           Metrics& metrics) {
+  if (!peers.is_edge()) {
+    return nullptr;
+  }
+  return std::make_unique<EdgeCache>(config.replica.data_directory / "cache",
+                                     config.storage.edge_cache_bytes, peers, metrics);
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config)
+    : config_(std::move(config)),
+      directory_lock_(lock_data_directory(config_.replica.data_directory)),
+      admission_(config_.admission),
+      disk_(config_.replica.data_directory, config_.storage.reserved_bytes),
+      replica_(config_.replica),
+      peers_(replica_),
+      edge_cache_(make_edge_cache(config_, peers_, metrics_)),
+      fetcher_(peers_, edge_cache_.get()),
+      caches_(std::make_shared<storage::StorageCaches>(config_.caches)),
+      repositories_(config_.replica.data_directory / "repositories", replica_, fetcher_, caches_),
+      replicator_(replica_, peers_, metrics_),
+      pushes_(replicator_, disk_, config_.push_limits, metrics_),
+      forwarder_(replica_, peers_, disk_),
+      services_{config_,           metrics_, admission_,    disk_,       replica_, peers_,
+                edge_cache_.get(), fetcher_, repositories_, replicator_, pushes_,  forwarder_},
+      cleaner_(services_),
+      scrubber_(services_),
+      router_(authorize_everyone) {
+  if (!peers_.is_edge()) {
+    repair_.emplace(services_);
+  }
+  register_routes();
+  observe_node(services_, *caches_);
+  server_.emplace(net::HttpServerOptions{.address = config_.listen_address},
+                  std::bind_front(&Node::handle_request, this));
+  observe_http_server(metrics_, *server_);
+  spdlog::info("weir {} serves as {} on {}", WEIR_VERSION, to_string(config_.replica.self.role),
+               config_.listen_address.to_string());
+}
+
+Node::~Node() {
+  // Requests and background tasks that wait for the cluster fail at once after this.
+  peers_.stop();
+  replica_.stop();
+  server_->stop(Clock::now());
+}
+
+void Node::drain_requests() {
+  spdlog::info("draining requests for up to {}", format_duration(config_.drain_timeout));
+  server_->stop(get_deadline_after(config_.drain_timeout));
+}
+
+void Node::register_routes() {
+  for (replication::PeerEndpoint& endpoint : replica_.get_peer_endpoints()) {
+    router_.add_route({endpoint.method, endpoint.path, Access::peer, std::move(endpoint.handler)});
+  }
+  if (edge_cache_) {
+    edge_cache_->register_routes(router_);
+  }
+  forwarder_.register_routes(router_);
+  register_probe_routes(router_, services_);
+  register_segment_routes(router_, services_);
+  register_upload_pack_routes(router_, services_);
+  register_receive_pack_routes(router_, services_);
+  register_repository_routes(router_, services_);
+  register_status_routes(router_, services_);
+}
+
+void Node::handle_request(net::Request& request, net::Response& response) {
+  const Clock::time_point start = Clock::now();
+  try {
+    router_.dispatch(request, response);
+    spdlog::debug("{} {} by {}: {} in {:.3f} s", request.method, quote_text(request.path),
+                  quote_text(request.identity), response.status, get_seconds_since(start));
+  } catch (const std::exception& exception) {
+    const ErrorCode code = to_error(exception).get_code();
+    metrics_
+        .add_counter("weir_http_errors_total", "Requests that ended in an error",
+                     {{"code", std::string(to_string(code))}})
+        .Increment();
+    const bool is_node_fault = code == ErrorCode::internal || code == ErrorCode::io_failure ||
+                               code == ErrorCode::corruption;
+    spdlog::log(is_node_fault ? spdlog::level::err : spdlog::level::debug, "{} {} by {}: {}",
+                request.method, quote_text(request.path), quote_text(request.identity),
+                exception.what());
+    throw;
+  }
+}
+
+}  // namespace weir::server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "net/http_server.h"
+#include "server/node/services.h"
+#include "server/repository/scrubber.h"
+#include "server/repository/segment_cleaner.h"
+#include "server/repository/segment_repair.h"
+
+namespace weir::server {
+
+// One running voter or edge. It owns every component; each depends only on those declared above it.
+class Node {
+ public:
+  // Locks the data directory and starts to serve. It does not wait for a quorum.
+  // Throws conflict if another process uses the directory.
+  explicit Node(NodeConfig config);
+  // Cuts the requests that are still in progress.
+  ~Node();
+
+  // Refuses new connections, and waits up to the drain timeout for the requests in progress.
+  void drain_requests();
+
+ private:
+  void register_routes();
+  void handle_request(net::Request& request, net::Response& response);
+
+  const NodeConfig config_;
+  const File directory_lock_;
+  Metrics metrics_;
+  AdmissionController admission_;
+  const DiskSpace disk_;
+  replication::Replica replica_;
+  PeerClient peers_;
+  const std::unique_ptr<EdgeCache> edge_cache_;  // Null on a voter.
+  SegmentFetcher fetcher_;
+  const std::shared_ptr<storage::StorageCaches> caches_;
+  RepositoryRegistry repositories_;
+  SegmentReplicator replicator_;
+  PushService pushes_;
+  WriteForwarder forwarder_;
+  Services services_;
+
+  SegmentCleaner cleaner_;
+  Scrubber scrubber_;
+  std::optional<SegmentRepair> repair_;  // Empty on an edge.
+
+  Router router_;
+  std::optional<net::HttpServer> server_;  // Started once the routes are complete.
+};
+
+}  // namespace weir::server

@@ -1,0 +1,101 @@
+#include "server/node/node_metrics.h"
+
+#include <sys/resource.h>
+
+#include "server/repository/segment_repair.h"
+
+namespace weir::server {
+namespace {
+
+double get_cpu_seconds() {
+  timespec time{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / std::nano::den);
+}
+
+double get_peak_resident_bytes() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_maxrss * kKibibyte);
+}
+
+void observe_replica(Metrics& metrics, replication::Replica& replica) {
+  metrics.observe_gauge("weir_log_applied_sequence", "The last log entry that this node applied",
+                        [&] { return replica.get_status().applied_sequence; });
+  metrics.observe_gauge("weir_log_leader", "1 if this voter's etcd member leads",
+                        [&] { return replica.get_status().is_leader; });
+  metrics.observe_gauge("weir_log_problem", "1 if this node cannot follow the log",
+                        [&] { return !replica.get_status().problem.empty(); });
+}
+
+void observe_admission(Metrics& metrics, const AdmissionController& admission) {
+  for (size_t index = 0; index < kCostClassCount; ++index) {
+    const auto cost_class = static_cast<CostClass>(index);
+    const Metrics::Labels labels = {{"class", std::string(to_string(cost_class))}};
+    const auto read = [&admission, cost_class](auto field) {
+      return
+          [&admission, cost_class, field] { return admission.get_statistics(cost_class).*field; };
+    };
+    metrics.observe_gauge("weir_admitted_requests", "Requests that hold an admission slot",
+                          read(&AdmissionStatistics::admitted_count), labels);
+    metrics.observe_gauge("weir_queued_requests", "Requests that wait for admission",
+                          read(&AdmissionStatistics::queued_count), labels);
+    metrics.observe_counter("weir_refused_requests_total", "Requests refused because of overload",
+                            read(&AdmissionStatistics::refused_count), labels);
+  }
+}
+
+void observe_storage(Services& services, const storage::StorageCaches& caches) {
+  Metrics& metrics = services.metrics;
+  metrics.observe_gauge("weir_disk_capacity_bytes", "Size of the data directory's file system",
+                        [&] { return services.disk.get_capacity_bytes(); });
+  metrics.observe_gauge("weir_disk_available_bytes", "Free space for the data directory",
+                        [&] { return services.disk.get_available_bytes(); });
+  metrics.observe_counter("weir_damaged_reads_total", "Local reads that failed their checksum",
+                          [&] { return caches.damaged_read_count.load(); });
+  metrics.observe_counter("weir_repaired_ranges_total", "Damaged ranges that were rewritten",
+                          [&] { return caches.repaired_range_count.load(); });
+  if (!services.peers.is_edge()) {
+    metrics.observe_gauge("weir_missing_segment_bytes",
+                          "Size of the committed segments that this voter does not hold whole",
+                          [&] { return count_missing_segments(services.repositories).size_bytes; });
+  }
+}
+
+}  // namespace
+
+void observe_node(Services& services, const storage::StorageCaches& caches) {
+  Metrics& metrics = services.metrics;
+  const Peer& self = services.peers.get_self();
+  metrics.observe_gauge("weir_node_info", "Always 1; the labels describe the node",
+                        [] { return 1; },
+                        {{"name", self.name},
+                         {"role", std::string(to_string(self.role))},
+                         {"version", WEIR_VERSION}});
+  metrics.observe_counter("process_cpu_seconds_total", "CPU time of this process, without etcd",
+                          get_cpu_seconds);
+  metrics.observe_gauge("weir_peak_resident_bytes", "Largest resident size of this process so far",
+                        get_peak_resident_bytes);
+  observe_replica(metrics, services.replica);
+  observe_admission(metrics, services.admission);
+  observe_storage(services, caches);
+}
+
+void observe_http_server(Metrics& metrics, const net::HttpServer& server) {
+  using Statistics = net::HttpServerStatistics;
+  const auto read = [&server](uint64_t Statistics::* field) {
+    return [&server, field] { return server.get_statistics().*field; };
+  };
+  metrics.observe_gauge("weir_http_connections", "Open connections",
+                        read(&Statistics::connection_count));
+  metrics.observe_gauge("weir_http_active_requests", "Requests in progress",
+                        read(&Statistics::active_request_count));
+  metrics.observe_counter("weir_http_requests_total", "Requests from clients and peers",
+                          read(&Statistics::request_count));
+  metrics.observe_counter("weir_http_received_bytes_total", "Bytes from clients and peers",
+                          read(&Statistics::received_bytes));
+  metrics.observe_counter("weir_http_sent_bytes_total", "Bytes to clients and peers",
+                          read(&Statistics::sent_bytes));
+}
+
+}  // namespace weir::server

@@ -1,0 +1,104 @@
+#include "server/repository/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+namespace weir::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A small store is scrubbed soon after the start, not spread over the whole interval.
+constexpr double kMinBytesPerSecond = 8 * kMebibyte;
+constexpr Milliseconds kLoadPollInterval = 100ms;
+
+// It pins neither the repository nor the file, since a pass can take days.
+struct ScrubItem {
+  std::weak_ptr<Repository> repository;
+  storage::SegmentId id;
+};
+
+struct ScrubPlan {
+  std::vector<ScrubItem> items;
+  uint64_t size_bytes = 0;
+};
+
+// The order is random, so that a node that often restarts still reaches every segment.
+ScrubPlan make_scrub_plan(RepositoryRegistry& repositories) {
+  ScrubPlan plan;
+  for (const RepositoryPointer& repository : repositories.list_repositories()) {
+    for (const auto& segment : repository->get_objects().open_reader().list_segments()) {
+      const storage::SegmentInfo& info = segment->get_info();
+      plan.items.push_back({repository, info.id});
+      plan.size_bytes += info.size - info.get_start_offset(segment->get_local_part());
+    }
+  }
+  std::ranges::shuffle(plan.items, std::mt19937(std::random_device()()));
+  return plan;
+}
+
+double choose_bytes_per_second(const StorageConfig& config, uint64_t size_bytes) {
+  const double needed = size_bytes / std::chrono::duration<double>(config.scrub_interval).count();
+  return std::min<double>(std::max(needed, kMinBytesPerSecond), config.scrub_bytes_per_second);
+}
+
+// Ends a scrub in progress. It is not an Error, so nothing on the way treats it as damage.
+struct ScrubStopped {};
+
+}  // namespace
+
+Scrubber::Scrubber(Services& services)
+    : services_(services),
+      scrubbed_bytes_(services.metrics.add_counter("weir_scrubbed_bytes_total",
+                                                   "Bytes that the scrubber checked")),
+      pass_count_(services.metrics.add_counter("weir_scrub_passes_total",
+                                               "Completed passes over all local segments")),
+      failure_count_(services.metrics.add_counter(
+          "weir_scrub_failures_total", "Damaged segments that the scrubber could not repair")),
+      task_("scrub", kLoadPollInterval, [this](const std::stop_token& stop_token) {
+        if (services_.repositories.is_loaded()) {
+          const Deadline next_pass = get_deadline_after(services_.config.storage.scrub_interval);
+          scrub_all_segments(stop_token);
+          sleep_unless_stopped(stop_token, next_pass - Clock::now());
+        }
+      }) {}
+
+void Scrubber::scrub_all_segments(const std::stop_token& stop_token) {
+  const ScrubPlan plan = make_scrub_plan(services_.repositories);
+  const double bytes_per_second =
+      choose_bytes_per_second(services_.config.storage, plan.size_bytes);
+  const auto pace = [&](uint64_t block_bytes) {
+    scrubbed_bytes_.Increment(block_bytes);
+    const std::chrono::duration<double> delay(block_bytes / bytes_per_second);
+    if (!sleep_unless_stopped(stop_token, std::chrono::duration_cast<Clock::duration>(delay))) {
+      throw ScrubStopped();
+    }
+  };
+  try {
+    for (const ScrubItem& item : plan.items) {
+      if (const RepositoryPointer repository = item.repository.lock()) {
+        scrub_segment(*repository, item.id, pace);
+      }
+    }
+  } catch (const ScrubStopped&) {
+    return;
+  }
+  pass_count_.Increment();
+}
+
+void Scrubber::scrub_segment(Repository& repository, const storage::SegmentId& id,
+                             absl::FunctionRef<void(uint64_t)> on_progress) {
+  const storage::SegmentPointer segment = repository.get_objects().open_reader().find_segment(id);
+  try {
+    if (segment) {
+      segment->scrub(on_progress);
+    }
+  } catch (const Error& error) {
+    failure_count_.Increment();
+    spdlog::error("segment {} of repository {} is damaged and was not repaired: {}", id,
+                  repository.get_name(), error.what());
+  }
+}
+
+}  // namespace weir::server

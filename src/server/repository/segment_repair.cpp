@@ -1,0 +1,75 @@
+#include "server/repository/segment_repair.h"
+
+#include <spdlog/spdlog.h>
+
+namespace weir::server {
+namespace {
+
+using storage::SegmentPart;
+
+constexpr std::chrono::seconds kRepairInterval{2};
+constexpr size_t kMaxParallelRepairs = 4;
+
+}  // namespace
+
+MissingSegments count_missing_segments(RepositoryRegistry& repositories) {
+  const replication::StatePtr state = repositories.get_replica().get_state();
+  MissingSegments missing;
+  for (const RepositoryPointer& repository : repositories.list_repositories()) {
+    const storage::ObjectReader reader = repository->get_objects().open_reader();
+    for (const auto& record : replication::list_segments(*state, repository->get_id())) {
+      const auto segment = reader.find_segment(storage::SegmentId::from_bytes(record.id));
+      if (!segment || segment->get_local_part() != SegmentPart::whole) {
+        ++missing.count;
+        missing.size_bytes += record.size_bytes;
+      }
+    }
+  }
+  return missing;
+}
+
+SegmentRepair::SegmentRepair(Services& services)
+    : services_(services),
+      repaired_bytes_(services.metrics.add_counter(
+          "weir_repaired_segment_bytes_total", "Bytes of segments that background repair fetched")),
+      task_("segment repair", kRepairInterval, [this](const std::stop_token& stop_token) {
+        for (const RepositoryPointer& repository : services_.repositories.list_repositories()) {
+          repair_repository(*repository, stop_token);
+        }
+      }) {}
+
+void SegmentRepair::repair_repository(Repository& repository, const std::stop_token& stop_token) {
+  std::vector<storage::SegmentInfo> partial_segments;
+  for (const auto& segment : repository.get_objects().open_reader().list_segments()) {
+    if (segment->get_local_part() == SegmentPart::tail) {
+      partial_segments.push_back(segment->get_info());
+    }
+  }
+  // A segment that fails must not keep the others waiting. One message stands for the pass.
+  std::atomic<bool> has_failed = false;
+  run_on_threads(partial_segments.size(), kMaxParallelRepairs, [&](size_t index) {
+    try {
+      if (!stop_token.stop_requested()) {
+        repair_segment(repository, partial_segments[index]);
+      }
+    } catch (const Error& error) {
+      if (!has_failed.exchange(true)) {
+        spdlog::warn("repair of repository {} failed: {}", repository.get_name(), error.what());
+      }
+    }
+  });
+}
+
+void SegmentRepair::repair_segment(Repository& repository, const storage::SegmentInfo& info) {
+  const storage::SegmentPointer segment =
+      repository.get_objects().open_reader().find_segment(info.id);
+  if (!segment || segment->get_local_part() == SegmentPart::whole) {
+    return;
+  }
+  services_.disk.check_room(info.size);
+  services_.fetcher.fetch_segment(repository.get_id(), repository.get_segment_store(), info.id,
+                                  SegmentPart::whole);
+  repaired_bytes_.Increment(info.size);
+}
+
+}  // namespace weir::server
