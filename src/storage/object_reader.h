@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "storage/object_set.h"
-#include "storage/segment/segment.h"
+#include "storage/segment/entry_content.h"
 
 namespace weir::storage {
 
@@ -34,8 +34,6 @@ struct EntryLocation {
 
   const Entry& get_entry() const { return segment->get_table().get_entry(index); }
 };
-
-using ContentPointer = std::shared_ptr<const Bytes>;
 
 // A view of an ObjectDatabase. It sees segments that are added later, and it does not see later
 // deletions: an object that was present once stays readable through it. It therefore delays the

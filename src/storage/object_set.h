@@ -13,4 +13,35 @@ using Ordinal = uint32_t;
 // A set of ordinals.
 using ObjectSet = Roaring;
 
+// Builds a set from values in any order. Consecutive values cost one increment each.
+class ObjectSetBuilder {
+ public:
+  void add(uint32_t value) {
+    if (value != end_) {
+      add_pending_range();
+      begin_ = value;
+    }
+    end_ = value + 1;
+  }
+
+  ObjectSet finish() {
+    add_pending_range();
+    begin_ = end_;
+    return std::move(set_);
+  }
+
+ private:
+  void add_pending_range() {
+    if (end_ - begin_ == 1) {
+      set_.add(begin_);
+    } else if (end_ != begin_) {
+      set_.addRange(begin_, end_);
+    }
+  }
+
+  ObjectSet set_;
+  uint32_t begin_ = 0;
+  uint32_t end_ = 0;
+};
+
 }  // namespace weir::storage

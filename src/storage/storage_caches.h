@@ -4,6 +4,7 @@
 
 #include "util/file.h"
 #include "util/lru_cache.h"
+#include "util/single_flight.h"
 
 namespace weir::storage {
 
@@ -28,6 +29,7 @@ struct StorageCaches {
   LruCache<uint64_t, Bytes> objects;
   // Whole pack entries of objects that are stored as deltas, by Segment::get_cache_key().
   LruCache<uint64_t, Bytes> expanded_entries;
+  SingleFlight<uint64_t, std::shared_ptr<const Bytes>> running_expansions;
   LruCache<uint64_t, File> open_files;
 
   // Local reads that failed or did not match their checksum.

@@ -8,9 +8,6 @@ namespace weir::storage {
 struct EntrySelection {
   const Segment* segment = nullptr;
   Roaring indexes;
-
-  // Returns the maximal ranges of consecutive indexes, ascending.
-  std::vector<EntryRange> list_ranges() const;
 };
 
 // Groups `objects` by the segment that holds them. Throws expired.

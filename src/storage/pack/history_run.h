@@ -4,7 +4,7 @@
 
 namespace weir::storage {
 
-// Some commits, trees and tags of one segment. Segments are identical on every node, so a run
+// Some objects of one segment, blobs included. Segments are identical on every node, so a run
 // names the same objects everywhere, and PackAssembler encodes it with no reference to another run.
 struct HistoryRun {
   SegmentId segment_id;
@@ -28,7 +28,6 @@ struct HistoryRunLimits {
 
 // Cuts `objects` into runs that hold each of them once and nothing else. A dense selection is cut
 // at boundaries that depend only on the segment and on `limits`, so requests share most runs.
-// Throws invalid_input if one of `objects` is a blob.
 std::vector<HistoryRun> cut_history_runs(const ObjectReader& reader, const ObjectSet& objects,
                                          const HistoryRunLimits& limits = {});
 

@@ -23,7 +23,7 @@ class PackAssembler {
   // Does no I/O. Throws expired.
   PackAssembler(ObjectReader reader, const ObjectSet& objects, const PackOptions& options = {});
   // Does no I/O. Throws not_found if a segment is not in the database, and invalid_input if the
-  // ranges of a run are not ascending, disjoint and inside the history region.
+  // ranges of a run are not ascending, disjoint and of objects.
   PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs,
                 const PackOptions& options = {});
 

@@ -71,6 +71,9 @@ struct SegmentInfo {
 // Invariant: a delta family is contiguous. It is one full entry and the deltas that follow it.
 class EntryTable {
  public:
+  // Small enough that a block is still in the processor's cache when it is checked and sent.
+  static constexpr uint64_t kBlockBytes = 512 * kKibibyte;
+
   // `ids` holds the entries' ids, concatenated. The size and entry count of `info` are derived.
   EntryTable(const SegmentInfo& info, std::vector<Entry> entries, Bytes ids);
 
@@ -97,6 +100,16 @@ class EntryTable {
     return get_offset(range.end) - get_offset(range.begin);
   }
   uint64_t get_stored_size(EntryIndex index) const { return get_stored_size({index, index + 1}); }
+
+  // Returns the prefix of the non-empty `range` that is read in one call: at least one entry, and
+  // otherwise at most kBlockBytes.
+  EntryRange take_block(EntryRange range) const;
+  // Returns the bytes of entry `index` within `stored_bytes`, the bytes of `range`.
+  ByteView slice_entry(EntryRange range, ByteView stored_bytes, EntryIndex index) const {
+    return stored_bytes.substr(get_stored_size({range.begin, index}), get_stored_size(index));
+  }
+  // Whether `stored_bytes`, the bytes of `range`, match the entries' checksums.
+  bool is_intact(EntryRange range, ByteView stored_bytes) const;
 
  private:
   SegmentInfo info_;

@@ -34,13 +34,20 @@ class Segment {
   const SegmentId& get_id() const { return get_info().id; }
   const SegmentInfo& get_info() const { return table_.get_info(); }
   const EntryTable& get_table() const { return table_; }
-  SegmentPart get_local_part() const { return local_part_; }
+  SegmentPart get_local_part() const { return static_cast<SegmentPart>(file_key_ & 1); }
+  bool is_local(EntryIndex index) const {
+    return get_local_part() == SegmentPart::whole || index >= get_info().history.begin;
+  }
 
   // Fills `buffer`, of get_stored_size(range) bytes, with the checked bytes of the entries. Bytes
   // that are absent or damaged come from the RemoteRangeReader, and damage is repaired in the file.
   // Throws corruption or unavailable if no intact copy can be read.
   void read_entries(EntryRange range, MutableByteView buffer) const;
   Bytes read_entry(EntryIndex index) const;
+  // Reads `range` like read_entries(), one block at a time, and passes each block to `visit`.
+  void read_blocks(EntryRange range, absl::FunctionRef<void(EntryRange, ByteView)> visit) const;
+  // As read_blocks(), but passes each entry to `visit`.
+  void read_each_entry(EntryRange range, absl::FunctionRef<void(EntryIndex, ByteView)> visit) const;
 
   // Serves a peer's RemoteRangeReader from the local file alone, unchecked: the peer checks.
   // Throws not_found if the range is not in the local part, and invalid_input if it is past the
@@ -70,24 +77,25 @@ class Segment {
     uint64_t start_offset = 0;  // Of the file's first byte in the whole segment.
   };
 
-  // Renames the synced `staged_path` into place as the local file.
+  // Renames the synced `staged_path`, which holds `part`, into place as the local file.
   void replace_file(const Path& staged_path, SegmentPart part);
+  bool is_durable() const;
   void set_removed(bool is_removed) { is_removed_ = is_removed; }
 
   LocalFile open_local_file() const;
-  uint64_t get_file_key(SegmentPart part) const;
   bool try_read_local(uint64_t offset, MutableByteView buffer) const;
   void read_remote(EntryRange range, MutableByteView buffer) const;
   void repair_range(uint64_t offset, ByteView intact_bytes) const;
   void scrub_table() const;
+  EntryRange get_entry_range(SegmentPart part) const;
 
   const std::shared_ptr<const SegmentEnvironment> environment_;
   const EntryTable table_;
   const uint32_t number_;
 
-  mutable std::mutex path_mutex_;  // Guards `path_`, and changes of `local_part_`.
+  mutable std::mutex path_mutex_;  // Guards `path_`, and changes of `file_key_`.
   Path path_;
-  std::atomic<SegmentPart> local_part_;
+  std::atomic<uint64_t> file_key_;  // In the cache of open files. The lowest bit is the part.
   std::atomic<bool> is_removed_ = false;
 };
 

@@ -13,6 +13,27 @@ struct StoredSegment {
   SegmentPart part = SegmentPart::whole;
 };
 
+// A segment file that is being written. The destructor removes it unless it was released.
+class StagedFile final : public Sink {
+ public:
+  explicit StagedFile(const Path& directory);
+  StagedFile(StagedFile&&) = delete;
+  ~StagedFile() override;
+
+  // Starts writeback as the file grows, so that the final sync has little left to do.
+  void write(ByteView data) override;
+  const File& get_file() const { return file_; }
+  Path release();
+
+ private:
+  static constexpr uint64_t kWritebackBytes = 8 * kMebibyte;
+
+  File file_;
+  uint64_t size_ = 0;
+  uint64_t writeback_offset_ = 0;
+  bool is_released_ = false;
+};
+
 // The directory of one repository's segment files, committed or not. Thread-safe.
 // There is at most one Segment object for an id, so opening a segment in use costs nothing.
 class SegmentStore {
@@ -37,16 +58,15 @@ class SegmentStore {
   std::vector<SegmentPointer> find_segments(std::span<const SegmentId> ids);
 
   // Reads what Segment::write_part() wrote, to the end of `input`, checks every byte and stores it
-  // durably. A whole segment replaces its tail, also for current readers; a tail never replaces an
-  // intact whole segment. Throws corruption, and then changes nothing.
+  // durably. A whole segment replaces its tail, also for current readers; a tail never replaces a
+  // readable whole segment. Throws corruption, and then changes nothing.
   SegmentPointer install(const SegmentId& id, SegmentPart part, Source& input);
 
   // Removes the file now, or when the last pointer to the segment is dropped.
   void remove(const SegmentId& id);
 
-  // For SegmentWriter: creates an empty staged file, and adopts it once it is complete.
-  File create_staged_file() const;
-  SegmentPointer adopt_staged_file(const Path& path, EntryTable table);
+  // Makes a staged segment of the complete `file`, which ends with `table`.
+  SegmentPointer adopt(StagedFile& file, EntryTable table);
 
  private:
   SegmentPointer find_open_segment(const SegmentId& id);
@@ -56,6 +76,9 @@ class SegmentStore {
 
   const git::HashAlgorithm algorithm_;
   const std::shared_ptr<const SegmentEnvironment> environment_;
+
+  // Serialise the last step of install() for one id. Taken before `mutex_`.
+  std::array<std::mutex, 64> install_mutexes_;
 
   std::mutex mutex_;  // Guards the fields below.
   absl::flat_hash_map<SegmentId, std::weak_ptr<Segment>> open_segments_;

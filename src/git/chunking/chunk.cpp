@@ -1,0 +1,108 @@
+#include "git/chunking/chunk.h"
+
+#include <isa-l/igzip_lib.h>
+#include <libdeflate.h>
+
+#include <memory>
+
+#include "git/hasher.h"
+#include "util/codec.h"
+
+namespace weir::git {
+namespace {
+
+constexpr size_t kMaxStoredBlockBytes = 65535;
+constexpr ByteView kEmptyFinalBlock("\x01\x00\x00\xff\xff", 5);
+constexpr size_t kSampleBytes = 4 * kKibibyte;
+constexpr size_t kSampleCount = 4;
+
+// Compression that saves less than one part in 32 is not worth the time to inflate.
+size_t get_max_useful_size(size_t content_size) {
+  return content_size - (content_size / 32);
+}
+
+// Returns false, and appends nothing, if the result would not be useful. ISA-L is used because
+// libdeflate cannot end a stream without a final block.
+bool try_append_compressed(Bytes& output, ByteView content) {
+  thread_local Bytes level_buffer(ISAL_DEF_LVL2_DEFAULT, '\0');
+  thread_local const auto stream = std::make_unique<isal_zstream>();
+  const size_t start = output.size();
+  output.resize(start + get_max_useful_size(content.size()));
+
+  isal_deflate_stateless_init(stream.get());
+  stream->level = 2;
+  stream->level_buf = to_unsigned(level_buffer.data());
+  stream->level_buf_size = level_buffer.size();
+  stream->flush = FULL_FLUSH;
+  stream->end_of_stream = 0;
+  stream->next_in = const_cast<uint8_t*>(to_unsigned(content.data()));
+  stream->avail_in = content.size();
+  stream->next_out = to_unsigned(output.data() + start);
+  stream->avail_out = output.size() - start;
+  const bool is_useful = isal_deflate_stateless(stream.get()) == COMP_OK && stream->avail_in == 0;
+  output.resize(is_useful ? start + stream->total_out : start);
+  return is_useful;
+}
+
+bool has_compressible_sample(ByteView content) {
+  if (content.size() <= kSampleCount * kSampleBytes) {
+    return content.size() >= kKibibyte;
+  }
+  Bytes scratch;
+  for (size_t index = 0; index < kSampleCount; ++index) {
+    const size_t offset = (content.size() - kSampleBytes) * index / (kSampleCount - 1);
+    if (try_append_compressed(scratch, content.substr(offset, kSampleBytes))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void append_stored_blocks(Bytes& output, ByteView content) {
+  output.reserve(output.size() + content.size() + kKibibyte);
+  while (!content.empty()) {
+    const ByteView block = content.substr(0, kMaxStoredBlockBytes);
+    const auto size = boost::endian::endian_reverse(static_cast<uint16_t>(block.size()));
+    Encoder encoder(output);
+    encoder.write_fixed<uint8_t>(0);
+    encoder.write_fixed<uint16_t>(size);
+    encoder.write_fixed<uint16_t>(~size);
+    encoder.write_raw(block);
+    content.remove_prefix(block.size());
+  }
+}
+
+}  // namespace
+
+ObjectId compute_chunk_id(HashAlgorithm algorithm, ByteView content) {
+  return {algorithm, hash_bytes(HashAlgorithm::sha256, content).get_bytes().data()};
+}
+
+void append_encoded_chunk(Bytes& output, ByteView content) {
+  if (!has_compressible_sample(content) || !try_append_compressed(output, content)) {
+    append_stored_blocks(output, content);
+  }
+}
+
+void decode_chunk(ByteView encoded, MutableByteView content) {
+  thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
+      decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+  thread_local Bytes stream;
+  stream.assign(encoded).append(kEmptyFinalBlock);
+  size_t consumed_size = 0;
+  const libdeflate_result result =
+      libdeflate_deflate_decompress_ex(decompressor.get(), stream.data(), stream.size(),
+                                       content.data(), content.size(), &consumed_size, nullptr);
+  if (result != LIBDEFLATE_SUCCESS || consumed_size != stream.size()) {
+    throw Error(ErrorCode::corruption, "a chunk of {} bytes does not inflate to {} bytes",
+                encoded.size(), content.size());
+  }
+}
+
+Bytes encode_zlib_stream_trailer(uint32_t adler32) {
+  Bytes trailer(kEmptyFinalBlock);
+  Encoder(trailer).write_fixed(adler32);
+  return trailer;
+}
+
+}  // namespace weir::git

@@ -1,0 +1,59 @@
+#include "storage/chunk_reader.h"
+
+#include "git/chunking/chunk.h"
+#include "util/error.h"
+
+namespace weir::storage {
+
+git::Manifest read_manifest(const ObjectReader& reader, Ordinal ordinal) {
+  const EntryLocation location = reader.locate(ordinal);
+  if (location.get_entry().kind != EntryKind::manifest) {
+    throw Error(ErrorCode::invalid_input, "object {} is not a chunked blob",
+                reader.get_id(ordinal));
+  }
+  return read_entry_manifest(*location.segment, location.index);
+}
+
+EntryLocation locate_chunk(const ObjectReader& reader, const git::ObjectId& chunk_id) {
+  const std::optional<Ordinal> ordinal = reader.find_chunk(chunk_id);
+  if (!ordinal) {
+    throw Error(ErrorCode::not_found, "chunk {} is not in the repository", chunk_id);
+  }
+  return reader.locate(*ordinal);
+}
+
+std::vector<EntryLocation> locate_chunks(const ObjectReader& reader,
+                                         const git::Manifest& manifest) {
+  std::vector<EntryLocation> locations;
+  locations.reserve(manifest.chunks.size());
+  for (const git::ChunkReference& chunk : manifest.chunks) {
+    locations.push_back(locate_chunk(reader, chunk.id));
+  }
+  return locations;
+}
+
+void read_encoded_chunks(std::span<const EntryLocation> chunks,
+                         absl::FunctionRef<void(const EntryLocation&, ByteView)> visit) {
+  while (!chunks.empty()) {
+    const Segment& segment = *chunks.front().segment;
+    EntryRange range{chunks.front().index, chunks.front().index};
+    while (!chunks.empty() && chunks.front().segment == &segment &&
+           chunks.front().index == range.end) {
+      ++range.end;
+      chunks = chunks.subspan(1);
+    }
+    segment.read_each_entry(
+        range, [&](EntryIndex index, ByteView bytes) { visit({&segment, index}, bytes); });
+  }
+}
+
+void write_decoded_chunks(std::span<const EntryLocation> chunks, Sink& output) {
+  Bytes content;
+  read_encoded_chunks(chunks, [&](const EntryLocation& location, ByteView encoded) {
+    content.resize(location.get_entry().content_size);
+    git::decode_chunk(encoded, content);
+    output.write(content);
+  });
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,23 @@
+// Reading the chunks of large blobs.
+
+#pragma once
+
+#include "storage/object_reader.h"
+
+namespace weir::storage {
+
+// Throws invalid_input unless the object is a chunked blob.
+git::Manifest read_manifest(const ObjectReader& reader, Ordinal ordinal);
+
+// Throws not_found.
+EntryLocation locate_chunk(const ObjectReader& reader, const git::ObjectId& chunk_id);
+std::vector<EntryLocation> locate_chunks(const ObjectReader& reader, const git::Manifest& manifest);
+
+// Passes the encoded bytes of each chunk to `visit`, in order. Neighbours are read together.
+void read_encoded_chunks(std::span<const EntryLocation> chunks,
+                         absl::FunctionRef<void(const EntryLocation&, ByteView)> visit);
+
+// Writes the content of each chunk, in order, with one write() for each.
+void write_decoded_chunks(std::span<const EntryLocation> chunks, Sink& output);
+
+}  // namespace weir::storage

@@ -1,0 +1,272 @@
+// ObjectIndex::update(). The order of its steps keeps the closure invariant true for readers:
+// new objects appear in one step, before any old object disappears.
+
+#include <absl/container/flat_hash_set.h>
+#include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
+
+#include <algorithm>
+
+#include "storage/index/object_index.h"
+#include "util/error.h"
+
+namespace weir::storage {
+namespace {
+
+constexpr Ordinal kNoOrdinal = std::numeric_limits<Ordinal>::max();
+constexpr uint64_t kMaxOrdinalCount = 3'000'000'000;
+// The number of entries or hash slots in one parallel task.
+constexpr uint32_t kBatchSize = 16384;
+
+Location make_location(const IndexedSegment& indexed, EntryIndex index) {
+  switch (indexed.segment->get_table().get_entry(index).kind) {
+    case EntryKind::tombstone:
+      return {index, indexed.slot, LocationState::tombstone};
+    case EntryKind::chunk:
+      return {index, indexed.slot, LocationState::chunk};
+    default:
+      return {index, indexed.slot, LocationState::object};
+  }
+}
+
+// The oldest segment wins among equals, so that a delta and its base are read from the same one.
+bool takes_precedence(Location left, Location right) {
+  if (left.state != right.state) {
+    return left.state > right.state;
+  }
+  return std::pair<SegmentSlot, EntryIndex>(left.slot, left.index) <
+         std::pair<SegmentSlot, EntryIndex>(right.slot, right.index);
+}
+
+}  // namespace
+
+class ObjectIndex::Update {
+ public:
+  explicit Update(ObjectIndex& index) : index_(index) {}
+
+  void run(std::span<const SegmentId> removed, std::span<const SegmentPointer> added) {
+    for (const SegmentId& id : removed) {
+      const IndexedSegment* indexed = index_.find_segment(id);
+      if (indexed != nullptr && removed_slots_.insert(indexed->slot).second) {
+        removed_.push_back(indexed);
+      }
+    }
+    create_batches(added);
+    for_each_batch([&](Batch& batch) { find_existing_ordinals(batch); });
+    allocate_ordinals();
+    for_each_batch([&](Batch& batch) { insert_new_ids(batch); });
+    for (const Batch& batch : batches_) {
+      for (const EntryIndex entry_index : batch.known_entries) {
+        add_location(batch.indexed->ordinals[entry_index],
+                     make_location(*batch.indexed, entry_index));
+      }
+    }
+    index_.ordinal_limit_.store(index_.locations_.size(), std::memory_order_release);
+    for (const IndexedSegment* indexed : removed_) {
+      remove_locations(*indexed);
+    }
+    publish();
+  }
+
+ private:
+  struct Batch {
+    IndexedSegment* indexed = nullptr;
+    EntryRange range;
+    Ordinal first_new_ordinal = 0;
+    std::vector<EntryIndex> known_entries;  // Those whose id has another entry.
+  };
+
+  void create_batches(std::span<const SegmentPointer> added) {
+    absl::flat_hash_set<SegmentId> added_ids;
+    for (const SegmentPointer& segment : added) {
+      const IndexedSegment* existing = index_.find_segment(segment->get_id());
+      if (existing != nullptr || !added_ids.insert(segment->get_id()).second) {
+        continue;
+      }
+      const uint32_t count = segment->get_info().entry_count;
+      added_.push_back(std::make_unique<IndexedSegment>(IndexedSegment{
+          segment, static_cast<SegmentSlot>(index_.slots_.size()), std::vector<Ordinal>(count)}));
+      index_.slots_.push_back(segment.get());
+      added_entry_count_ += count;
+      for (EntryIndex begin = 0; begin < count; begin += kBatchSize) {
+        batches_.push_back({added_.back().get(), {begin, std::min(count, begin + kBatchSize)}});
+      }
+    }
+  }
+
+  template <typename Process>
+  void for_each_batch(Process process) {
+    if (added_entry_count_ <= kBatchSize) {
+      std::ranges::for_each(batches_, process);
+      return;
+    }
+    tbb::parallel_for(size_t{0}, batches_.size(), [&](size_t index) { process(batches_[index]); });
+  }
+
+  auto make_matcher(ByteView id) const {
+    return [this, id](Ordinal ordinal) { return index_.has_id(index_.load_location(ordinal), id); };
+  }
+
+  void find_existing_ordinals(Batch& batch) const {
+    const EntryTable& table = batch.indexed->segment->get_table();
+    for (EntryIndex index = batch.range.begin; index < batch.range.end; ++index) {
+      const ByteView id = table.get_id_bytes(index);
+      const std::optional<Ordinal> ordinal = index_.table_->find(hash_id(id), make_matcher(id));
+      batch.indexed->ordinals[index] = ordinal.value_or(kNoOrdinal);
+      if (ordinal) {
+        batch.known_entries.push_back(index);
+      }
+    }
+  }
+
+  // Ordinals follow the order of the entries, so that sets of them compress into runs.
+  void allocate_ordinals() {
+    uint64_t limit = index_.locations_.size();
+    for (Batch& batch : batches_) {
+      batch.first_new_ordinal = limit;
+      limit += batch.range.get_count() - batch.known_entries.size();
+    }
+    if (limit > kMaxOrdinalCount) {
+      throw Error(ErrorCode::limit_exceeded, "a repository holds at most {} objects and chunks",
+                  kMaxOrdinalCount);
+    }
+    index_.locations_.grow_to_at_least(limit);
+    if (limit > index_.table_->get_capacity()) {
+      grow_table(limit);
+    }
+  }
+
+  void grow_table(uint64_t element_count) {
+    const OrdinalTable& old_table = *index_.table_;
+    auto table = std::make_unique<OrdinalTable>(element_count);
+    tbb::parallel_for(tbb::blocked_range<uint64_t>(0, old_table.get_slot_count(), kBatchSize),
+                      [&](const tbb::blocked_range<uint64_t>& positions) {
+                        for (uint64_t slot = positions.begin(); slot < positions.end(); ++slot) {
+                          table->copy_slot(old_table, slot);
+                        }
+                      });
+    index_.visible_table_.store(table.get(), std::memory_order_release);
+    index_.generation_->retired_table = std::exchange(index_.table_, std::move(table));
+  }
+
+  // An id that occurs twice among the new entries leaves one of its two ordinals unused.
+  void insert_new_ids(Batch& batch) const {
+    IndexedSegment& indexed = *batch.indexed;
+    Ordinal next_ordinal = batch.first_new_ordinal;
+    for (EntryIndex index = batch.range.begin; index < batch.range.end; ++index) {
+      if (indexed.ordinals[index] != kNoOrdinal) {
+        continue;
+      }
+      const Ordinal ordinal = next_ordinal++;
+      const ByteView id = indexed.segment->get_table().get_id_bytes(index);
+      store_location(ordinal, make_location(indexed, index));
+      indexed.ordinals[index] = index_.table_->insert(hash_id(id), ordinal, make_matcher(id));
+      if (indexed.ordinals[index] != ordinal) {
+        store_location(ordinal, {});
+        batch.known_entries.push_back(index);
+      }
+    }
+  }
+
+  void add_location(Ordinal ordinal, Location location) {
+    const Location current = index_.load_location(ordinal);
+    if (location.state >= current.state && removed_slots_.contains(current.slot)) {
+      store_location(ordinal, location);
+    } else if (takes_precedence(location, current)) {
+      store_location(ordinal, location);
+      index_.duplicates_[ordinal].push_back(current);
+    } else {
+      index_.duplicates_[ordinal].push_back(location);
+    }
+  }
+
+  void remove_locations(const IndexedSegment& indexed) {
+    for (const Ordinal ordinal : indexed.ordinals) {
+      const Location current = index_.load_location(ordinal);
+      const bool is_removed =
+          current.slot == indexed.slot && current.state != LocationState::absent;
+      if (!is_removed) {
+        prune_duplicates(ordinal, false);
+      } else if (!deletions_.contains(ordinal)) {
+        const Location successor = prune_duplicates(ordinal, true);
+        if (successor.is_live() || !current.is_live()) {
+          store_location(ordinal, successor);
+        } else {
+          index_.generation_->deleted_locations.emplace(ordinal, current);
+          deletions_.emplace(ordinal, successor);
+        }
+      }
+    }
+  }
+
+  // Forgets the duplicates in removed segments. If `take_best`, also takes out and returns the
+  // remaining one with the highest precedence.
+  Location prune_duplicates(Ordinal ordinal, bool take_best) {
+    const auto position = index_.duplicates_.find(ordinal);
+    if (position == index_.duplicates_.end()) {
+      return {};
+    }
+    auto& locations = position->second;
+    locations.erase(
+        std::remove_if(locations.begin(), locations.end(),
+                       [&](Location item) { return removed_slots_.contains(item.slot); }),
+        locations.end());
+    Location best;
+    if (take_best && !locations.empty()) {
+      auto* const best_position = std::ranges::min_element(locations, takes_precedence);
+      best = *best_position;
+      locations.erase(best_position);
+    }
+    if (locations.empty()) {
+      index_.duplicates_.erase(position);
+    }
+    return best;
+  }
+
+  // Open readers must be able to find a deleted location before they can see the deletion.
+  void publish() {
+    const std::shared_ptr<IndexGeneration> generation = index_.generation_;
+    std::unique_lock lock(index_.catalog_mutex_);
+    for (std::unique_ptr<IndexedSegment>& indexed : added_) {
+      const SegmentId id = indexed->segment->get_id();
+      index_.segments_.emplace(id, std::move(indexed));
+    }
+    for (const IndexedSegment* indexed : removed_) {
+      generation->retired_segments.push_back(
+          std::move(index_.segments_.extract(indexed->segment->get_id()).mapped()));
+    }
+    lock.unlock();
+    if (removed_.empty() && !generation->retired_table) {
+      return;
+    }
+    generation->next = std::make_shared<IndexGeneration>();
+    generation->is_closed = true;
+    for (const auto& [ordinal, successor] : deletions_) {
+      store_location(ordinal, successor);
+    }
+    lock.lock();
+    index_.generation_ = generation->next;
+  }
+
+  void store_location(Ordinal ordinal, Location location) const {
+    index_.locations_[ordinal].store(location, std::memory_order_release);
+  }
+
+  ObjectIndex& index_;
+  std::vector<const IndexedSegment*> removed_;
+  absl::flat_hash_set<SegmentSlot> removed_slots_;
+  std::vector<std::unique_ptr<IndexedSegment>> added_;
+  uint64_t added_entry_count_ = 0;
+  std::vector<Batch> batches_;
+  // The ordinals that lose their last live entry, with the tombstone or absent location they get.
+  absl::flat_hash_map<Ordinal, Location> deletions_;
+};
+
+void ObjectIndex::update(std::span<const SegmentId> removed,
+                         std::span<const SegmentPointer> added) {
+  const std::scoped_lock lock(update_mutex_);
+  // Isolation keeps this thread from running an unrelated task while it holds the lock.
+  tbb::this_task_arena::isolate([&] { Update(*this).run(removed, added); });
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,83 @@
+#include "storage/index/object_index.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "util/error.h"
+
+namespace weir::storage {
+
+static_assert(std::atomic<Location>::is_always_lock_free);
+
+ObjectIndex::ObjectIndex(git::HashAlgorithm algorithm)
+    : algorithm_(algorithm),
+      table_(std::make_unique<OrdinalTable>(0)),
+      generation_(std::make_shared<IndexGeneration>()) {
+  visible_table_ = table_.get();
+}
+
+std::shared_ptr<const IndexGeneration> ObjectIndex::get_generation() const {
+  const std::scoped_lock lock(catalog_mutex_);
+  return generation_;
+}
+
+std::optional<Ordinal> ObjectIndex::find(ByteView id, LocationState state,
+                                         const IndexGeneration& generation) const {
+  const Ordinal limit = get_ordinal_limit();
+  return visible_table_.load(std::memory_order_acquire)->find(hash_id(id), [&](Ordinal ordinal) {
+    const Location location = ordinal < limit ? get_location(ordinal, generation) : Location();
+    return location.state == state && has_id(location, id);
+  });
+}
+
+const IndexedSegment* ObjectIndex::find_segment(const SegmentId& id) const {
+  const std::scoped_lock lock(catalog_mutex_);
+  const auto position = segments_.find(id);
+  return position == segments_.end() ? nullptr : position->second.get();
+}
+
+const IndexedSegment& ObjectIndex::get_indexed_segment(const SegmentId& id) const {
+  if (const IndexedSegment* indexed = find_segment(id)) {
+    return *indexed;
+  }
+  throw Error(ErrorCode::not_found, "segment {} is not in the repository", id);
+}
+
+std::vector<SegmentPointer> ObjectIndex::list_segments() const {
+  std::vector<std::pair<SegmentSlot, SegmentPointer>> slots;
+  {
+    const std::scoped_lock lock(catalog_mutex_);
+    slots.reserve(segments_.size());
+    for (const auto& [id, indexed] : segments_) {
+      slots.emplace_back(indexed->slot, indexed->segment);
+    }
+  }
+  std::ranges::sort(slots);
+  std::vector<SegmentPointer> segments;
+  segments.reserve(slots.size());
+  for (auto& [slot, segment] : slots) {
+    segments.push_back(std::move(segment));
+  }
+  return segments;
+}
+
+// Abseil's hash has a seed for each process, so a pusher cannot choose ids that share a bucket.
+uint32_t ObjectIndex::hash_id(ByteView id) {
+  uint64_t prefix = 0;
+  std::memcpy(&prefix, id.data(), sizeof(prefix));
+  return absl::Hash<uint64_t>()(prefix);
+}
+
+Location ObjectIndex::find_deleted_location(Ordinal ordinal, Location current,
+                                            const IndexGeneration& generation) {
+  for (const IndexGeneration* later = &generation; later->is_closed; later = later->next.get()) {
+    const auto deleted = later->deleted_locations.find(ordinal);
+    if (deleted != later->deleted_locations.end()) {
+      return deleted->second;
+    }
+  }
+  return current;
+}
+
+}  // namespace weir::storage

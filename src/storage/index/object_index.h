@@ -1,0 +1,109 @@
+// The data structure behind ObjectDatabase and ObjectReader.
+//
+// Safety argument. Readers take no lock. They follow raw pointers to hash tables and segments,
+// which the one writer may retire at any time. Everything that is retired goes into the current
+// IndexGeneration, and a new generation then becomes current. A generation owns its successor, so a
+// reader that holds one keeps alive all that was retired since the reader was opened, which is all
+// that it can have loaded a pointer to.
+
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <tbb/concurrent_vector.h>
+
+#include <span>
+
+#include "storage/index/ordinal_table.h"
+#include "storage/segment/segment.h"
+
+namespace weir::storage {
+
+// The number of a segment in one index. Slots ascend with the age of the index and are not reused.
+using SegmentSlot = uint32_t;
+
+// In ascending order of precedence among the entries of one id.
+enum class LocationState : uint8_t { absent, tombstone, chunk, object };
+
+struct Location {
+  EntryIndex index = 0;
+  SegmentSlot slot : 30 = 0;
+  LocationState state : 2 = LocationState::absent;
+
+  bool is_live() const { return state > LocationState::tombstone; }
+};
+
+struct IndexedSegment {
+  SegmentPointer segment;
+  SegmentSlot slot = 0;
+  std::vector<Ordinal> ordinals;  // By entry index.
+};
+
+// What one update retired.
+struct IndexGeneration {
+  std::vector<std::unique_ptr<IndexedSegment>> retired_segments;
+  std::unique_ptr<OrdinalTable> retired_table;
+  // The last locations of the ordinals that the update deleted.
+  absl::flat_hash_map<Ordinal, Location> deleted_locations;
+  std::shared_ptr<IndexGeneration> next;
+  // The other fields are immutable, and may be read, once this is set.
+  std::atomic<bool> is_closed = false;
+};
+
+class ObjectIndex {
+ public:
+  explicit ObjectIndex(git::HashAlgorithm algorithm);
+
+  git::HashAlgorithm get_algorithm() const { return algorithm_; }
+  std::shared_ptr<const IndexGeneration> get_generation() const;
+  Ordinal get_ordinal_limit() const { return ordinal_limit_.load(std::memory_order_acquire); }
+
+  // The caller of these holds `generation`, or an older one.
+  std::optional<Ordinal> find(ByteView id, LocationState state,
+                              const IndexGeneration& generation) const;
+  Location get_location(Ordinal ordinal, const IndexGeneration& generation) const {
+    const Location location = load_location(ordinal);
+    return location.is_live() ? location : find_deleted_location(ordinal, location, generation);
+  }
+  const Segment& get_segment(Location location) const { return *slots_[location.slot]; }
+  const IndexedSegment* find_segment(const SegmentId& id) const;
+  // Throws not_found.
+  const IndexedSegment& get_indexed_segment(const SegmentId& id) const;
+  std::vector<SegmentPointer> list_segments() const;
+
+  void update(std::span<const SegmentId> removed, std::span<const SegmentPointer> added);
+
+ private:
+  // One call of update().
+  class Update;
+
+  static uint32_t hash_id(ByteView id);
+  bool has_id(Location location, ByteView id) const {
+    return location.state != LocationState::absent &&
+           get_segment(location).get_table().get_id_bytes(location.index) == id;
+  }
+  Location load_location(Ordinal ordinal) const {
+    return locations_[ordinal].load(std::memory_order_acquire);
+  }
+  static Location find_deleted_location(Ordinal ordinal, Location current,
+                                        const IndexGeneration& generation);
+
+  const git::HashAlgorithm algorithm_;
+
+  // Read without a lock. An ordinal at or past the limit belongs to the update in progress.
+  std::atomic<Ordinal> ordinal_limit_ = 0;
+  std::atomic<const OrdinalTable*> visible_table_;
+  tbb::concurrent_vector<std::atomic<Location>> locations_;  // By ordinal.
+  tbb::concurrent_vector<const Segment*> slots_;
+
+  std::mutex update_mutex_;  // Guards the next two fields. Taken before `catalog_mutex_`.
+  std::unique_ptr<OrdinalTable> table_;
+  // The entries of an id other than the one in `locations_`, which has the highest precedence.
+  absl::flat_hash_map<Ordinal, absl::InlinedVector<Location, 2>> duplicates_;
+
+  mutable std::mutex catalog_mutex_;  // Guards the fields below. Only an update changes them.
+  std::shared_ptr<IndexGeneration> generation_;
+  absl::flat_hash_map<SegmentId, std::unique_ptr<IndexedSegment>> segments_;
+};
+
+}  // namespace weir::storage

@@ -1,0 +1,141 @@
+#include "storage/object_reader.h"
+
+#include "storage/chunk_reader.h"
+#include "storage/index/object_index.h"
+#include "util/error.h"
+
+namespace weir::storage {
+
+ObjectReader::ObjectReader(std::shared_ptr<const ObjectIndex> index,
+                           std::shared_ptr<const IndexGeneration> generation)
+    : index_(std::move(index)), generation_(std::move(generation)) {}
+
+git::HashAlgorithm ObjectReader::get_algorithm() const {
+  return index_->get_algorithm();
+}
+
+std::optional<Ordinal> ObjectReader::find(const git::ObjectId& id) const {
+  return index_->find(id.get_bytes(), LocationState::object, *generation_);
+}
+
+Ordinal ObjectReader::get_ordinal(const git::ObjectId& id) const {
+  if (const std::optional<Ordinal> ordinal = find(id)) {
+    return *ordinal;
+  }
+  if (get_status(id) == ObjectStatus::expired) {
+    throw Error(ErrorCode::expired, "object {} has expired", id);
+  }
+  throw Error(ErrorCode::not_found, "object {} is not in the repository", id);
+}
+
+// A push may revive the object between the lookups, so the one for presence comes last.
+ObjectStatus ObjectReader::get_status(const git::ObjectId& id) const {
+  if (index_->find(id.get_bytes(), LocationState::tombstone, *generation_)) {
+    return ObjectStatus::expired;
+  }
+  return find(id) ? ObjectStatus::present : ObjectStatus::unknown;
+}
+
+std::optional<Ordinal> ObjectReader::find_chunk(const git::ObjectId& chunk_id) const {
+  return index_->find(chunk_id.get_bytes(), LocationState::chunk, *generation_);
+}
+
+Ordinal ObjectReader::get_ordinal_limit() const {
+  return index_->get_ordinal_limit();
+}
+
+bool ObjectReader::is_present(Ordinal ordinal) const {
+  return ordinal < get_ordinal_limit() && index_->get_location(ordinal, *generation_).is_live();
+}
+
+ObjectSet ObjectReader::list_objects(git::ObjectType type, Ordinal first_ordinal) const {
+  ObjectSetBuilder objects;
+  const Ordinal limit = get_ordinal_limit();
+  for (Ordinal ordinal = first_ordinal; ordinal < limit; ++ordinal) {
+    const Location location = index_->get_location(ordinal, *generation_);
+    if (location.state == LocationState::object &&
+        index_->get_segment(location).get_table().get_entry(location.index).type == type) {
+      objects.add(ordinal);
+    }
+  }
+  return objects.finish();
+}
+
+git::ObjectId ObjectReader::get_id(Ordinal ordinal) const {
+  const Location location = index_->get_location(ordinal, *generation_);
+  if (location.state == LocationState::absent) {
+    throw Error(ErrorCode::expired, "the object or chunk with ordinal {} was deleted", ordinal);
+  }
+  return index_->get_segment(location).get_table().get_id(location.index);
+}
+
+ObjectInfo ObjectReader::get_info(Ordinal ordinal) const {
+  const EntryLocation location = locate(ordinal);
+  const Entry& entry = location.get_entry();
+  const bool is_chunked = entry.kind == EntryKind::manifest;
+  const uint64_t stored_size = location.segment->get_table().get_stored_size(location.index);
+  return {entry.type, entry.content_size, is_chunked ? entry.content_size : stored_size,
+          is_chunked};
+}
+
+EntryLocation ObjectReader::locate(Ordinal ordinal) const {
+  const Location location = index_->get_location(ordinal, *generation_);
+  if (!location.is_live()) {
+    throw Error(ErrorCode::expired, "object {} has expired", get_id(ordinal));
+  }
+  return {&index_->get_segment(location), location.index};
+}
+
+ContentPointer ObjectReader::read_content(Ordinal ordinal) const {
+  const EntryLocation location = locate(ordinal);
+  const Entry& entry = location.get_entry();
+  if (entry.kind != EntryKind::manifest) {
+    return read_entry_content(*location.segment, location.index);
+  }
+  const uint64_t size = entry.content_size;
+  if (size > kMaxBufferedObjectBytes) {
+    throw Error(ErrorCode::limit_exceeded, "object {} has {} bytes; the limit here is {}",
+                get_id(ordinal), size, kMaxBufferedObjectBytes);
+  }
+  auto content = std::make_shared<Bytes>();
+  content->reserve(size);
+  MemorySink output(*content);
+  write_content(ordinal, output);
+  return content;
+}
+
+void ObjectReader::write_content(Ordinal ordinal, Sink& output) const {
+  const EntryLocation location = locate(ordinal);
+  if (location.get_entry().kind == EntryKind::manifest) {
+    write_decoded_chunks(locate_chunks(*this, read_manifest(*this, ordinal)), output);
+  } else {
+    output.write(*read_entry_content(*location.segment, location.index));
+  }
+}
+
+std::vector<SegmentPointer> ObjectReader::list_segments() const {
+  return index_->list_segments();
+}
+
+SegmentPointer ObjectReader::find_segment(const SegmentId& id) const {
+  const IndexedSegment* indexed = index_->find_segment(id);
+  return indexed == nullptr ? nullptr : indexed->segment;
+}
+
+std::span<const Ordinal> ObjectReader::get_entry_ordinals(const SegmentId& id) const {
+  return index_->get_indexed_segment(id).ordinals;
+}
+
+ObjectSet ObjectReader::list_segment_objects(const SegmentId& id) const {
+  const IndexedSegment& indexed = index_->get_indexed_segment(id);
+  const EntryTable& table = indexed.segment->get_table();
+  ObjectSetBuilder objects;
+  for (EntryIndex index = 0; index < table.get_info().history.end; ++index) {
+    if (table.get_entry(index).kind != EntryKind::chunk) {
+      objects.add(indexed.ordinals[index]);
+    }
+  }
+  return objects.finish();
+}
+
+}  // namespace weir::storage

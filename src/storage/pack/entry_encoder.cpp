@@ -1,0 +1,220 @@
+#include "storage/pack/entry_encoder.h"
+
+#include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
+
+#include <algorithm>
+
+#include "git/chunking/chunk.h"
+#include "storage/chunk_reader.h"
+
+namespace weir::storage {
+namespace {
+
+constexpr size_t kMaxWindowSteps = 16384;
+constexpr uint64_t kMaxWindowExpandedBytes = 4 * kMebibyte;
+// Reading and checking this many unselected bytes costs about as much as one more read call.
+constexpr uint64_t kMaxLocalGapBytes = 4 * kKibibyte;
+constexpr uint64_t kMaxRemoteGapBytes = 128 * kKibibyte;
+
+}  // namespace
+
+EntryEncoder::EntryEncoder(const ObjectReader& reader, const PackOptions& options, Sink& output)
+    : reader_(reader), options_(options), output_(output) {}
+
+void EntryEncoder::encode(const EntrySelection& selection) {
+  const Segment& segment = *selection.segment;
+  family_.clear();
+  uint64_t expanded_bytes = 0;
+  EntryRange consecutive;
+  for (const EntryIndex index : selection.indexes) {
+    consecutive = {index == consecutive.end ? consecutive.begin : index, index + 1};
+    window_.push_back({index, choose_action(selection, index, consecutive.begin)});
+    if (window_.back().action == Action::expand) {
+      expanded_bytes += segment.get_table().get_entry(index).content_size;
+    }
+    if (window_.size() == kMaxWindowSteps || expanded_bytes >= kMaxWindowExpandedBytes) {
+      write_window(segment);
+      expanded_bytes = 0;
+    }
+  }
+  write_window(segment);
+}
+
+EntryEncoder::Action EntryEncoder::choose_action(const EntrySelection& selection, EntryIndex index,
+                                                 EntryIndex first_consecutive_index) const {
+  const EntryTable& table = selection.segment->get_table();
+  const Entry& entry = table.get_entry(index);
+  if (entry.kind != EntryKind::delta) {
+    return entry.kind == EntryKind::manifest ? Action::join_chunks : Action::copy;
+  }
+  if (entry.base_index >= first_consecutive_index || selection.indexes.contains(entry.base_index)) {
+    return Action::copy;
+  }
+  if (options_.thin_bases != nullptr) {
+    const std::optional<Ordinal> base = reader_.find(table.get_id(entry.base_index));
+    if (base && options_.thin_bases->contains(*base)) {
+      return Action::copy_as_thin;
+    }
+  }
+  return Action::expand;
+}
+
+void EntryEncoder::write_window(const Segment& segment) {
+  const std::vector<ContentPointer> expanded_entries = expand_deltas(segment);
+  auto next_expanded = expanded_entries.begin();
+  std::span<const Step> steps = window_;
+  while (!steps.empty()) {
+    const Step step = steps.front();
+    size_t step_count = 1;
+    if (step.reads_stored_entry()) {
+      step_count = count_block_steps(segment, steps);
+      copy_block(segment, steps.first(step_count));
+    } else if (step.action == Action::expand) {
+      start_entry(segment, step.index);
+      write(**next_expanded++);
+    } else {
+      start_entry(segment, step.index);
+      write_header({git::EntryType::blob, segment.get_table().get_entry(step.index).content_size});
+      CallbackSink counted_output([&](ByteView bytes) { write(bytes); });
+      write_joined_chunks(reader_, {&segment, step.index}, counted_output);
+    }
+    steps = steps.subspan(step_count);
+  }
+  window_.clear();
+}
+
+std::vector<ContentPointer> EntryEncoder::expand_deltas(const Segment& segment) const {
+  std::vector<ContentPointer> entries;
+  std::vector<std::pair<size_t, EntryIndex>> misses;
+  for (const Step& step : window_) {
+    if (step.action == Action::expand) {
+      entries.push_back(
+          segment.get_caches().expanded_entries.find(segment.get_cache_key(step.index)));
+      if (!entries.back()) {
+        misses.emplace_back(entries.size() - 1, step.index);
+      }
+    }
+  }
+  if (!misses.empty()) {
+    // Isolated, because the caller may be a computation that other tasks wait for.
+    tbb::this_task_arena::isolate([&] {
+      tbb::parallel_for(size_t{0}, misses.size(), [&](size_t miss) {
+        entries[misses[miss].first] = expand_entry(segment, misses[miss].second);
+      });
+    });
+  }
+  return entries;
+}
+
+size_t EntryEncoder::count_block_steps(const Segment& segment, std::span<const Step> steps) {
+  const EntryTable& table = segment.get_table();
+  const EntryIndex first = steps.front().index;
+  const bool is_local = segment.is_local(first);
+  const uint64_t max_gap_bytes = is_local ? kMaxLocalGapBytes : kMaxRemoteGapBytes;
+  size_t count = 1;
+  for (; count < steps.size() && steps[count].reads_stored_entry(); ++count) {
+    const EntryIndex index = steps[count].index;
+    if (segment.is_local(index) != is_local ||
+        table.get_stored_size({steps[count - 1].index + 1, index}) > max_gap_bytes ||
+        table.get_stored_size({first, index + 1}) > EntryTable::kBlockBytes) {
+      break;
+    }
+  }
+  return count;
+}
+
+// Neighbouring entries that need no new header are written with one call.
+void EntryEncoder::copy_block(const Segment& segment, std::span<const Step> steps) {
+  const EntryTable& table = segment.get_table();
+  const EntryRange block{steps.front().index, steps.back().index + 1};
+  const uint64_t block_size = table.get_stored_size(block);
+  block_buffer_.resize(std::max(block_buffer_.size(), block_size));
+  segment.read_entries(block, {block_buffer_.data(), block_size});
+
+  ByteView pending;  // Already counted in `output_offset_`.
+  for (const Step& step : steps) {
+    const Entry& entry = table.get_entry(step.index);
+    const ByteView bytes = table.slice_entry(block, block_buffer_, step.index);
+    start_entry(segment, step.index);
+    const bool is_offset_delta = step.action == Action::copy && options_.allow_offset_deltas;
+    const bool is_unchanged =
+        entry.kind == EntryKind::full ||
+        (is_offset_delta &&
+         get_base_distance(entry) == table.get_stored_size({entry.base_index, step.index}));
+    if (!is_unchanged || pending.data() + pending.size() != bytes.data()) {
+      output_.write(pending);
+      pending = bytes.substr(0, 0);
+    }
+    if (is_unchanged) {
+      pending = {pending.data(), pending.size() + bytes.size()};
+      output_offset_ += bytes.size();
+      continue;
+    }
+    const PackEntryView delta = split_pack_entry(reader_.get_algorithm(), bytes);
+    const uint64_t delta_size = delta.header.inflated_size;
+    if (is_offset_delta) {
+      write_header({git::EntryType::offset_delta, delta_size, get_base_distance(entry)});
+    } else {
+      write_header({git::EntryType::ref_delta, delta_size, 0, table.get_id(entry.base_index)});
+    }
+    write(delta.zlib_stream);
+  }
+  output_.write(pending);
+}
+
+uint64_t EntryEncoder::get_base_distance(const Entry& entry) const {
+  // If the family was written with no gaps, the base's position needs no search.
+  const size_t guess = entry.base_index - family_.front().index;
+  const WrittenEntry& base =
+      guess < family_.size() && family_[guess].index == entry.base_index
+          ? family_[guess]
+          : *std::ranges::lower_bound(family_, entry.base_index, {}, &WrittenEntry::index);
+  return output_offset_ - base.output_offset;
+}
+
+void EntryEncoder::start_entry(const Segment& segment, EntryIndex index) {
+  if (segment.get_table().get_entry(index).kind != EntryKind::delta) {
+    family_.clear();
+  }
+  family_.push_back({index, output_offset_});
+}
+
+void EntryEncoder::write_header(const git::EntryHeader& header) {
+  Bytes bytes;
+  git::append_entry_header(bytes, header);
+  write(bytes);
+}
+
+void EntryEncoder::write(ByteView bytes) {
+  output_.write(bytes);
+  output_offset_ += bytes.size();
+}
+
+ContentPointer expand_entry(const Segment& segment, EntryIndex index) {
+  StorageCaches& caches = segment.get_caches();
+  const uint64_t key = segment.get_cache_key(index);
+  return caches.running_expansions.run(key, [&]() -> ContentPointer {
+    if (ContentPointer cached = caches.expanded_entries.find(key)) {
+      return cached;
+    }
+    auto entry = std::make_shared<Bytes>();
+    git::append_object_entry(*entry, segment.get_table().get_entry(index).type,
+                             *read_entry_content(segment, index), git::kFastCompression);
+    entry->shrink_to_fit();
+    caches.expanded_entries.insert(key, entry, entry->size());
+    return entry;
+  });
+}
+
+void write_joined_chunks(const ObjectReader& reader, const EntryLocation& manifest_location,
+                         Sink& output) {
+  const git::Manifest manifest =
+      read_entry_manifest(*manifest_location.segment, manifest_location.index);
+  output.write(git::kZlibStreamHeader);
+  read_encoded_chunks(locate_chunks(reader, manifest),
+                      [&](const EntryLocation&, ByteView encoded) { output.write(encoded); });
+  output.write(git::encode_zlib_stream_trailer(manifest.adler32));
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,100 @@
+#include "storage/pack/pack_assembler.h"
+
+#include "git/pack_stream.h"
+#include "storage/pack/entry_encoder.h"
+#include "util/error.h"
+
+namespace weir::storage {
+namespace {
+
+// Larger writes bypass the buffer, and are not copied.
+constexpr size_t kOutputBufferBytes = 64 * kKibibyte;
+
+bool holds_only_objects(const EntryTable& table, EntryRange range) {
+  if (range.end > table.get_info().history.end) {
+    return false;
+  }
+  const EntryIndex blob_end = std::min(range.end, table.get_info().history.begin);
+  for (EntryIndex index = range.begin; index < blob_end; ++index) {
+    if (table.get_entry(index).kind == EntryKind::chunk) {
+      return false;
+    }
+  }
+  return true;
+}
+
+EntrySelection select_run(const ObjectReader& reader, const HistoryRun& run) {
+  const SegmentPointer segment = reader.find_segment(run.segment_id);
+  if (!segment) {
+    throw Error(ErrorCode::not_found, "segment {} is not in the repository", run.segment_id);
+  }
+  EntrySelection selection{segment.get(), {}};
+  EntryIndex previous_end = 0;
+  for (const EntryRange range : run.ranges) {
+    if (range.begin < previous_end || range.begin >= range.end ||
+        !holds_only_objects(segment->get_table(), range)) {
+      throw Error(ErrorCode::invalid_input, "entries {} to {} of segment {} are not a valid range",
+                  range.begin, range.end, run.segment_id);
+    }
+    selection.indexes.addRange(range.begin, range.end);
+    previous_end = range.end;
+  }
+  return selection;
+}
+
+}  // namespace
+
+PackAssembler::PackAssembler(ObjectReader reader, const ObjectSet& objects,
+                             const PackOptions& options)
+    : reader_(std::move(reader)),
+      options_(options),
+      selections_(select_entries(reader_, objects)) {}
+
+PackAssembler::PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs,
+                             const PackOptions& options)
+    : reader_(std::move(reader)), options_(options) {
+  for (const HistoryRun& run : runs) {
+    selections_.push_back(select_run(reader_, run));
+  }
+}
+
+uint32_t PackAssembler::get_object_count() const {
+  uint32_t count = 0;
+  for (const EntrySelection& selection : selections_) {
+    count += selection.indexes.cardinality();
+  }
+  return count;
+}
+
+void PackAssembler::write_pack(Sink& output) const {
+  git::PackStreamWriter pack(output, reader_.get_algorithm(), get_object_count());
+  write_entries(pack);
+  pack.finish();
+}
+
+void PackAssembler::write_entries(Sink& output) const {
+  // The adapter keeps the final flush from reaching `output`.
+  CallbackSink adapter([&](ByteView bytes) { output.write(bytes); });
+  BufferedSink buffered(adapter, kOutputBufferBytes);
+  EntryEncoder encoder(reader_, options_, buffered);
+  for (const EntrySelection& selection : selections_) {
+    encoder.encode(selection);
+  }
+  buffered.flush();
+}
+
+void write_zlib_stream(const ObjectReader& reader, Ordinal ordinal, Sink& output) {
+  const EntryLocation location = reader.locate(ordinal);
+  const EntryKind kind = location.get_entry().kind;
+  if (kind == EntryKind::manifest) {
+    write_joined_chunks(reader, location, output);
+    return;
+  }
+  const ContentPointer entry =
+      kind == EntryKind::delta
+          ? expand_entry(*location.segment, location.index)
+          : std::make_shared<const Bytes>(location.segment->read_entry(location.index));
+  output.write(split_pack_entry(reader.get_algorithm(), *entry).zlib_stream);
+}
+
+}  // namespace weir::storage

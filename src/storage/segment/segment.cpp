@@ -1,0 +1,218 @@
+#include "storage/segment/segment.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "util/error.h"
+
+namespace weir::storage {
+namespace {
+
+uint32_t allocate_segment_number() {
+  static std::atomic<uint32_t> next_number = 0;
+  return next_number++;
+}
+
+uint64_t allocate_file_key(SegmentPart part) {
+  static std::atomic<uint64_t> next_number = 0;
+  return (next_number++ << 1) | static_cast<uint64_t>(part);
+}
+
+}  // namespace
+
+Path SegmentEnvironment::get_path(const SegmentId& id, SegmentPart part) const {
+  return directory / (id.to_hex() + (part == SegmentPart::whole ? ".segment" : ".tail"));
+}
+
+Segment::Segment(std::shared_ptr<const SegmentEnvironment> environment, EntryTable table, Path path,
+                 SegmentPart part)
+    : environment_(std::move(environment)),
+      table_(std::move(table)),
+      number_(allocate_segment_number()),
+      path_(std::move(path)),
+      file_key_(allocate_file_key(part)) {}
+
+Segment::~Segment() {
+  get_caches().open_files.erase(file_key_);
+  if (is_removed_ || !is_durable()) {
+    std::error_code ignored;
+    std::filesystem::remove(path_, ignored);
+  }
+}
+
+void Segment::read_entries(EntryRange range, MutableByteView buffer) const {
+  if (buffer.empty()) {
+    return;
+  }
+  const uint64_t offset = table_.get_offset(range.begin);
+  if (!is_local(range.begin)) {
+    read_remote(range, buffer);
+    return;
+  }
+  const ByteView bytes(buffer.data(), buffer.size());
+  if (try_read_local(offset, buffer) && table_.is_intact(range, bytes)) {
+    return;
+  }
+  ++get_caches().damaged_read_count;
+  spdlog::warn("segment {}: {} bytes at offset {} are damaged", get_id(), buffer.size(), offset);
+  read_remote(range, buffer);
+  repair_range(offset, bytes);
+}
+
+Bytes Segment::read_entry(EntryIndex index) const {
+  Bytes bytes(table_.get_stored_size(index), '\0');
+  read_entries({index, index + 1}, bytes);
+  return bytes;
+}
+
+void Segment::read_blocks(EntryRange range,
+                          absl::FunctionRef<void(EntryRange, ByteView)> visit) const {
+  Bytes buffer;
+  while (range.begin < range.end) {
+    const EntryRange block = table_.take_block(range);
+    const uint64_t size = table_.get_stored_size(block);
+    buffer.resize(std::max(buffer.size(), size));
+    read_entries(block, {buffer.data(), size});
+    visit(block, {buffer.data(), size});
+    range.begin = block.end;
+  }
+}
+
+void Segment::read_each_entry(EntryRange range,
+                              absl::FunctionRef<void(EntryIndex, ByteView)> visit) const {
+  read_blocks(range, [&](EntryRange block, ByteView bytes) {
+    for (EntryIndex index = block.begin; index < block.end; ++index) {
+      visit(index, table_.slice_entry(block, bytes, index));
+    }
+  });
+}
+
+void Segment::read_local_range(uint64_t offset, MutableByteView buffer) const {
+  if (offset > get_info().size || buffer.size() > get_info().size - offset) {
+    throw Error(ErrorCode::invalid_input, "segment {} has {} bytes: cannot read {} at offset {}",
+                get_id(), get_info().size, buffer.size(), offset);
+  }
+  const LocalFile local = open_local_file();
+  if (offset < local.start_offset) {
+    throw Error(ErrorCode::not_found, "this node holds only the tail of segment {}", get_id());
+  }
+  local.file->read_at(offset - local.start_offset, buffer);
+}
+
+void Segment::write_part(SegmentPart part, Sink& output) const {
+  read_blocks(get_entry_range(part), [&](EntryRange, ByteView bytes) { output.write(bytes); });
+  table_.write(output);
+}
+
+void Segment::make_durable() {
+  open_local_file().file->sync();
+  {
+    const std::scoped_lock lock(path_mutex_);
+    if (!is_durable()) {
+      const Path final_path = environment_->get_path(get_id(), get_local_part());
+      rename_file(path_, final_path);
+      path_ = final_path;
+    }
+  }
+  sync_directory(environment_->directory);
+}
+
+void Segment::scrub(absl::FunctionRef<void(uint64_t)> on_progress) const {
+  // A cached descriptor would hide that the file was deleted or replaced.
+  get_caches().open_files.erase(file_key_);
+  read_blocks(get_entry_range(get_local_part()),
+              [&](EntryRange, ByteView bytes) { on_progress(bytes.size()); });
+  scrub_table();
+}
+
+void Segment::scrub_table() const {
+  uint64_t offset = get_info().table_offset;
+  Bytes local_bytes;
+  CallbackSink comparer([&](ByteView expected) {
+    local_bytes.resize(expected.size());
+    if (!try_read_local(offset, local_bytes) || local_bytes != expected) {
+      ++get_caches().damaged_read_count;
+      spdlog::warn("segment {}: the entry table is damaged", get_id());
+      repair_range(offset, expected);
+    }
+    offset += expected.size();
+  });
+  table_.write(comparer);
+}
+
+void Segment::replace_file(const Path& staged_path, SegmentPart part) {
+  const Path final_path = environment_->get_path(get_id(), part);
+  Path previous_path;
+  {
+    const std::scoped_lock lock(path_mutex_);
+    if (part == SegmentPart::tail && get_local_part() == SegmentPart::whole) {
+      std::filesystem::remove(staged_path);
+      return;
+    }
+    rename_file(staged_path, final_path);
+    previous_path = std::exchange(path_, final_path);
+    get_caches().open_files.erase(file_key_.exchange(allocate_file_key(part)));
+  }
+  sync_directory(environment_->directory);
+  if (previous_path != final_path) {
+    std::filesystem::remove(previous_path);
+  }
+}
+
+bool Segment::is_durable() const {
+  return path_ == environment_->get_path(get_id(), get_local_part());
+}
+
+EntryRange Segment::get_entry_range(SegmentPart part) const {
+  return {part == SegmentPart::whole ? 0 : get_info().history.begin, get_info().history.end};
+}
+
+Segment::LocalFile Segment::open_local_file() const {
+  uint64_t key = file_key_;
+  std::shared_ptr<const File> file = get_caches().open_files.find(key);
+  if (!file) {
+    const std::scoped_lock lock(path_mutex_);
+    key = file_key_;
+    file = std::make_shared<File>(File::open(path_, O_RDONLY));
+    get_caches().open_files.insert(key, file, StorageCaches::kOpenFileCost);
+  }
+  return {std::move(file), get_info().get_start_offset(static_cast<SegmentPart>(key & 1))};
+}
+
+bool Segment::try_read_local(uint64_t offset, MutableByteView buffer) const {
+  try {
+    read_local_range(offset, buffer);
+    return true;
+  } catch (const Error& error) {
+    spdlog::warn("segment {}: {}", get_id(), error.what());
+    return false;
+  }
+}
+
+void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
+  const uint64_t offset = table_.get_offset(range.begin);
+  if (!environment_->remote_reader) {
+    throw Error(ErrorCode::corruption,
+                "segment {}: {} bytes at offset {} are damaged or absent, and there is no peer",
+                get_id(), buffer.size(), offset);
+  }
+  environment_->remote_reader->read_range(get_id(), offset, buffer, [&] {
+    return table_.is_intact(range, {buffer.data(), buffer.size()});
+  });
+}
+
+// A repair that fails is not an error: the caller has intact bytes, and the next read tries again.
+// A deleted file is created again with holes, which later reads and the scrubber fill.
+void Segment::repair_range(uint64_t offset, ByteView intact_bytes) const {
+  try {
+    const std::scoped_lock lock(path_mutex_);
+    const File file = File::open(path_, O_WRONLY | O_CREAT);
+    file.write_at(offset - get_info().get_start_offset(get_local_part()), intact_bytes);
+    get_caches().open_files.erase(file_key_);
+    ++get_caches().repaired_range_count;
+  } catch (const Error& error) {
+    spdlog::warn("segment {}: cannot repair: {}", get_id(), error.what());
+  }
+}
+
+}  // namespace weir::storage

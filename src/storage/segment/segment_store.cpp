@@ -1,0 +1,194 @@
+#include "storage/segment/segment_store.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "util/error.h"
+#include "util/threads.h"
+
+namespace weir::storage {
+namespace {
+
+constexpr std::string_view kStagedPrefix = "staged-";
+constexpr size_t kMinPruneThreshold = 1024;
+
+void check_entries(const File& file, const EntryTable& table, SegmentPart part) {
+  const SegmentInfo& info = table.get_info();
+  EntryRange remaining{part == SegmentPart::whole ? 0 : info.history.begin, info.history.end};
+  Bytes buffer;
+  while (remaining.begin < remaining.end) {
+    const EntryRange block = table.take_block(remaining);
+    const uint64_t offset = table.get_offset(block.begin);
+    buffer.resize(table.get_stored_size(block));
+    file.read_at(offset - info.get_start_offset(part), buffer);
+    if (!table.is_intact(block, buffer)) {
+      throw Error(ErrorCode::corruption, "segment {}: the {} bytes at offset {} are damaged",
+                  info.id, buffer.size(), offset);
+    }
+    remaining.begin = block.end;
+  }
+}
+
+}  // namespace
+
+StagedFile::StagedFile(const Path& directory)
+    : file_(File::create_unique(directory, kStagedPrefix)) {}
+
+StagedFile::~StagedFile() {
+  if (!is_released_) {
+    std::error_code ignored;
+    std::filesystem::remove(file_.get_path(), ignored);
+  }
+}
+
+void StagedFile::write(ByteView data) {
+  file_.write(data);
+  size_ += data.size();
+  if (size_ - writeback_offset_ >= kWritebackBytes) {
+    // Only a hint: an error also fails the later sync.
+    ::sync_file_range(file_.get_descriptor(), writeback_offset_, size_ - writeback_offset_,
+                      SYNC_FILE_RANGE_WRITE);
+    writeback_offset_ = size_;
+  }
+}
+
+Path StagedFile::release() {
+  is_released_ = true;
+  return file_.get_path();
+}
+
+SegmentStore::SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
+                           std::shared_ptr<StorageCaches> caches,
+                           std::shared_ptr<RemoteRangeReader> remote_reader)
+    : algorithm_(algorithm),
+      environment_(std::make_shared<SegmentEnvironment>(
+          SegmentEnvironment{directory, std::move(caches), std::move(remote_reader)})) {
+  create_directories_durably(directory);
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    if (file.path().filename().native().starts_with(kStagedPrefix)) {
+      std::filesystem::remove(file.path());
+    }
+  }
+}
+
+std::vector<StoredSegment> SegmentStore::list_segments() const {
+  absl::flat_hash_map<SegmentId, SegmentPart> parts;
+  for (const auto& file : std::filesystem::directory_iterator(get_directory())) {
+    const std::optional<SegmentId> id = SegmentId::try_parse_hex(file.path().stem().native());
+    if (id && file.path() == environment_->get_path(*id, SegmentPart::whole)) {
+      parts[*id] = SegmentPart::whole;
+    } else if (id && file.path() == environment_->get_path(*id, SegmentPart::tail)) {
+      parts.try_emplace(*id, SegmentPart::tail);
+    }
+  }
+  std::vector<StoredSegment> segments;
+  segments.reserve(parts.size());
+  for (const auto& [id, part] : parts) {
+    segments.push_back({id, part});
+  }
+  return segments;
+}
+
+SegmentPointer SegmentStore::find_segment(const SegmentId& id) {
+  if (SegmentPointer segment = find_open_segment(id)) {
+    return segment;
+  }
+  for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
+    const Path path = environment_->get_path(id, part);
+    if (const std::optional<File> file = File::open_if_exists(path, O_RDONLY)) {
+      return register_segment(
+          std::make_shared<Segment>(environment_, read_table(*file, id, part), path, part));
+    }
+  }
+  return nullptr;
+}
+
+std::vector<SegmentPointer> SegmentStore::find_segments(std::span<const SegmentId> ids) {
+  std::vector<SegmentPointer> segments(ids.size());
+  run_on_threads(ids.size(), get_core_count(), [&](size_t index) {
+    try {
+      segments[index] = find_segment(ids[index]);
+    } catch (const Error& error) {
+      spdlog::warn("cannot open segment {}: {}", ids[index], error.what());
+    }
+  });
+  return segments;
+}
+
+SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Source& input) {
+  StagedFile staged(get_directory());
+  copy_stream(input, staged);
+  EntryTable table = read_table(staged.get_file(), id, part);
+  check_entries(staged.get_file(), table, part);
+  staged.get_file().sync();
+
+  const std::scoped_lock lock(install_mutexes_[absl::HashOf(id) % install_mutexes_.size()]);
+  SegmentPointer segment;
+  try {
+    segment = find_segment(id);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+    spdlog::warn("replacing segment {}: {}", id, error.what());
+    remove(id);
+  }
+  if (!segment) {
+    const Path path = environment_->get_path(id, part);
+    rename_file(staged.get_file().get_path(), path);
+    sync_directory(get_directory());
+    return register_segment(std::make_shared<Segment>(environment_, std::move(table), path, part));
+  }
+  segment->set_removed(false);
+  segment->replace_file(staged.get_file().get_path(), part);
+  return segment;
+}
+
+void SegmentStore::remove(const SegmentId& id) {
+  const SegmentPointer segment = find_open_segment(id);
+  if (segment) {
+    segment->set_removed(true);
+  }
+  for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
+    if (!segment || segment->get_local_part() != part) {
+      std::filesystem::remove(environment_->get_path(id, part));
+    }
+  }
+}
+
+SegmentPointer SegmentStore::adopt(StagedFile& file, EntryTable table) {
+  return register_segment(std::make_shared<Segment>(environment_, std::move(table), file.release(),
+                                                    SegmentPart::whole));
+}
+
+SegmentPointer SegmentStore::find_open_segment(const SegmentId& id) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = open_segments_.find(id);
+  return position == open_segments_.end() ? nullptr : position->second.lock();
+}
+
+SegmentPointer SegmentStore::register_segment(SegmentPointer segment) {
+  const std::scoped_lock lock(mutex_);
+  if (open_segments_.size() >= prune_threshold_) {
+    absl::erase_if(open_segments_, [](const auto& item) { return item.second.expired(); });
+    prune_threshold_ = std::max(kMinPruneThreshold, 2 * open_segments_.size());
+  }
+  std::weak_ptr<Segment>& registered = open_segments_[segment->get_id()];
+  if (SegmentPointer existing = registered.lock()) {
+    return existing;
+  }
+  registered = segment;
+  return segment;
+}
+
+EntryTable SegmentStore::read_table(const File& file, const SegmentId& id, SegmentPart part) const {
+  EntryTable table = EntryTable::read(file, part);
+  const SegmentInfo& info = table.get_info();
+  if (info.id != id || info.algorithm != algorithm_) {
+    throw Error(ErrorCode::corruption, "expected the {} segment {}, but found the {} segment {}",
+                git::to_string(algorithm_), id, git::to_string(info.algorithm), info.id);
+  }
+  return table;
+}
+
+}  // namespace weir::storage
