@@ -34,8 +34,7 @@ bool takes_precedence(Location left, Location right) {
   if (left.state != right.state) {
     return left.state > right.state;
   }
-  return std::pair<SegmentSlot, EntryIndex>(left.slot, left.index) <
-         std::pair<SegmentSlot, EntryIndex>(right.slot, right.index);
+  return left.slot != right.slot ? left.slot < right.slot : left.index < right.index;
 }
 
 }  // namespace
@@ -211,7 +210,7 @@ class ObjectIndex::Update {
         std::remove_if(locations.begin(), locations.end(),
                        [&](Location item) { return removed_slots_.contains(item.slot); }),
         locations.end());
-    Location best;
+    Location best{};
     if (take_best && !locations.empty()) {
       auto* const best_position = std::ranges::min_element(locations, takes_precedence);
       best = *best_position;

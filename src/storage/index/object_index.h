@@ -25,10 +25,11 @@ using SegmentSlot = uint32_t;
 // In ascending order of precedence among the entries of one id.
 enum class LocationState : uint8_t { absent, tombstone, chunk, object };
 
+// Value-initialised, it is absent.
 struct Location {
-  EntryIndex index = 0;
-  SegmentSlot slot : 30 = 0;
-  LocationState state : 2 = LocationState::absent;
+  EntryIndex index;
+  SegmentSlot slot : 30;
+  LocationState state : 2;
 
   bool is_live() const { return state > LocationState::tombstone; }
 };

@@ -30,6 +30,8 @@ class IngestedPack {
   void revalidate(SegmentStore& store, ObjectReader reader, const IngestOptions& options);
 
  private:
+  ObjectReader index_segments() const;
+
   ObjectReader existing_objects_;
   std::vector<SegmentPointer> segments_;
   ObjectSet dependencies_;

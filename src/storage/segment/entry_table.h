@@ -82,6 +82,8 @@ class EntryTable {
   // Writes the bytes from SegmentInfo::table_offset to the end of the segment.
   void write(Sink& output) const;
 
+  EntryTable copy_with_info(const SegmentInfo& info) const { return {info, entries_, ids_}; }
+
   const SegmentInfo& get_info() const { return info_; }
   const Entry& get_entry(EntryIndex index) const { return entries_[index]; }
   ByteView get_id_bytes(EntryIndex index) const {

@@ -1,0 +1,72 @@
+#include "storage/ingest/ingested_pack.h"
+
+#include "util/error.h"
+
+namespace weir::storage {
+namespace {
+
+SegmentPointer copy_segment(SegmentStore& store, const Segment& segment, uint64_t epoch) {
+  SegmentInfo info = segment.get_info();
+  info.id = SegmentId::generate();
+  info.epoch = epoch;
+  EntryTable table = segment.get_table().copy_with_info(info);
+  StagedFile file(store.get_directory());
+  segment.read_blocks({0, info.history.end},
+                      [&](EntryRange, ByteView bytes) { file.write(bytes); });
+  table.write(file);
+  return store.adopt(file, std::move(table));
+}
+
+}  // namespace
+
+IngestedPack::IngestedPack(ObjectReader reader, std::vector<SegmentPointer> segments,
+                           ObjectSet dependencies)
+    : existing_objects_(std::move(reader)),
+      segments_(std::move(segments)),
+      dependencies_(std::move(dependencies)),
+      pushed_objects_(index_segments()) {}
+
+std::optional<git::ObjectType> IngestedPack::find_type(const git::ObjectId& id) const {
+  for (const ObjectReader* reader : {&pushed_objects_, &existing_objects_}) {
+    if (const std::optional<Ordinal> ordinal = reader->find(id)) {
+      return reader->get_type(*ordinal);
+    }
+  }
+  return std::nullopt;
+}
+
+ContentPointer IngestedPack::read_content(const git::ObjectId& id) const {
+  if (const std::optional<Ordinal> ordinal = pushed_objects_.find(id)) {
+    return pushed_objects_.read_content(*ordinal);
+  }
+  return existing_objects_.read_content(existing_objects_.get_ordinal(id));
+}
+
+void IngestedPack::revalidate(SegmentStore& store, ObjectReader reader,
+                              const IngestOptions& options) {
+  for (const Ordinal ordinal : dependencies_) {
+    if (!reader.is_present(ordinal)) {
+      throw Error(ErrorCode::conflict,
+                  "garbage collection deleted {}, which the push needs; push again",
+                  existing_objects_.get_id(ordinal));
+    }
+  }
+  std::vector<SegmentPointer> copies;
+  for (const SegmentPointer& segment : segments_) {
+    copies.push_back(copy_segment(store, *segment, options.epoch));
+    if (options.on_segment) {
+      options.on_segment(copies.back());
+    }
+  }
+  existing_objects_ = std::move(reader);
+  segments_ = std::move(copies);
+  pushed_objects_ = index_segments();
+}
+
+ObjectReader IngestedPack::index_segments() const {
+  ObjectDatabase database(existing_objects_.get_algorithm());
+  database.add_segments(segments_);
+  return database.open_reader();
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,188 @@
+#include "storage/ingest/pack_verifier.h"
+
+#include "git/delta_resolver.h"
+#include "git/object_check.h"
+#include "storage/ingest/closure_check.h"
+#include "util/codec.h"
+
+namespace weir::storage {
+namespace {
+
+// A longer chain is cut, which bounds the cost of reading one object.
+constexpr uint32_t kMaxStoredDeltaDepth = 255;
+// Below this much content, starting other cores costs more than it saves.
+constexpr uint64_t kMinParallelContentBytes = kMebibyte;
+// A pack with a larger delta base or result is resolved on one thread, to bound its memory.
+constexpr uint64_t kMaxParallelDeltaObjectBytes = 16 * kMebibyte;
+
+uint64_t compute_secret_checksum(ByteView content) {
+  static const auto seed = load_big_endian<uint64_t>(generate_random_bytes(8).data());
+  return compute_checksum(content, seed);
+}
+
+class PackVerifier {
+ public:
+  PackVerifier(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
+               PushOutput& output)
+      : pack_(pack),
+        options_(options),
+        spool_(spool),
+        output_(output),
+        existing_objects_(output.get_existing_objects()),
+        result_{PushedObjects(pack.offsets.size() + pack.large_blobs.size())},
+        closure_check_(result_.objects, existing_objects_) {}
+
+  VerifiedPack run() {
+    uint32_t index = pack_.offsets.size();
+    for (const git::ChunkedBlob& blob : pack_.large_blobs) {
+      large_blob_manifests_.emplace(blob.id, &blob.manifest);
+      add_chunked_blob(index++, blob);
+    }
+    git::ResolveOptions options{existing_objects_.get_algorithm()};
+    options.is_parallel = pack_.content_bytes >= kMinParallelContentBytes &&
+                          pack_.max_delta_object_bytes <= kMaxParallelDeltaObjectBytes;
+    options.read_external_base = [&](const git::ObjectId& id) { return read_external_base(id); };
+    git::resolve_entries(pack_.data, pack_.offsets, options,
+                         [&](const git::ResolvedObject& resolved) { add_object(resolved); });
+    output_.add_dependencies(closure_check_.finish());
+    result_.encoded_data = spool_.finish();
+    return std::move(result_);
+  }
+
+ private:
+  std::optional<git::Object> read_external_base(const git::ObjectId& id) {
+    if (const auto large = large_blob_manifests_.find(id); large != large_blob_manifests_.end()) {
+      check_base_size(id, large->second->compute_blob_size());
+      return git::Object{git::ObjectType::blob, output_.read_chunked_blob(*large->second)};
+    }
+    const std::optional<Ordinal> ordinal = existing_objects_.find(id);
+    if (!ordinal) {
+      return std::nullopt;
+    }
+    const ObjectInfo info = existing_objects_.get_info(*ordinal);
+    check_base_size(id, info.size);
+    git::Object base{info.type};
+    base.data.reserve(info.size);
+    MemorySink sink(base.data);
+    existing_objects_.write_content(*ordinal, sink);
+    return base;
+  }
+
+  void check_base_size(const git::ObjectId& id, uint64_t size) const {
+    if (size > pack_.max_delta_object_bytes) {
+      throw Error(ErrorCode::invalid_input, "a delta misstates the size of its base {}: {} bytes",
+                  id, size);
+    }
+  }
+
+  void add_object(const git::ResolvedObject& resolved) {
+    const uint64_t size = resolved.content.size();
+    const bool is_blob = resolved.type == git::ObjectType::blob;
+    if (is_blob && size > options_.max_unchunked_blob_bytes) {
+      git::BlobChunker chunker = output_.make_chunker(size);
+      chunker.write(resolved.content);
+      add_chunked_blob(resolved.index, chunker.finish());
+      return;
+    }
+    if (!is_blob && size > options_.limits.max_history_object_bytes) {
+      throw Error(ErrorCode::limit_exceeded, "{} {} has {} bytes, above the limit of {}",
+                  git::to_string(resolved.type), resolved.id, size,
+                  options_.limits.max_history_object_bytes);
+    }
+
+    PushedObject& object = result_.objects[resolved.index];
+    object = {.id = resolved.id,
+              .type = resolved.type,
+              .root_index = resolved.index,
+              .size = size,
+              .content_checksum = compute_secret_checksum(resolved.content)};
+    if (resolved.header.is_delta()) {
+      choose_delta_form(resolved, object);
+    }
+    const bool is_new = publish(resolved.index, [&](Ordinal existing) {
+      return *existing_objects_.read_content(existing) == resolved.content;
+    });
+    if (is_new && !is_blob) {
+      git::check_object(resolved.id, resolved.type, resolved.content);
+      closure_check_.add_references(resolved.index, resolved.content);
+    }
+  }
+
+  void choose_delta_form(const git::ResolvedObject& resolved, PushedObject& object) {
+    if (resolved.base_index != git::ResolvedObject::kExternalBase) {
+      const PushedObject& base = result_.objects[resolved.base_index];
+      if (base.form != StoredForm::chunked && base.depth < kMaxStoredDeltaDepth) {
+        object.form = StoredForm::spooled_delta;
+        object.depth = base.depth + 1;
+        object.root_index = base.root_index;
+        object.base_index = resolved.base_index;
+        return;
+      }
+    }
+    object.form = StoredForm::recompressed;
+    Bytes entry;
+    git::append_object_entry(entry, resolved.type, resolved.content);
+    spool_encoded(resolved.index, entry);
+  }
+
+  void add_chunked_blob(uint32_t index, const git::ChunkedBlob& blob) {
+    const Bytes encoded = blob.manifest.encode();
+    result_.objects[index] = {.id = blob.id,
+                              .form = StoredForm::chunked,
+                              .root_index = index,
+                              .size = blob.manifest.compute_blob_size(),
+                              .content_checksum = compute_secret_checksum(encoded)};
+    spool_encoded(index, encoded);
+    publish(index, [&](Ordinal existing) {
+      return has_same_content(existing_objects_, existing, blob.manifest);
+    });
+  }
+
+  // Returns whether the object is new. If its id is taken, the content must be the same.
+  bool publish(uint32_t index, absl::FunctionRef<bool(Ordinal)> has_existing_content) {
+    PushedObject& object = result_.objects[index];
+    const PushedObject& first = result_.objects[result_.objects.publish(index)];
+    if (&first != &object) {
+      if (first.type != object.type || first.content_checksum != object.content_checksum) {
+        throw_hash_collision(object.id);
+      }
+      return false;
+    }
+    if (const std::optional<Ordinal> existing = existing_objects_.find(object.id)) {
+      const ObjectInfo info = existing_objects_.get_info(*existing);
+      if (info.type != object.type || info.size != object.size ||
+          !has_existing_content(*existing)) {
+        throw_hash_collision(object.id);
+      }
+      closure_check_.add_dependency(*existing);
+      return false;
+    }
+    object.is_new = true;
+    return true;
+  }
+
+  void spool_encoded(uint32_t index, ByteView encoded) {
+    const std::scoped_lock lock(spool_mutex_);
+    result_.encoded_ranges.emplace(index, SpoolRange{spool_.get_size(), encoded.size()});
+    spool_.write(encoded);
+  }
+
+  const ReceivedPack& pack_;
+  const IngestOptions& options_;
+  std::mutex spool_mutex_;  // Guards `spool_` and `result_.encoded_ranges`.
+  Spool& spool_;
+  PushOutput& output_;
+  const ObjectReader& existing_objects_;
+  absl::flat_hash_map<git::ObjectId, const git::Manifest*> large_blob_manifests_;
+  VerifiedPack result_;
+  ClosureCheck closure_check_;
+};
+
+}  // namespace
+
+VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
+                         PushOutput& output) {
+  return PackVerifier(pack, options, spool, output).run();
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,29 @@
+// The second step of ingest: every object is built, hashed and checked.
+
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "storage/ingest/pack_receiver.h"
+#include "storage/ingest/pushed_objects.h"
+
+namespace weir::storage {
+
+struct SpoolRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+struct VerifiedPack {
+  PushedObjects objects;
+  // Where the stored bytes of each recompressed or chunked object are in `encoded_data`.
+  absl::flat_hash_map<uint32_t, SpoolRange> encoded_ranges;
+  ByteView encoded_data;
+};
+
+// Checks syntax, closure and collisions, and chooses the stored form of each object. New full
+// entries and manifests go to `spool`; chunks and dependencies go to `output`.
+VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
+                         PushOutput& output);
+
+}  // namespace weir::storage

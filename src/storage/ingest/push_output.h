@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "git/chunking/blob_chunker.h"
+#include "storage/ingest/ingested_pack.h"
+#include "storage/segment/segment_writer.h"
+
+namespace weir::storage {
+
+// The segments that one push is writing, and the existing objects and chunks that they rely on.
+// Thread-safe, except get_writer().
+class PushOutput {
+ public:
+  // `store` must outlive it.
+  PushOutput(SegmentStore& store, ObjectReader existing_objects, const IngestOptions& options);
+
+  const ObjectReader& get_existing_objects() const { return existing_objects_; }
+  SegmentWriter& get_writer() { return writer_; }
+
+  void add_dependencies(const ObjectSet& ordinals);
+
+  // Encodes, on all cores, and stores the chunks that neither the repository nor this push has.
+  void add_chunks(std::span<const git::ChunkView> chunks);
+  // Returns a chunker that passes its chunks to add_chunks().
+  git::BlobChunker make_chunker(uint64_t blob_size);
+  // Returns the content of a blob whose chunks were added. It ends the current segment.
+  Bytes read_chunked_blob(const git::Manifest& manifest);
+
+  IngestedPack finish();
+
+ private:
+  std::vector<git::ChunkView> claim_new_chunks(std::span<const git::ChunkView> chunks);
+
+  const ObjectReader existing_objects_;
+
+  std::mutex mutex_;  // Guards the fields below.
+  SegmentWriter writer_;
+  absl::flat_hash_set<git::ObjectId> new_chunk_ids_;
+  ObjectSet dependencies_;
+  ObjectDatabase written_chunks_;  // Brought up to date by read_chunked_blob().
+};
+
+// Whether the existing object `ordinal` is the blob that `manifest` describes.
+bool has_same_content(const ObjectReader& reader, Ordinal ordinal, const git::Manifest& manifest);
+
+[[noreturn]] void throw_hash_collision(const git::ObjectId& id);
+
+}  // namespace weir::storage

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "util/file.h"
+
+namespace weir::storage {
+
+// Temporary bytes: in memory while they are few, then in a file with no name. Not thread-safe.
+class Spool final : public Sink {
+ public:
+  explicit Spool(Path directory) : directory_(std::move(directory)) {}
+
+  void write(ByteView data) override {
+    buffer_.append(data);
+    size_ += data.size();
+    if (buffer_.size() >= kMaxBufferedBytes) {
+      write_buffer();
+    }
+  }
+
+  uint64_t get_size() const { return size_; }
+
+  // Ends writing. The result is valid while the spool lives.
+  ByteView finish() {
+    if (!file_) {
+      return buffer_;
+    }
+    write_buffer();
+    mapping_ = MappedFile(*file_);
+    return mapping_.get_data();
+  }
+
+ private:
+  static constexpr size_t kMaxBufferedBytes = 4 * kMebibyte;
+
+  void write_buffer() {
+    if (!file_) {
+      file_ = File::create_anonymous(directory_);
+    }
+    file_->write(buffer_);
+    buffer_.clear();
+  }
+
+  const Path directory_;
+  Bytes buffer_;
+  uint64_t size_ = 0;
+  std::optional<File> file_;
+  MappedFile mapping_;
+};
+
+}  // namespace weir::storage
