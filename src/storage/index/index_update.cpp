@@ -19,14 +19,14 @@ constexpr uint64_t kMaxOrdinalCount = 3'000'000'000;
 constexpr uint32_t kBatchSize = 16384;
 
 Location make_location(const IndexedSegment& indexed, EntryIndex index) {
-  switch (indexed.segment->get_table().get_entry(index).kind) {
-    case EntryKind::tombstone:
-      return {index, indexed.slot, LocationState::tombstone};
-    case EntryKind::chunk:
-      return {index, indexed.slot, LocationState::chunk};
-    default:
-      return {index, indexed.slot, LocationState::object};
+  const EntryKind kind = indexed.segment->get_table().get_entry(index).kind;
+  Location location{index, indexed.slot, LocationState::object};
+  if (kind == EntryKind::tombstone) {
+    location.state = LocationState::tombstone;
+  } else if (kind == EntryKind::chunk) {
+    location.state = LocationState::chunk;
   }
+  return location;
 }
 
 // The oldest segment wins among equals, so that a delta and its base are read from the same one.

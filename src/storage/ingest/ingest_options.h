@@ -2,11 +2,13 @@
 
 #include <functional>
 
+#include "git/chunking/chunk.h"
 #include "storage/segment/segment.h"
 
 namespace weir::storage {
 
-// A push past one of these fails with limit_exceeded.
+// A push past one of these, git::kMaxDeltaObjectBytes or git::kMaxDeltaDepth fails with
+// limit_exceeded.
 struct IngestLimits {
   // A push takes about 150 bytes of memory for each object.
   uint32_t max_object_count = 100'000'000;
@@ -14,11 +16,6 @@ struct IngestLimits {
   uint64_t max_blob_bytes = 64 * kGibibyte;
   // For a commit, a tree or a tag.
   uint64_t max_history_object_bytes = 64 * kMebibyte;
-  // For a delta's instructions, its base and its result. Git makes no delta past 512 MiB by
-  // default.
-  uint64_t max_delta_object_bytes = 2 * kGibibyte;
-  // Git's own maximum is 4,095.
-  uint32_t max_delta_depth = 4095;
   // The content of all objects together may be this many times the size of the pack, plus
   // `inflation_allowance_bytes`. It bounds the work that a small request can cause.
   uint64_t max_inflation_ratio = 10'000;
@@ -32,7 +29,7 @@ struct IngestOptions {
   // A segment ends at the first boundary between delta families past this size.
   uint64_t target_segment_bytes = 256 * kMebibyte;
   // A larger blob is stored as chunks.
-  uint64_t max_unchunked_blob_bytes = 4 * kMebibyte;
+  uint64_t max_unchunked_blob_bytes = git::kMaxUnchunkedBlobBytes;
   // Optional. Receives each segment as soon as it is complete, so that syncing and replication
   // overlap the rest of a large push. The push may still fail afterwards. Calls do not overlap, but
   // may come from another thread; blocking in it slows the push.
