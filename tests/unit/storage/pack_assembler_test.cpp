@@ -1,0 +1,119 @@
+#include "test_repository.h"
+
+namespace weir::storage {
+namespace {
+
+Contents sample_contents(const Contents& contents, uint64_t seed, uint64_t percentage) {
+  std::mt19937_64 random(seed);
+  Contents sample;
+  std::ranges::copy_if(contents, std::inserter(sample, sample.end()),
+                       [&](const auto&) { return random() % 100 < percentage; });
+  return sample;
+}
+
+std::map<git::EntryType, size_t> count_entry_types(const PackAssembler& assembler) {
+  Bytes pack;
+  MemorySink sink(pack);
+  assembler.write_pack(sink);
+  MemorySource source(pack);
+  git::PackStreamReader reader(source, git::HashAlgorithm::sha1);
+  std::map<git::EntryType, size_t> counts;
+  while (const std::optional<git::EntryHeader> header = reader.read_entry_header()) {
+    ++counts[header->type];
+    reader.read_entry_data(nullptr, nullptr);
+  }
+  return counts;
+}
+
+class PackAssembly : public testing::Test {
+ protected:
+  PackAssembly() { repository.push(pack, {.target_segment_bytes = 40 * kKibibyte}); }
+
+  TestRepository repository;
+  TestPack pack = make_versioned_pack(1, 50, 30);
+  ObjectReader reader = repository.database.open_reader();
+};
+
+TEST_F(PackAssembly, SendsExactlyTheSelectedObjects) {
+  for (const uint64_t percentage : {0, 3, 30, 90, 100}) {
+    for (const bool allow_offset_deltas : {true, false}) {
+      const Contents expected = sample_contents(pack.get_contents(), percentage, percentage);
+      const PackAssembler assembler(reader, repository.find_ordinals(expected),
+                                    {allow_offset_deltas});
+      EXPECT_EQ(assembler.get_object_count(), expected.size());
+      EXPECT_TRUE(resolve_contents(assemble_entries(assembler)) == expected) << percentage;
+    }
+  }
+}
+
+TEST_F(PackAssembly, KeepsStoredDeltasInTheAllowedForm) {
+  const ObjectSet all = repository.find_ordinals(pack.get_contents());
+  using Counts = std::map<git::EntryType, size_t>;
+  EXPECT_EQ(count_entry_types(PackAssembler(reader, all)),
+            (Counts{{git::EntryType::blob, 50}, {git::EntryType::offset_delta, 1450}}));
+  EXPECT_EQ(count_entry_types(PackAssembler(reader, all, {.allow_offset_deltas = false})),
+            (Counts{{git::EntryType::blob, 50}, {git::EntryType::ref_delta, 1450}}));
+}
+
+TEST_F(PackAssembly, MakesThinPacksAgainstObjectsOfTheReceiver) {
+  const Contents expected = sample_contents(pack.get_contents(), 1, 40);
+  const ObjectSet selected = repository.find_ordinals(expected);
+  const ObjectSet known = repository.find_ordinals(pack.get_contents()) - selected;
+  const PackAssembler assembler(reader, selected, {.thin_bases = &known});
+  git::ResolveOptions options;
+  options.read_external_base = [&](const git::ObjectId& id) {
+    return git::Object{git::ObjectType::blob, pack.get_contents().at(id)};
+  };
+  EXPECT_TRUE(resolve_contents(assemble_entries(assembler), options) == expected);
+  EXPECT_GT(count_entry_types(assembler)[git::EntryType::ref_delta], 0);
+}
+
+TEST_F(PackAssembly, JoinsChunksIntoOneZlibStream) {
+  const Bytes content = generate_text(1, 3 * kMebibyte) + generate_incompressible(2, 3 * kMebibyte);
+  TestPack large_pack;
+  const git::ObjectId id = large_pack.add_blob(content);
+  repository.push(large_pack);
+  const PackAssembler assembler(reader, repository.find_ordinals(large_pack.get_contents()));
+  EXPECT_TRUE(resolve_contents(assemble_entries(assembler)) == large_pack.get_contents());
+  EXPECT_EQ(count_entry_types(assembler)[git::EntryType::blob], 1);
+
+  Bytes stream;
+  MemorySink sink(stream);
+  write_zlib_stream(reader, reader.get_ordinal(id), sink);
+  EXPECT_TRUE(git::inflate_bytes(stream, content.size()) == content);
+}
+
+TEST_F(PackAssembly, CutsSelfContainedRunsThatPartitionTheSelection) {
+  const HistoryRunLimits limits{.target_stored_bytes = 8 * kKibibyte, .max_range_count = 16};
+  for (const uint64_t percentage : {1, 50, 100}) {
+    const Contents expected = sample_contents(pack.get_contents(), 1, percentage);
+    Contents actual;
+    for (const HistoryRun& run :
+         cut_history_runs(reader, repository.find_ordinals(expected), limits)) {
+      EXPECT_LE(run.ranges.size(), limits.max_range_count);
+      EXPECT_LT(run.stored_bytes, 2 * limits.target_stored_bytes);
+      const Bytes entries = assemble_entries(PackAssembler(reader, {&run, 1}));
+      Contents contents = resolve_contents(entries);
+      EXPECT_EQ(contents.size(), run.object_count);
+      if (percentage == 100) {
+        EXPECT_EQ(entries.size(), run.stored_bytes);
+      }
+      actual.merge(contents);
+      EXPECT_TRUE(contents.empty());
+    }
+    EXPECT_TRUE(actual == expected);
+  }
+}
+
+TEST_F(PackAssembly, RejectsInvalidRuns) {
+  const SegmentId id = reader.list_segments().at(0)->get_id();
+  for (const HistoryRun& run :
+       std::vector<HistoryRun>{{id, {{2, 2}}}, {id, {{0, 5}, {4, 6}}}, {id, {{0, 1'000'000}}}}) {
+    EXPECT_THAT([&] { PackAssembler(reader, {&run, 1}); }, ThrowsError(ErrorCode::invalid_input));
+  }
+  const HistoryRun unknown{SegmentId::generate(), {{0, 1}}};
+  EXPECT_THAT([&] { PackAssembler(reader, {&unknown, 1}); }, ThrowsError(ErrorCode::not_found));
+}
+
+}  // namespace
+}  // namespace weir::storage
