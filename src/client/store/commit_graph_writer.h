@@ -27,7 +27,7 @@ class CommitGraphWriter {
     git::ObjectId id;
     git::ObjectId tree;
     uint32_t parent_count = 0;
-    uint64_t first_parent_index = 0;  // Into `parent_ids_`, and then into `parent_positions_`.
+    uint64_t first_parent_index = 0;  // Into `parent_ids_` and `parent_positions_`.
     uint64_t commit_time = 0;
   };
   struct Generation {

@@ -2,23 +2,23 @@
 
 #pragma once
 
-#include <memory>
 #include <string>
 #include <vector>
 
+#include "client/store/config_syntax.h"
 #include "client/store/git_directory.h"
-
-struct git_config;
 
 namespace weir::client {
 
-// A snapshot of configuration files, with their includes. A later file overrides an earlier one.
-// Every method throws invalid_input for a malformed file or value. Not thread-safe.
+// A snapshot of configuration files. A later value overrides an earlier one. It follows `include`
+// and `includeIf "gitdir:..."`; other conditions count as false.
+// Every method throws invalid_input for a malformed file or value. Thread-safe.
 class Config {
  public:
-  // The system, user, repository and worktree files.
+  // The system, user, repository and worktree files, then the values in Git's environment
+  // variables.
   static Config load(const GitDirectory& directory);
-  // The system and user files, for use before a repository exists.
+  // As load(), for use before a repository exists.
   static Config load_global();
   // One file, which may be absent.
   static Config load_file(const Path& path);
@@ -32,9 +32,15 @@ class Config {
   std::vector<std::pair<std::string, std::string>> list(std::string_view prefix) const;
 
  private:
-  explicit Config(const std::vector<Path>& paths);
+  Config() = default;
 
-  std::shared_ptr<git_config> config_;
+  void add_user_files();
+  void add_file(const Path& path, int include_depth = 0);
+  void add_environment();
+  const ConfigEntry* find_last(const std::string& key) const;
+
+  Path git_dir_;  // Empty without a repository.
+  std::vector<ConfigEntry> entries_;
 };
 
 struct ConfigChange {

@@ -21,6 +21,8 @@ struct GitDirectory {
 
   // Opens `work_tree`/.git, a directory or a "gitdir:" file. Throws not_found if it is absent, and
   // invalid_input, naming the cause, for reftable or an unknown format version or extension.
+  // Like Git, throws permission_denied for another user's repository unless safe.directory lists
+  // it.
   static GitDirectory open(const Path& work_tree);
 
   // Opens the nearest repository at or above `start_directory`. Throws as open() does.

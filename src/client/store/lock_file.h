@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "client/store/git_directory.h"
+#include "client/store/staged_file.h"
 
 namespace weir::client {
 
 // The locks of one operation. The destructor releases them. Not thread-safe.
-// While it holds a lock, the caller replaces the file with write_file_atomically().
 class LockSet {
  public:
   explicit LockSet(const GitDirectory& directory);
@@ -26,9 +26,13 @@ class LockSet {
   // lock, waits for a few seconds, then throws conflict naming the lock file.
   void acquire(const Path& path);
 
+  // Replaces the locked file `path` atomically and durably. The content is staged under weir/locks,
+  // so a crash leaves no stray file beside `path`, where Git could take it for a ref.
+  void replace_file(const Path& path, ByteView content) const;
+
  private:
   Path owners_directory_;
-  File owner_file_;  // Lists each lock before it is created.
+  StagedFile owner_file_;
   std::vector<Path> lock_paths_;
 };
 

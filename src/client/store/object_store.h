@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -11,7 +9,6 @@
 
 namespace weir::client {
 
-class LooseObjects;
 class PackReader;
 
 // Reads a Git objects directory and its alternates: packs and loose objects. It never fetches.
@@ -25,8 +22,8 @@ class ObjectStore final : public git::ObjectReader {
   git::HashAlgorithm get_algorithm() const override { return algorithm_; }
   const Path& get_directory() const { return directory_; }
 
-  // Makes no system call, so it suits thousands of absent ids. It knows the packs written through
-  // this store, but may miss what another process added since construction or refresh().
+  // Uses cached directory listings, so it suits thousands of absent ids. It knows the packs written
+  // through this store, but may miss what another process added since construction or refresh().
   bool contains(const git::ObjectId& id) const;
 
   // These look at the directory again before they report an object as absent.
@@ -34,6 +31,9 @@ class ObjectStore final : public git::ObjectReader {
   std::optional<git::ObjectHeader> try_read_header(const git::ObjectId& id) const;
   // Writes the content, in constant memory unless it is stored as a delta. Throws not_found.
   void read_to_sink(const git::ObjectId& id, Sink& output) const;
+
+  // For copying an entry without inflating it. It uses the same listings as contains().
+  std::optional<PackedLocation> find_packed(const git::ObjectId& id) const;
 
   // The distinct ids that start with the hex digits `prefix`, at most `max_count` of them.
   std::vector<git::ObjectId> find_by_prefix(std::string_view prefix, size_t max_count) const;
@@ -51,16 +51,12 @@ class ObjectStore final : public git::ObjectReader {
 
  private:
   struct Snapshot;
-  struct PackedLocation {
-    const Pack* pack;
-    uint64_t offset;
-  };
 
   const Snapshot& get_snapshot() const { return *snapshot_.load(std::memory_order_acquire); }
   void rescan(bool is_loose_listing_reset) const;
-  std::optional<PackedLocation> find_packed(const git::ObjectId& id) const;
-  template <typename ReadPacked, typename ReadLoose>
-  auto read_with(const git::ObjectId& id, ReadPacked read_packed, ReadLoose read_loose) const;
+  // Calls `read` with the object's PackedLocation or LooseObject. Returns false if it is absent.
+  template <typename Read>
+  bool read_stored(const git::ObjectId& id, Read read) const;
 
   const Path directory_;
   const git::HashAlgorithm algorithm_;
@@ -69,7 +65,7 @@ class ObjectStore final : public git::ObjectReader {
   // Readers take no lock: replaced snapshots stay alive in `snapshots_`, whose last is current.
   mutable std::mutex rescan_mutex_;
   mutable std::vector<std::unique_ptr<const Snapshot>> snapshots_;
-  mutable std::atomic<const Snapshot*> snapshot_;
+  mutable std::atomic<const Snapshot*> snapshot_ = nullptr;
 };
 
 }  // namespace weir::client

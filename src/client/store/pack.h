@@ -31,6 +31,17 @@ class Pack {
   bool is_promisor_;
 };
 
+struct PackedLocation {
+  const Pack* pack = nullptr;
+  uint64_t offset = 0;
+
+  bool operator==(const PackedLocation&) const = default;
+  template <typename HashState>
+  friend HashState AbslHashValue(HashState state, const PackedLocation& location) {
+    return HashState::combine(std::move(state), location.pack, location.offset);
+  }
+};
+
 // Removes the .pack file `path` and its companion files, in an order that is safe for readers.
 void remove_pack_files(const Path& path);
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <mutex>
 
 #include "client/store/object_store.h"
+#include "client/store/staged_file.h"
 #include "git/hasher.h"
 
 namespace weir::client {
@@ -26,7 +29,6 @@ class PackWriter {
   // `store` must outlive the writer.
   explicit PackWriter(const ObjectStore& store, PackWriterOptions options = {});
   PackWriter(PackWriter&&) = delete;
-  ~PackWriter();
 
   // Appends a run of raw entries as it is, so OFS_DELTA entries within it stay valid. `entries` has
   // one element for each, in any order, with offsets counted from the start of `run`.
@@ -41,6 +43,7 @@ class PackWriter {
   void append_streamed_entry(absl::FunctionRef<git::ObjectId(Sink&)> write_entry);
 
   size_t get_entry_count() const;
+  // The offset in the pack of the next entry.
   uint64_t get_size() const;
 
   // Syncs the pack and its index, then makes them visible to Git and to the store by renaming.
@@ -54,8 +57,7 @@ class PackWriter {
 
   const ObjectStore& store_;
   const PackWriterOptions options_;
-  File file_;  // Locked with flock(2), which tells a live temporary file from a stale one.
-  bool is_committed_ = false;
+  StagedFile file_;
 
   mutable std::mutex mutex_;
   BufferedSink output_;

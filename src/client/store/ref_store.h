@@ -32,7 +32,7 @@ class RefStore {
   std::optional<git::ObjectId> resolve(std::string_view name) const;
   // Returns the ref that `name` points to, or nullopt unless it is symbolic (a detached HEAD).
   std::optional<std::string> read_symbolic(std::string_view name) const;
-  // The refs that start with `prefix`, sorted by name, without the symbolic ones.
+  // The refs that start with `prefix`, sorted by name, without symbolic and per-worktree ones.
   std::vector<LocalRef> list(std::string_view prefix = "refs/") const;
 
   // Applies `updates` durably. Each ref changes atomically, but a crash may leave only some

@@ -1,0 +1,116 @@
+#include "client/store/lock_file.h"
+
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "util/clock.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kLinkPrefix = "weir-lock:";
+constexpr std::chrono::seconds kLockTimeout{3};
+
+Path get_owners_directory(const GitDirectory& directory) {
+  return directory.get_weir_directory() / "locks";
+}
+
+// Returns the name of the owner file, or nullopt if the lock is absent or Git's.
+std::optional<std::string> read_owner(const Path& lock_path) {
+  std::error_code error;
+  const std::string target = std::filesystem::read_symlink(lock_path, error);
+  if (!target.starts_with(kLinkPrefix)) {
+    return std::nullopt;
+  }
+  return target.substr(kLinkPrefix.size());
+}
+
+bool remove_lock_if_stale(const Path& owners_directory, const Path& lock_path) {
+  const std::optional<std::string> owner = read_owner(lock_path);
+  if (!owner || is_staged_file_live(owners_directory / *owner)) {
+    return false;
+  }
+  // The owner may have ended normally, and the lock may have changed hands since. If it still names
+  // the dead owner, only a process that holds the directory lock can remove it.
+  const File directory_lock = lock_directory(owners_directory, LOCK_EX);
+  if (read_owner(lock_path) == owner) {
+    remove_file(lock_path);
+  }
+  return true;
+}
+
+void remove_stale_locks_below(const Path& owners_directory, const Path& directory) {
+  for (const Path& path : list_directory(directory)) {
+    std::error_code error;
+    if (path.extension() == ".lock") {
+      remove_lock_if_stale(owners_directory, path);
+    } else if (is_directory(std::filesystem::symlink_status(path, error))) {
+      remove_stale_locks_below(owners_directory, path);
+    }
+  }
+}
+
+}  // namespace
+
+LockSet::LockSet(const GitDirectory& directory)
+    : owners_directory_(get_owners_directory(directory)), owner_file_(owners_directory_) {}
+
+LockSet::~LockSet() {
+  for (const Path& lock_path : lock_paths_) {
+    ::unlink(lock_path.c_str());
+  }
+}
+
+void LockSet::acquire(const Path& path) {
+  const Path lock_path = path.native() + ".lock";
+  const std::string target = std::string(kLinkPrefix) + owner_file_.get_path().filename().native();
+  const Deadline deadline = get_deadline_after(kLockTimeout);
+  Backoff backoff(Milliseconds(1), Milliseconds(50));
+  while (::symlink(target.c_str(), lock_path.c_str()) != 0) {
+    if (errno != EEXIST && errno != ENOENT) {
+      throw_system_error("create", quote_text(lock_path.native()));
+    }
+    if (errno == ENOENT) {
+      create_directories_durably(lock_path.parent_path());
+    } else if (!remove_lock_if_stale(owners_directory_, lock_path)) {
+      if (Clock::now() > deadline) {
+        throw Error(ErrorCode::conflict, "{} is held by {}", quote_text(lock_path.native()),
+                    read_owner(lock_path) ? "another weir command"
+                                          : "Git; remove the file if no git command is running");
+      }
+      std::this_thread::sleep_for(backoff.get_next_delay());
+    }
+  }
+  lock_paths_.push_back(lock_path);
+}
+
+void LockSet::replace_file(const Path& path, ByteView content) const {
+  StagedFile staged(owners_directory_);
+  std::error_code error;
+  // A config file may hold credentials, so restricted permissions must survive.
+  if (const auto status = std::filesystem::status(path, error); !error) {
+    std::filesystem::permissions(staged.get_path(), status.permissions());
+  }
+  staged.get_file().write(content);
+  staged.get_file().sync();
+  staged.rename_to(path);
+  sync_directory(path.parent_path());
+}
+
+void remove_stale_locks(const GitDirectory& directory) {
+  const Path owners_directory = get_owners_directory(directory);
+  const std::vector<Path> stale_files = list_stale_staged_files(owners_directory);
+  if (stale_files.empty()) {
+    return;
+  }
+  remove_stale_locks_below(owners_directory, directory.common_dir);
+  for (const Path& path : stale_files) {
+    remove_file(path);
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,260 @@
+#include "client/store/object_store.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <set>
+
+#include "client/store/loose_objects.h"
+#include "client/store/pack_reader.h"
+#include "client/store/staged_file.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr int kMaxAlternateDepth = 5;
+constexpr int kMaxScanAttempts = 8;
+constexpr std::string_view kAlternatesFile = "info/alternates";
+
+using PackList = std::vector<std::shared_ptr<const Pack>>;
+
+template <typename... Functions>
+struct Overloaded : Functions... {
+  using Functions::operator()...;
+};
+template <typename... Functions>
+Overloaded(Functions...) -> Overloaded<Functions...>;
+
+// Appends `directory` and its alternates.
+void collect_directories(const Path& directory, int depth, std::vector<Path>& directories) {
+  if (depth > kMaxAlternateDepth || std::ranges::count(directories, directory) > 0) {
+    return;
+  }
+  directories.push_back(directory);
+  const Bytes alternates = read_file_if_exists(directory / kAlternatesFile).value_or("");
+  for (const std::string_view line : split_trimmed_lines(alternates)) {
+    if (!line.empty() && !line.starts_with('#')) {
+      collect_directories((directory / line).lexically_normal(), depth + 1, directories);
+    }
+  }
+}
+
+// Returns null if a repack has removed the pack since its directory was listed.
+std::shared_ptr<const Pack> open_pack(const Path& index_path, git::HashAlgorithm algorithm,
+                                      const PackList& open_packs) {
+  const Path path = Path(index_path).replace_extension(".pack");
+  for (const auto& pack : open_packs) {
+    if (pack->get_path().native() == path.native()) {
+      return pack;
+    }
+  }
+  try {
+    return std::make_shared<const Pack>(path, algorithm);
+  } catch (const Error&) {
+    if (exists(path) && exists(index_path)) {
+      throw;
+    }
+    return nullptr;
+  }
+}
+
+// Returns the packs with the most objects first. If one vanishes, its replacement may be missing
+// from the listing, so the scan starts again.
+PackList scan_packs(const std::vector<Path>& directories, git::HashAlgorithm algorithm,
+                    const PackList& open_packs) {
+  PackList packs;
+  for (int attempt = 0; attempt < kMaxScanAttempts; ++attempt) {
+    packs.clear();
+    for (const Path& directory : directories) {
+      for (const Path& path : list_directory(directory / "pack")) {
+        if (path.extension() == ".idx" && !path.filename().native().starts_with('.')) {
+          packs.push_back(open_pack(path, algorithm, open_packs));
+        }
+      }
+    }
+    if (std::erase(packs, nullptr) == 0) {
+      break;
+    }
+  }
+  std::ranges::stable_sort(packs, std::greater(),
+                           [](const auto& pack) { return pack->get_index().get_entry_count(); });
+  return packs;
+}
+
+}  // namespace
+
+struct ObjectStore::Snapshot {
+  std::vector<Path> directories;
+  PackList packs;
+  std::vector<std::unique_ptr<const LooseObjects>> loose_objects;  // One for each directory.
+};
+
+ObjectStore::ObjectStore(Path directory, git::HashAlgorithm algorithm)
+    : directory_(std::move(directory)),
+      algorithm_(algorithm),
+      pack_reader_(std::make_unique<PackReader>(algorithm)) {
+  snapshots_.push_back(std::make_unique<Snapshot>());
+  refresh();
+}
+
+ObjectStore::~ObjectStore() = default;
+
+bool ObjectStore::contains(const git::ObjectId& id) const {
+  return find_packed(id) || std::ranges::any_of(get_snapshot().loose_objects, [&](auto& objects) {
+           return std::ranges::binary_search(objects->list(id.get_bytes().front()), id);
+         });
+}
+
+std::optional<PackedLocation> ObjectStore::find_packed(const git::ObjectId& id) const {
+  for (const auto& pack : get_snapshot().packs) {
+    if (const std::optional<uint32_t> position = pack->get_index().find_position(id)) {
+      return PackedLocation{pack.get(), pack->get_index().get_offset(*position)};
+    }
+  }
+  return std::nullopt;
+}
+
+template <typename Read>
+bool ObjectStore::read_stored(const git::ObjectId& id, Read read) const {
+  const auto read_packed = [&] {
+    const std::optional<PackedLocation> location = find_packed(id);
+    if (location) {
+      read(*location);
+    }
+    return location.has_value();
+  };
+  const auto read_loose = [&](const auto& objects) {
+    const std::optional<LooseObject> object = objects->open(id);
+    if (object) {
+      read(*object);
+    }
+    return object.has_value();
+  };
+  try {
+    if (read_packed() || std::ranges::any_of(get_snapshot().loose_objects, read_loose)) {
+      return true;
+    }
+    rescan(false);
+    return read_packed();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::invalid_input) {
+      throw;
+    }
+    throw Error(ErrorCode::corruption, "the local copy of object {} is damaged: {}", id,
+                error.what());
+  }
+}
+
+std::optional<git::Object> ObjectStore::try_read(const git::ObjectId& id) const {
+  std::optional<git::Object> result;
+  read_stored(id,
+              Overloaded{
+                  [&](const PackedLocation& entry) { result = pack_reader_->read_object(entry); },
+                  [&](const LooseObject& object) { result = object.read_object(); },
+              });
+  return result;
+}
+
+std::optional<git::ObjectHeader> ObjectStore::try_read_header(const git::ObjectId& id) const {
+  std::optional<git::ObjectHeader> result;
+  read_stored(id,
+              Overloaded{
+                  [&](const PackedLocation& entry) { result = pack_reader_->read_header(entry); },
+                  [&](const LooseObject& object) { result = object.get_header(); },
+              });
+  return result;
+}
+
+void ObjectStore::read_to_sink(const git::ObjectId& id, Sink& output) const {
+  const Overloaded read{
+      [&](const PackedLocation& entry) { pack_reader_->read_to_sink(entry, output); },
+      [&](const LooseObject& object) { object.read_to_sink(output); },
+  };
+  if (!read_stored(id, read)) {
+    throw Error(ErrorCode::not_found, "object {} is missing", id);
+  }
+}
+
+std::vector<git::ObjectId> ObjectStore::find_by_prefix(std::string_view prefix,
+                                                       size_t max_count) const {
+  const size_t hex_size = 2 * git::get_hash_size(algorithm_);
+  const std::string hex_prefix = absl::AsciiStrToLower(std::string(prefix));
+  const auto first = git::ObjectId::try_parse_hex(fmt::format("{:0<{}}", hex_prefix, hex_size));
+  if (!first || prefix.size() > hex_size) {
+    return {};
+  }
+  std::set<git::ObjectId> ids;
+  const auto add_if_matching = [&](const git::ObjectId& id) {
+    const bool is_added = ids.size() < max_count && id.to_hex().starts_with(hex_prefix);
+    if (is_added) {
+      ids.insert(id);
+    }
+    return is_added;
+  };
+  for (const Pack* pack : get_packs()) {
+    const git::PackIndex& index = pack->get_index();
+    uint32_t position = index.find_lower_bound(*first);
+    while (position < index.get_entry_count() && add_if_matching(index.get_id(position))) {
+      ++position;
+    }
+  }
+  std::ranges::for_each(list_loose_objects(), add_if_matching);
+  return {ids.begin(), ids.end()};
+}
+
+std::vector<const Pack*> ObjectStore::get_packs() const {
+  std::vector<const Pack*> packs;
+  for (const auto& pack : get_snapshot().packs) {
+    packs.push_back(pack.get());
+  }
+  return packs;
+}
+
+std::vector<git::ObjectId> ObjectStore::list_loose_objects() const {
+  std::vector<git::ObjectId> ids;
+  for (const auto& objects : get_snapshot().loose_objects) {
+    for (int first_byte = 0; first_byte <= 0xff; ++first_byte) {
+      std::ranges::copy(objects->list(first_byte), std::back_inserter(ids));
+    }
+  }
+  return ids;
+}
+
+void ObjectStore::refresh() const {
+  rescan(true);
+}
+
+void ObjectStore::rescan(bool is_loose_listing_reset) const {
+  const std::scoped_lock lock(rescan_mutex_);
+  const Snapshot& current = *snapshots_.back();
+  auto next = std::make_unique<Snapshot>();
+  collect_directories(directory_, 0, next->directories);
+  next->packs = scan_packs(next->directories, algorithm_, current.packs);
+  if (!is_loose_listing_reset && next->packs == current.packs &&
+      next->directories == current.directories) {
+    return;
+  }
+  for (const Path& directory : next->directories) {
+    next->loose_objects.push_back(std::make_unique<LooseObjects>(directory, algorithm_));
+  }
+  snapshots_.push_back(std::move(next));
+  snapshot_.store(snapshots_.back().get(), std::memory_order_release);
+}
+
+void ObjectStore::add_alternate(const Path& alternate) {
+  const Path normalized = absolute(alternate).lexically_normal();
+  refresh();
+  if (std::ranges::count(get_snapshot().directories, normalized) > 0) {
+    return;
+  }
+  const Path path = directory_ / kAlternatesFile;
+  Bytes content = read_file_if_exists(path).value_or("");
+  content += content.empty() || content.ends_with('\n') ? "" : "\n";
+  create_directories_durably(path.parent_path());
+  write_file_atomically(path, content + normalized.native() + '\n');
+  refresh();
+}
+
+}  // namespace weir::client

@@ -1,0 +1,173 @@
+#include "client/store/pack_merge.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "client/store/pack_writer.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+// Dropping a duplicate base joins two delta chains, so depth needs its own bound.
+constexpr uint32_t kMaxMergedDeltaDepth = 1000;
+
+uint64_t get_pack_size(const Pack* pack) {
+  return pack->get_data().size();
+}
+
+// Takes the smallest packs: enough to halve the count, then each that is not much larger than the
+// result, so that the remaining sizes grow geometrically.
+std::vector<const Pack*> select_packs(const ObjectStore& store, const PackMergeOptions& options) {
+  std::vector<const Pack*> packs = store.get_packs();
+  std::erase_if(packs, [&](const Pack* pack) {
+    return !pack->is_promisor() || get_pack_size(pack) >= options.large_pack_bytes ||
+           pack->get_path().parent_path() != store.get_directory() / "pack" ||
+           exists(Path(pack->get_path()).replace_extension(".keep"));
+  });
+  if (packs.size() <= options.max_small_pack_count) {
+    return {};
+  }
+  std::ranges::sort(packs, {}, get_pack_size);
+  const size_t min_count = packs.size() - options.max_small_pack_count / 2;
+  uint64_t merged_size = 0;
+  size_t count = 0;
+  while (count < packs.size() &&
+         (count < min_count || get_pack_size(packs[count]) <= merged_size)) {
+    merged_size += get_pack_size(packs[count++]);
+  }
+  packs.resize(count);
+  return packs;
+}
+
+std::vector<git::PackIndexEntry> list_entries_by_offset(const git::PackIndex& index) {
+  index.verify_checksum();
+  std::vector<git::PackIndexEntry> entries;
+  entries.reserve(index.get_entry_count());
+  for (uint32_t position = 0; position < index.get_entry_count(); ++position) {
+    entries.push_back(
+        {index.get_id(position), index.get_crc(position), index.get_offset(position)});
+  }
+  std::ranges::sort(entries, {}, &git::PackIndexEntry::offset);
+  return entries;
+}
+
+class PackMerger {
+ public:
+  explicit PackMerger(const ObjectStore& store)
+      : store_(store), blob_writer_(store), history_writer_(store) {}
+
+  void add_pack(const Pack& pack) {
+    const std::vector<git::PackIndexEntry> entries = list_entries_by_offset(pack.get_index());
+    for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
+      if (copies_.contains(entry->id)) {
+        continue;
+      }
+      const uint64_t end = entry + 1 != entries.end() ? entry[1].offset : pack.get_data().size();
+      const ByteView bytes = pack.get_data_from(entry->offset).substr(0, end - entry->offset);
+      if (git::compute_entry_crc(bytes) != entry->crc) {
+        throw Error(ErrorCode::corruption, "object {} in {} does not match its CRC", entry->id,
+                    quote_text(pack.get_path().native()));
+      }
+      git::EntryHeader header = git::parse_entry_header(store_.get_algorithm(), bytes);
+      if (header.type == git::EntryType::offset_delta) {
+        header.base_id =
+            std::ranges::lower_bound(entries.begin(), entry, entry->offset - header.base_distance,
+                                     {}, &git::PackIndexEntry::offset)
+                ->id;
+      }
+      add_entry(entry->id, header, bytes.substr(header.encoded_size));
+    }
+  }
+
+  std::array<std::optional<Path>, 2> commit() {
+    return {history_writer_.commit(), blob_writer_.commit()};
+  }
+
+ private:
+  struct Copy {
+    PackWriter* writer = nullptr;
+    uint64_t offset = 0;
+    uint32_t depth = 0;
+  };
+
+  Copy start_family(git::ObjectType type) {
+    PackWriter& writer = type == git::ObjectType::blob ? blob_writer_ : history_writer_;
+    return {&writer, writer.get_size(), 0};
+  }
+
+  // A delta stays one only if its base has been copied, which rules out cycles.
+  void add_entry(const git::ObjectId& id, git::EntryHeader header, ByteView stream) {
+    if (!header.is_delta()) {
+      copy_entry(id, start_family(header.get_object_type()), header, stream);
+      return;
+    }
+    const auto base = copies_.find(header.base_id);
+    if (base == copies_.end() || base->second.depth >= kMaxMergedDeltaDepth) {
+      const git::Object object = store_.try_read(id).value();
+      const Copy& copy = copies_[id] = start_family(object.type);
+      copy.writer->append_object(id, object.type, object.data);
+      return;
+    }
+    const Copy copy{base->second.writer, base->second.writer->get_size(), base->second.depth + 1};
+    header.type = git::EntryType::offset_delta;
+    header.base_distance = copy.offset - base->second.offset;
+    copy_entry(id, copy, header, stream);
+  }
+
+  void copy_entry(const git::ObjectId& id, const Copy& copy, const git::EntryHeader& header,
+                  ByteView stream) {
+    copies_[id] = copy;
+    Bytes header_bytes;
+    git::append_entry_header(header_bytes, header);
+    copy.writer->append_streamed_entry([&](Sink& output) {
+      output.write(header_bytes);
+      output.write(stream);
+      return id;
+    });
+  }
+
+  const ObjectStore& store_;
+  PackWriter blob_writer_;
+  PackWriter history_writer_;
+  absl::flat_hash_map<git::ObjectId, Copy> copies_;
+};
+
+}  // namespace
+
+size_t merge_small_packs(const ObjectStore& store, const PackMergeOptions& options) {
+  if (store.get_packs().size() <= options.max_small_pack_count) {
+    return 0;
+  }
+  const auto merge_lock = File::open_if_exists(store.get_directory(), O_RDONLY | O_DIRECTORY);
+  if (!merge_lock || !merge_lock->try_lock()) {
+    return 0;
+  }
+  store.refresh();
+  std::vector<const Pack*> packs = select_packs(store, options);
+  if (packs.empty()) {
+    return 0;
+  }
+  PackMerger merger(store);
+  for (const Pack* pack : packs) {
+    merger.add_pack(*pack);
+  }
+  const auto new_paths = merger.commit();
+
+  // A new pack has the name of an old one if their bytes are equal.
+  std::erase_if(packs,
+                [&](const Pack* pack) { return std::ranges::count(new_paths, pack->get_path()); });
+  // Git's multi-pack index is derived data, and must not name a removed pack.
+  remove_file(store.get_directory() / "pack/multi-pack-index");
+  remove_file(store.get_directory() / "pack/multi-pack-index.d/multi-pack-index-chain");
+  for (const Pack* pack : packs) {
+    remove_pack_files(pack->get_path());
+  }
+  store.refresh();
+  return packs.size();
+}
+
+}  // namespace weir::client

@@ -1,0 +1,145 @@
+#include "client/store/pack_writer.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+namespace weir::client {
+namespace {
+
+constexpr mode_t kPackFileMode = 0444;
+constexpr uint64_t kWritebackBytes = 8 * kMebibyte;
+
+// Git also moves a pack into place before its index, and takes no lock that would show it is alive.
+constexpr std::chrono::hours kMinOrphanAge{1};
+
+Path get_pack_directory(const ObjectStore& store) {
+  return store.get_directory() / "pack";
+}
+
+bool is_old_orphan(const Path& path) {
+  if (!path.filename().native().starts_with("pack-") ||
+      (path.extension() != ".pack" && path.extension() != ".promisor") ||
+      exists(Path(path).replace_extension(".idx")) ||
+      !exists(Path(path).replace_extension(".promisor"))) {
+    return false;
+  }
+  std::error_code error;
+  const auto write_time = last_write_time(path, error);
+  return !error && std::chrono::file_clock::now() - write_time > kMinOrphanAge;
+}
+
+}  // namespace
+
+PackWriter::PackWriter(const ObjectStore& store, PackWriterOptions options)
+    : store_(store),
+      options_(options),
+      file_(get_pack_directory(store), kPackFileMode),
+      output_(file_.get_file()),
+      hasher_(store.get_algorithm()) {
+  write_locked(git::encode_pack_header(options_.expected_entry_count.value_or(0)));
+}
+
+void PackWriter::append_run(ByteView run, std::span<const git::PackIndexEntry> entries) {
+  const std::scoped_lock lock(mutex_);
+  for (const git::PackIndexEntry& entry : entries) {
+    entries_.push_back({entry.id, entry.crc, size_ + entry.offset});
+  }
+  write_locked(run);
+}
+
+void PackWriter::append_entry(const git::ObjectId& id, ByteView entry) {
+  const git::PackIndexEntry index_entry{id, git::compute_entry_crc(entry), 0};
+  append_run(entry, {&index_entry, 1});
+}
+
+void PackWriter::append_object(const git::ObjectId& id, git::ObjectType type, ByteView content,
+                               int level) {
+  Bytes entry;
+  git::append_object_entry(entry, type, content, level);
+  append_entry(id, entry);
+}
+
+void PackWriter::append_streamed_entry(absl::FunctionRef<git::ObjectId(Sink&)> write_entry) {
+  const std::scoped_lock lock(mutex_);
+  git::PackIndexEntry entry{.offset = size_};
+  CallbackSink sink([&](ByteView data) {
+    entry.crc = git::compute_entry_crc(data, entry.crc);
+    write_locked(data);
+  });
+  entry.id = write_entry(sink);
+  entries_.push_back(entry);
+}
+
+size_t PackWriter::get_entry_count() const {
+  const std::scoped_lock lock(mutex_);
+  return entries_.size();
+}
+
+uint64_t PackWriter::get_size() const {
+  const std::scoped_lock lock(mutex_);
+  return size_;
+}
+
+std::optional<Path> PackWriter::commit() {
+  if (entries_.empty()) {
+    return std::nullopt;
+  }
+  const git::ObjectId checksum = write_header_and_trailer();
+  const Path directory = get_pack_directory(store_);
+  StagedFile index_file(directory, kPackFileMode);
+  git::write_pack_index(index_file.get_file(), entries_, checksum);
+  entries_ = {};
+  file_.get_file().sync();
+  index_file.get_file().sync();
+
+  // Readers find a pack through its index, so the other two files are durable before that appears.
+  const Path stem = directory / fmt::format("pack-{}", checksum);
+  if (options_.is_promisor) {
+    write_file(stem.native() + ".promisor", "");
+  }
+  const Path pack_path = stem.native() + ".pack";
+  file_.rename_to(pack_path);
+  sync_directory(directory);
+  index_file.rename_to(stem.native() + ".idx");
+  sync_directory(directory);
+  store_.refresh();
+  return pack_path;
+}
+
+void PackWriter::write_locked(ByteView data) {
+  if (options_.expected_entry_count) {
+    hasher_.write(data);
+  }
+  output_.write(data);
+  size_ += data.size();
+  // Overlaps the disk with the download. A failure shows again in the sync of commit().
+  if (size_ - writeback_offset_ >= kWritebackBytes) {
+    ::sync_file_range(file_.get_file().get_descriptor(), writeback_offset_,
+                      size_ - writeback_offset_, SYNC_FILE_RANGE_WRITE);
+    writeback_offset_ = size_;
+  }
+}
+
+git::ObjectId PackWriter::write_header_and_trailer() {
+  output_.flush();
+  File& file = file_.get_file();
+  if (options_.expected_entry_count != entries_.size()) {
+    file.write_at(0, git::encode_pack_header(entries_.size()));
+    hasher_ = git::Hasher(store_.get_algorithm());
+    File reader = File::open(file.get_path(), O_RDONLY);
+    copy_stream(reader, hasher_);
+  }
+  const git::ObjectId checksum = hasher_.finish();
+  file.write(checksum.get_bytes());
+  return checksum;
+}
+
+void remove_stale_pack_files(const ObjectStore& store) {
+  const Path directory = get_pack_directory(store);
+  std::vector<Path> paths = list_stale_staged_files(directory);
+  std::ranges::copy_if(list_directory(directory), std::back_inserter(paths), is_old_orphan);
+  std::ranges::for_each(paths, remove_file);
+}
+
+}  // namespace weir::client

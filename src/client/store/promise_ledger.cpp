@@ -1,0 +1,100 @@
+// The file is a version line, then one line a promise with tab-separated fields:
+// remote, ref, tip, expiry time and filter.
+
+#include "client/store/promise_ledger.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
+
+#include "client/store/lock_file.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kVersionLine = "weir-promises 1\n";
+constexpr size_t kFieldCount = 5;
+
+Path get_ledger_path(const GitDirectory& directory) {
+  return directory.get_weir_directory() / "promises";
+}
+
+std::optional<Promise> parse_promise(absl::string_view line) {
+  std::vector<std::string> fields = absl::StrSplit(line, '\t');
+  if (fields.size() != kFieldCount) {
+    return std::nullopt;
+  }
+  const auto tip = git::ObjectId::try_parse_hex(fields[2]);
+  const auto expiry_time = parse_unsigned(fields[3]);
+  if (!tip || !expiry_time) {
+    return std::nullopt;
+  }
+  return Promise{std::move(fields[0]), std::move(fields[1]), *tip, std::move(fields[4]),
+                 static_cast<int64_t>(*expiry_time)};
+}
+
+Bytes format_ledger(const std::vector<Promise>& promises) {
+  Bytes content(kVersionLine);
+  for (const Promise& promise : promises) {
+    for (const std::string* field : {&promise.remote, &promise.ref, &promise.filter}) {
+      if (field->find_first_of("\t\n") != std::string::npos) {
+        throw Error(ErrorCode::invalid_input, "{} contains a tab or a line feed",
+                    quote_text(*field));
+      }
+    }
+    fmt::format_to(std::back_inserter(content), "{}\t{}\t{}\t{}\t{}\n", promise.remote, promise.ref,
+                   promise.tip, std::max<int64_t>(promise.expiry_time, 0), promise.filter);
+  }
+  return content;
+}
+
+std::string get_key(const Promise& promise) {
+  return promise.remote + '\t' + (promise.ref.empty() ? promise.tip.to_hex() : promise.ref);
+}
+
+}  // namespace
+
+std::vector<Promise> read_promises(const GitDirectory& directory) {
+  const Path path = get_ledger_path(directory);
+  const Bytes content = read_file_if_exists(path).value_or(Bytes(kVersionLine));
+  if (!content.starts_with(kVersionLine)) {
+    throw Error(ErrorCode::corruption, "{} is not a promise ledger of version 1",
+                quote_text(path.native()));
+  }
+  std::vector<Promise> promises;
+  const absl::string_view lines = absl::string_view(content).substr(kVersionLine.size());
+  for (const absl::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+    std::optional<Promise> promise = parse_promise(line);
+    if (!promise) {
+      throw Error(ErrorCode::corruption, "{} has the malformed line {}", quote_text(path.native()),
+                  quote_text({line.data(), line.size()}));
+    }
+    promises.push_back(std::move(*promise));
+  }
+  return promises;
+}
+
+void update_promises(const GitDirectory& directory,
+                     absl::FunctionRef<void(std::vector<Promise>&)> change) {
+  const Path path = get_ledger_path(directory);
+  LockSet locks(directory);
+  locks.acquire(path);
+  std::vector<Promise> promises = read_promises(directory);
+  change(promises);
+  locks.replace_file(path, format_ledger(promises));
+}
+
+void record_promises(const GitDirectory& directory, const std::vector<Promise>& promises) {
+  absl::flat_hash_set<std::string> keys;
+  for (const Promise& promise : promises) {
+    keys.insert(get_key(promise));
+  }
+  update_promises(directory, [&](std::vector<Promise>& recorded) {
+    std::erase_if(recorded,
+                  [&](const Promise& promise) { return keys.contains(get_key(promise)); });
+    recorded.insert(recorded.end(), promises.begin(), promises.end());
+  });
+}
+
+}  // namespace weir::client
