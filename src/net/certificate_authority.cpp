@@ -133,6 +133,12 @@ CertificateAuthority::CertificateAuthority(const Path& directory) {
 
 CertificateAuthority::~CertificateAuthority() = default;
 
+TlsCredentials CertificateAuthority::get_node_files(const Path& directory) {
+  return {.certificate_file = directory / "node.pem",
+          .key_file = directory / "node-key.pem",
+          .ca_file = directory / kAuthorityFileName};
+}
+
 TlsCredentials CertificateAuthority::issue_node_certificate(const std::string& host,
                                                             const Path& directory) const {
   const Identity node = Identity::generate(
@@ -143,9 +149,7 @@ TlsCredentials CertificateAuthority::issue_node_certificate(const std::string& h
        {NID_authority_key_identifier, "keyid"},
        {NID_subject_alt_name, format_alternative_name(host) + ",IP:127.0.0.1,DNS:localhost"}},
       identity_.get());
-  TlsCredentials files{.certificate_file = directory / "node.pem",
-                       .key_file = directory / "node-key.pem",
-                       .ca_file = directory / kAuthorityFileName};
+  TlsCredentials files = get_node_files(directory);
   create_directories_durably(directory);
   node.write_key(files.key_file);
   node.write_certificate(files.certificate_file);

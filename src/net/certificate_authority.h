@@ -14,7 +14,10 @@ class CertificateAuthority {
   explicit CertificateAuthority(const Path& directory);
   ~CertificateAuthority();
 
-  // Writes node.pem, node-key.pem and a copy of ca.pem into `directory`. The certificate is valid
+  // Returns the paths of node.pem, node-key.pem and ca.pem in `directory`.
+  static TlsCredentials get_node_files(const Path& directory);
+
+  // Writes the files of get_node_files(`directory`). The certificate is valid
   // as a server and as a client, for `host` (a DNS name or an IP address) and for loopback.
   TlsCredentials issue_node_certificate(const std::string& host, const Path& directory) const;
 

@@ -154,6 +154,34 @@ void read_logging(ConfigTable& table, LogOptions& options) {
           {{"debug", LogLevel::debug}, {"info", LogLevel::info}, {"warning", LogLevel::warning}}));
 }
 
+// One scheme applies to the whole cluster, so no node can be reached around its TLS.
+void read_tls(ConfigTable& table, NodeConfig& config) {
+  net::TlsCredentials& tls = config.replica.tls;
+  table.read_path("tls.certificate", tls.certificate_file);
+  table.read_path("tls.key", tls.key_file);
+  table.read_path("tls.ca", tls.ca_file);
+  if (!tls.has_certificate() && !config.is_authentication_disabled) {
+    table.fail(
+        "tls.certificate",
+        "this key is required unless no_auth is true; 'weir-server init' creates certificates");
+  }
+  if (tls.has_certificate()) {
+    table.require_key("tls.key");
+    table.require_key("tls.ca");
+  }
+  const std::string_view scheme = tls.has_certificate() ? "https://" : "http://";
+  std::vector<Member> members = config.replica.initial_voters;
+  members.push_back(config.replica.self);
+  for (const Member& member : members) {
+    for (const std::string& url : {member.url, member.etcd_peer_url}) {
+      if (!url.empty() && !url.starts_with(scheme)) {
+        table.fail("tls.certificate",
+                   fmt::format("URL {} of {} must start with {}", url, member.name, scheme));
+      }
+    }
+  }
+}
+
 void check_loopback(const ConfigTable& table, const NodeConfig& config) {
   if (!config.listen_address.is_loopback()) {
     table.fail("listen", "a node without authentication listens on loopback only");
@@ -179,8 +207,11 @@ NodeConfig parse_node_config(const Path& path, std::string_view text) {
   read_logging(table, config.log);
   table.read_flag("no_auth", config.is_authentication_disabled);
   table.read_duration("drain_timeout", config.drain_timeout);
+  read_tls(table, config);
   table.reject_unknown_keys();
-  check_loopback(table, config);
+  if (config.is_authentication_disabled) {
+    check_loopback(table, config);
+  }
   return config;
 }
 

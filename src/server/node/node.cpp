@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "server/admin/ref_routes.h"
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
+#include "server/admin/token_routes.h"
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
 #include "server/peer/segment_routes.h"
@@ -54,14 +56,19 @@ Node::Node(NodeConfig config)
                 edge_cache_.get(), fetcher_, repositories_, replicator_, pushes_,  forwarder_},
       cleaner_(services_),
       scrubber_(services_),
-      router_(authorize_everyone) {
+      authorizer_(config_.is_authentication_disabled ? nullptr
+                                                     : std::make_unique<TokenAuthorizer>(replica_)),
+      router_(authorizer_
+                  ? Authorizer(std::bind_front(&TokenAuthorizer::authorize, authorizer_.get()))
+                  : authorize_everyone) {
   if (!peers_.is_edge()) {
     repair_.emplace(services_);
   }
   register_routes();
   observe_node(services_, *caches_);
-  server_.emplace(net::HttpServerOptions{.address = config_.listen_address},
-                  std::bind_front(&Node::handle_request, this));
+  server_.emplace(
+      net::HttpServerOptions{.address = config_.listen_address, .tls = config_.replica.tls},
+      std::bind_front(&Node::handle_request, this));
   observe_http_server(metrics_, *server_);
   spdlog::info("weir {} serves as {} on {}", WEIR_VERSION, to_string(config_.replica.self.role),
                config_.listen_address.to_string());
@@ -93,6 +100,8 @@ void Node::register_routes() {
   register_receive_pack_routes(router_, services_);
   register_repository_routes(router_, services_);
   register_status_routes(router_, services_);
+  register_ref_routes(router_, services_);
+  register_token_routes(router_, services_);
 }
 
 void Node::handle_request(net::Request& request, net::Response& response) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/http_server.h"
+#include "server/auth/token_authorizer.h"
 #include "server/node/services.h"
 #include "server/repository/scrubber.h"
 #include "server/repository/segment_cleaner.h"
@@ -44,6 +45,7 @@ class Node {
   Scrubber scrubber_;
   std::optional<SegmentRepair> repair_;  // Empty on an edge.
 
+  const std::unique_ptr<TokenAuthorizer> authorizer_;  // Null with no_auth.
   Router router_;
   std::optional<net::HttpServer> server_;  // Started once the routes are complete.
 };

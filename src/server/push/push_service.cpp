@@ -55,7 +55,7 @@ class Push {
     for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
       const Snapshot snapshot = read_snapshot_outside_sweep(repository_);
       verify_objects(snapshot);
-      CheckedUpdates checked = check_updates(request_, *pack_, repository_.get_algorithm());
+      CheckedUpdates checked = check_updates(request_, *pack_, snapshot);
       if (checked.accepted.empty() && !request_.updates.empty()) {
         return checked.rejections;
       }

@@ -15,7 +15,8 @@ struct PushRequest {
   bool is_atomic = false;
   std::string author;
   bool is_administrator = false;
-  std::vector<std::string> options;  // From `git push --push-option`.
+  bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
+  std::vector<std::string> options;   // From `git push --push-option`.
 
   // Verifies the pushed objects and stages their segments. Empty if the push carries no objects.
   std::function<storage::IngestedPack(storage::SegmentStore&, const storage::ObjectReader&,

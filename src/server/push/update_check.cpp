@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
-#include "git/commit.h"
+#include "git/object_walk.h"
 #include "git/ref_name.h"
+#include "replication/model/protection.h"
+#include "server/push/pushed_objects.h"
 
 namespace weir::server {
 namespace {
@@ -11,18 +13,25 @@ namespace {
 using replication::RefRejection;
 using replication::RefUpdate;
 
-constexpr int kMaxTagDepth = 1000;
+bool is_fast_forward(const RefUpdate& update, const PushedObjects& objects) {
+  const auto is_commit = [&](const git::ObjectId& id) {
+    const std::optional<git::Object> object = objects.try_read(id);
+    return object && object->type == git::ObjectType::commit;
+  };
+  return update.old_value == update.new_value ||
+         (is_commit(update.old_value) && is_commit(update.new_value) &&
+          git::is_ancestor(objects, update.old_value, update.new_value));
+}
 
-git::ObjectId peel_tag(const storage::IngestedPack& pack, git::ObjectId id) {
-  for (int depth = 0; depth < kMaxTagDepth; ++depth) {
-    const storage::ContentPointer content = pack.read_content(id);
-    const git::Tag tag = git::parse_tag(id.get_algorithm(), *content);
-    if (tag.target_type != git::ObjectType::tag) {
-      return tag.target;
-    }
-    id = tag.target;
+// The compare-and-swap later ensures that `update.old_value`, checked here, is the ref's value.
+void check_protection(const RefUpdate& update, const PushedObjects& objects,
+                      const RefSnapshot& refs) {
+  if (!update.old_value.is_zero() && is_ref_protected(*refs.state, refs.record, update.name) &&
+      !is_fast_forward(update, objects)) {
+    throw Error(ErrorCode::invalid_input,
+                "the ref is protected against {}; see 'weir admin ref unprotect'",
+                update.new_value.is_zero() ? "deletion" : "force-pushes");
   }
-  throw Error(ErrorCode::invalid_input, "tags are nested more than {} deep", kMaxTagDepth);
 }
 
 // Returns `update` with its peeled value. Throws invalid_input with the reason for a refusal.
@@ -48,7 +57,7 @@ RefUpdate check_update(RefUpdate update, const storage::IngestedPack& pack,
                 update.new_value, git::to_string(*type));
   }
   if (*type == git::ObjectType::tag) {
-    update.peeled_value = peel_tag(pack, update.new_value);
+    update.peeled_value = git::peel_tags(PushedObjects(pack, algorithm), update.new_value).id;
   }
   return update;
 }
@@ -75,11 +84,16 @@ std::vector<RefRejection> CheckedUpdates::merge_rejections(
 }
 
 CheckedUpdates check_updates(const PushRequest& request, const storage::IngestedPack& pack,
-                             git::HashAlgorithm algorithm) {
+                             const RefSnapshot& refs) {
+  const git::HashAlgorithm algorithm = refs.record.hash_algorithm;
   CheckedUpdates checked;
   for (size_t index = 0; index < request.updates.size(); ++index) {
     try {
-      checked.accepted.push_back(check_update(request.updates[index], pack, algorithm));
+      RefUpdate update = check_update(request.updates[index], pack, algorithm);
+      if (!request.overrides_protection) {
+        check_protection(update, PushedObjects(pack, algorithm), refs);
+      }
+      checked.accepted.push_back(std::move(update));
       checked.accepted_indexes.push_back(index);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::invalid_input) {

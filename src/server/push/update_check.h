@@ -18,9 +18,10 @@ struct CheckedUpdates {
       const std::vector<replication::RefRejection>& later_rejections) const;
 };
 
-// Refuses an invalid ref name, a missing object and a branch that does not name a commit. In an
-// atomic push, one refusal refuses every update.
+// Refuses an invalid ref name, a missing object, a branch that does not name a commit, and a
+// force-push or deletion of a ref that `refs` protects. In an atomic push, one refusal refuses
+// every update.
 CheckedUpdates check_updates(const PushRequest& request, const storage::IngestedPack& pack,
-                             git::HashAlgorithm algorithm);
+                             const RefSnapshot& refs);
 
 }  // namespace weir::server

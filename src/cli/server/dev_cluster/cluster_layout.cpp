@@ -1,13 +1,16 @@
 #include "cli/server/dev_cluster/cluster_layout.h"
 
-#include <sstream>
-
-#include "server/node/config_table.h"
+#include "cli/server/config_template.h"
 #include "util/text.h"
 
 namespace weir::cli {
 namespace {
 
+using replication::Member;
+using replication::Role;
+
+constexpr const char* kLoopbackHost = "127.0.0.1";
+constexpr const char* kTlsDirectoryName = "tls";
 constexpr size_t kDefaultVoterCount = 3;
 constexpr std::string_view kVoterRole = "voter";
 constexpr std::string_view kEdgeRole = "edge";
@@ -18,10 +21,6 @@ std::string make_node_name(std::string_view role, size_t index) {
 
 Path get_config_path(const Path& directory, const std::string& name) {
   return directory / (name + ".toml");
-}
-
-std::string make_loopback_url(uint16_t port) {
-  return fmt::format("http://127.0.0.1:{}", port);
 }
 
 size_t count_existing_nodes(const Path& directory, std::string_view role) {
@@ -58,26 +57,51 @@ PortRange reserve_ports(const Path& directory, const DevClusterOptions& options)
   return PortRange::reserve_at(base_port);
 }
 
-toml::table make_config(const std::string& name, size_t node_index, size_t voter_count,
-                        const PortRange& ports) {
-  toml::array voters;
-  for (size_t index = 0; index < voter_count; ++index) {
-    voters.push_back(
-        toml::table{{"name", make_node_name(kVoterRole, index)},
-                    {"url", make_loopback_url(ports.get_node_port(index))},
-                    {"etcd_peer_url", make_loopback_url(ports.get_etcd_peer_port(index))}});
+Member make_member(size_t node_index, size_t voter_count, const PortRange& ports, bool has_tls) {
+  const auto make_url = [&](uint16_t port) {
+    return fmt::format("{}://{}:{}", has_tls ? "https" : "http", kLoopbackHost, port);
+  };
+  if (node_index >= voter_count) {
+    return {make_node_name(kEdgeRole, node_index - voter_count), Role::edge,
+            make_url(ports.get_node_port(node_index))};
   }
-  const bool is_voter = node_index < voter_count;
-  toml::table config{{"name", name},
-                     {"role", is_voter ? kVoterRole : kEdgeRole},
-                     {"url", make_loopback_url(ports.get_node_port(node_index))},
-                     {"data_directory", name},
-                     {"runtime_directory", "runtime"},
-                     {"voters", std::move(voters)}};
-  if (is_voter) {
-    config.insert("etcd", toml::table{{"client_port", ports.get_etcd_client_port(node_index)}});
+  return {make_node_name(kVoterRole, node_index), Role::voter,
+          make_url(ports.get_node_port(node_index)),
+          make_url(ports.get_etcd_peer_port(node_index))};
+}
+
+// With TLS, all nodes share one certificate.
+toml::table make_config(const Path& directory, size_t node_index, size_t voter_count,
+                        const PortRange& ports, bool has_tls) {
+  std::vector<Member> voters;
+  voters.reserve(voter_count);
+  for (size_t index = 0; index < voter_count; ++index) {
+    voters.push_back(make_member(index, voter_count, ports, has_tls));
+  }
+  const Member self = make_member(node_index, voter_count, ports, has_tls);
+  toml::table config =
+      make_node_config(self, voters, ports.get_etcd_client_port(node_index), self.name);
+  config.insert("runtime_directory", "runtime");
+  if (has_tls) {
+    add_tls_config(config, net::CertificateAuthority::get_node_files(directory / kTlsDirectoryName),
+                   directory);
   }
   return config;
+}
+
+// The membership records each node's URL, so an existing cluster keeps its scheme.
+bool choose_tls(const Path& directory, const DevClusterOptions& options) {
+  const Path first_path = get_config_path(directory, make_node_name(kVoterRole, 0));
+  if (!std::filesystem::exists(first_path)) {
+    return !options.is_authentication_disabled;
+  }
+  const bool has_tls = server::load_node_config(first_path).replica.tls.has_certificate();
+  if (!has_tls && !options.is_authentication_disabled) {
+    throw Error(ErrorCode::invalid_input,
+                "the cluster in {} was created with --no-auth and needs it again",
+                directory.string());
+  }
+  return has_tls;
 }
 
 // The value is an integer or a Boolean if it looks like one, and otherwise text.
@@ -122,19 +146,22 @@ void apply_options(toml::table& config, const DevClusterOptions& options) {
 ClusterLayout prepare_cluster_layout(const Path& directory, const DevClusterOptions& options) {
   const size_t voter_count = choose_voter_count(directory, options);
   const size_t edge_count = options.edge_count.value_or(count_existing_nodes(directory, kEdgeRole));
+  const bool has_tls = choose_tls(directory, options);
   ClusterLayout layout{reserve_ports(directory, options)};
   std::vector<std::string> config_texts;
   for (size_t index = 0; index < voter_count + edge_count; ++index) {
-    const std::string name = index < voter_count ? make_node_name(kVoterRole, index)
-                                                 : make_node_name(kEdgeRole, index - voter_count);
+    const std::string name = make_member(index, voter_count, layout.ports, has_tls).name;
     const Path path = get_config_path(directory, name);
     toml::table config = std::filesystem::exists(path)
                              ? server::parse_toml(path, read_file(path))
-                             : make_config(name, index, voter_count, layout.ports);
+                             : make_config(directory, index, voter_count, layout.ports, has_tls);
     apply_options(config, options);
-    config_texts.push_back((std::ostringstream() << config << '\n').str());
+    config_texts.push_back(format_config(config));
     layout.nodes.push_back(
         {path, directory / (name + ".log"), server::parse_node_config(path, config_texts.back())});
+  }
+  if (const Path tls_directory = directory / kTlsDirectoryName; has_tls) {
+    net::CertificateAuthority(tls_directory).issue_node_certificate(kLoopbackHost, tls_directory);
   }
   for (size_t index = 0; index < layout.nodes.size(); ++index) {
     write_file_atomically(layout.nodes[index].config_path, config_texts[index]);

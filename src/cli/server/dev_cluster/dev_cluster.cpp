@@ -5,6 +5,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "cli/server/administrator_token.h"
 #include "cli/server/dev_cluster/node_process.h"
 #include "cli/server/stop_signal.h"
 #include "net/http_client.h"
@@ -40,6 +41,7 @@ class DevCluster {
  public:
   DevCluster(const Path& directory, const DevClusterOptions& options)
       : manifest_path_(directory / "cluster.json"),
+        token_path_(directory / "admin-token"),
         directory_lock_(lock_cluster_directory(directory)),
         layout_(prepare_cluster_layout(directory, options)),
         http_({.tls = layout_.nodes.front().config.replica.tls}) {
@@ -89,6 +91,13 @@ class DevCluster {
     }
   }
 
+  void write_token() const {
+    if (!get_first_config().is_authentication_disabled) {
+      const std::string token = create_administrator_token(get_first_config(), "admin", "90d");
+      write_file_atomically(token_path_, token + "\n", S_IRUSR | S_IWUSR);
+    }
+  }
+
   void write_manifest() const {
     nlohmann::ordered_json nodes;
     for (size_t index = 0; index < layout_.nodes.size(); ++index) {
@@ -101,7 +110,12 @@ class DevCluster {
                        {"data_dir", options.data_directory},
                        {"config", node.config_path}});
     }
-    write_file_atomically(manifest_path_, nlohmann::ordered_json{{"nodes", nodes}}.dump(2) + "\n");
+    nlohmann::ordered_json manifest{{"nodes", nodes}};
+    if (!get_first_config().is_authentication_disabled) {
+      manifest["ca_file"] = get_first_config().replica.tls.ca_file;
+      manifest["token_file"] = token_path_;
+    }
+    write_file_atomically(manifest_path_, manifest.dump(2) + "\n");
   }
 
   void print_summary(const std::vector<std::string>& repository_names) const {
@@ -111,6 +125,12 @@ class DevCluster {
     }
     for (const std::string& name : repository_names) {
       fmt::print("Repository: {}/{}.git\n", get_first_url(), name);
+    }
+    if (!get_first_config().is_authentication_disabled) {
+      fmt::print(
+          "For clients: export GIT_SSL_CAINFO={} WEIR_TOKEN=$(cat {})\n"
+          "When stock Git asks, give any user name, and that token as the password.\n",
+          get_first_config().replica.tls.ca_file.string(), token_path_.string());
     }
     fmt::print("The cluster is ready; see {}. Ctrl-C stops it.\n", manifest_path_.string());
     std::fflush(stdout);
@@ -136,7 +156,8 @@ class DevCluster {
   static const std::string& get_name(const LocalNode& node) {
     return node.config.replica.self.name;
   }
-  const std::string& get_first_url() const { return layout_.nodes.front().config.replica.self.url; }
+  const server::NodeConfig& get_first_config() const { return layout_.nodes.front().config; }
+  const std::string& get_first_url() const { return get_first_config().replica.self.url; }
 
   bool is_ready(const LocalNode& node) {
     try {
@@ -158,6 +179,7 @@ class DevCluster {
   }
 
   const Path manifest_path_;
+  const Path token_path_;
   const File directory_lock_;
   const ClusterLayout layout_;
   net::HttpClient http_;
@@ -178,6 +200,7 @@ void run_dev_cluster(const DevClusterOptions& options) {
   for (const std::string& name : options.repository_names) {
     cluster.create_repository(name);
   }
+  cluster.write_token();
   cluster.write_manifest();
   cluster.print_summary(options.repository_names);
   cluster.run_until_stop_signal();

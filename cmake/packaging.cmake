@@ -1,0 +1,31 @@
+# `cmake --install` and the Debian packages. The client and the server are separate components.
+
+include(GNUInstallDirs)
+
+install(TARGETS weir COMPONENT client)
+install(FILES packaging/man/weir.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 COMPONENT client)
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT client)
+
+install(TARGETS weir-server COMPONENT server)
+install(FILES packaging/man/weir-server.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8 COMPONENT server)
+install(FILES packaging/systemd/weir-server.service DESTINATION lib/systemd/system COMPONENT server)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Weir maintainers")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION vcs)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+
+set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME weir)
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The client: weir and git-remote-weir.")
+set(CPACK_DEBIAN_CLIENT_PACKAGE_RECOMMENDS git)
+
+set(CPACK_DEBIAN_SERVER_PACKAGE_NAME weir-server)
+set(CPACK_DEBIAN_SERVER_DESCRIPTION "The server: one voter or edge of a cluster.")
+set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4)")
+set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS weir)
+set(CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst)
+
+include(CPack)

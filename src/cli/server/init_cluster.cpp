@@ -1,0 +1,120 @@
+#include "cli/server/init_cluster.h"
+
+#include <set>
+
+#include "cli/server/config_template.h"
+#include "server/node/config.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+using replication::Member;
+using replication::Role;
+
+constexpr uint16_t kDefaultPort = 7443;
+// Relative to the node's port.
+constexpr uint16_t kEtcdPeerPortOffset = 1;
+constexpr uint16_t kEtcdClientPortOffset = 2;
+constexpr const char* kConfigFileName = "node.toml";
+
+Member parse_node(std::string_view text, Role role) {
+  const size_t separator = text.find('=');
+  if (separator == std::string_view::npos) {
+    throw Error(ErrorCode::invalid_input, "{} is not NAME=HOST[:PORT]", quote_text(text));
+  }
+  const std::string_view host = text.substr(separator + 1);
+  const bool has_port = host.find(':') != std::string_view::npos && !host.ends_with(']');
+  net::Address address =
+      net::Address::parse(has_port ? std::string(host) : fmt::format("{}:{}", host, kDefaultPort));
+  Member member{.name = std::string(text.substr(0, separator)),
+                .role = role,
+                .url = "https://" + address.to_string()};
+  if (role == Role::voter) {
+    address.port += kEtcdPeerPortOffset;
+    member.etcd_peer_url = "https://" + address.to_string();
+  }
+  return member;
+}
+
+std::vector<Member> list_existing_voters(const Path& directory) {
+  std::vector<Member> voters;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (const Path path = entry.path() / kConfigFileName; std::filesystem::exists(path)) {
+      const Member member = server::load_node_config(path).replica.self;
+      if (member.role == Role::voter) {
+        voters.push_back(member);
+      }
+    }
+  }
+  std::ranges::sort(voters, {}, &Member::name);
+  return voters;
+}
+
+// Returns the text of the node's file, after checking that the server accepts it.
+std::string make_config_text(const Member& node, const std::vector<Member>& voters,
+                             const InitOptions& options) {
+  const net::Address address = net::Url::parse(node.url).address;
+  toml::table config =
+      make_node_config(node, voters, address.port + kEtcdClientPortOffset, options.data_directory);
+  if (!address.is_loopback()) {
+    const std::string any_host = address.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+    config.insert("listen", net::Address{any_host, address.port}.to_string());
+    if (toml::table* etcd = config["etcd"].as_table()) {
+      etcd->insert("peer_listen_host", any_host);
+    }
+  }
+  add_tls_config(config, net::CertificateAuthority::get_node_files(""), "");
+  std::string text = format_config(config);
+  server::parse_node_config(Path(options.directory) / node.name / kConfigFileName, text);
+  return text;
+}
+
+std::vector<Member> parse_new_nodes(const InitOptions& options) {
+  std::vector<Member> nodes;
+  std::set<std::string> names;
+  for (const Role role : {Role::voter, Role::edge}) {
+    for (const std::string& text : role == Role::voter ? options.voters : options.edges) {
+      const Member& node = nodes.emplace_back(parse_node(text, role));
+      if (!names.insert(node.name).second ||
+          std::filesystem::exists(Path(options.directory) / node.name)) {
+        throw Error(ErrorCode::conflict, "the name {} is already used in {}", quote_text(node.name),
+                    quote_text(options.directory));
+      }
+    }
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void init_cluster(const InitOptions& options) {
+  const Path directory = options.directory;
+  const std::vector<Member> nodes = parse_new_nodes(options);
+  create_directories_durably(directory);
+  std::vector<Member> voters = list_existing_voters(directory);
+  if (voters.empty()) {
+    voters.assign(nodes.begin(), nodes.begin() + std::ssize(options.voters));
+  }
+  if (voters.empty()) {
+    throw Error(ErrorCode::invalid_input, "a new cluster needs --voter, normally 3 or 5 times");
+  }
+  std::vector<std::string> config_texts;
+  config_texts.reserve(nodes.size());
+  for (const Member& node : nodes) {
+    config_texts.push_back(make_config_text(node, voters, options));
+  }
+
+  const net::CertificateAuthority authority(directory);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const Path node_directory = directory / nodes[index].name;
+    const std::string host = net::Url::parse(nodes[index].url).address.host;
+    authority.issue_node_certificate(host, node_directory);
+    write_file_atomically(node_directory / kConfigFileName, config_texts[index]);
+    fmt::print("Copy {}/* to /etc/weir on {}\n", node_directory.string(), host);
+  }
+  fmt::print("Give {0}/ca.pem to clients. Keep {0}/ca-key.pem secret: it signs new nodes.\n",
+             directory.string());
+}
+
+}  // namespace weir::cli

@@ -1,0 +1,128 @@
+#include "server/admin/ref_routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "replication/model/protection.h"
+#include "replication/model/refs.h"
+#include "server/admin/json_body.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+using replication::RefChange;
+
+constexpr uint64_t kMaxListedChangeCount = 100'000;
+
+nlohmann::json describe_change(const RefChange& change) {
+  return {{"id", change.id},
+          {"ref", change.name},
+          {"old_value", change.old_value.to_hex()},
+          {"new_value", change.new_value.to_hex()},
+          {"identity", change.author},
+          {"unix_time", change.unix_time}};
+}
+
+void send_patterns(net::Response& response, const replication::State& state,
+                   replication::RepositoryId repository_id) {
+  send_json(response, {{"patterns", list_protection_patterns(state, repository_id)}});
+}
+
+void list_protections(Services& services, net::Request& request, net::Response& response) {
+  const RefSnapshot refs = services.repositories.get_repository(request)->read_refs();
+  send_patterns(response, *refs.state, refs.record.id);
+}
+
+void set_protection(bool is_protected, Services& services, net::Request& request,
+                    net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const std::string pattern = get_string_field(read_json_object(request), "pattern");
+  services.replica.submit(replication::SetProtection{repository->get_id(), pattern, is_protected});
+  spdlog::info("{} {} {} in repository {}", quote_text(request.identity),
+               is_protected ? "protected" : "unprotected", quote_text(pattern),
+               repository->get_name());
+  send_patterns(response, *services.replica.get_state(), repository->get_id());
+}
+
+// Lists the newest `limit` changes, oldest first; of one ref unless `ref` is empty.
+void list_changes(Services& services, net::Request& request, net::Response& response) {
+  const RefSnapshot refs = services.repositories.get_repository(request)->read_refs();
+  const std::string& name = request.parameters["ref"];
+  const uint64_t limit = request.get_unsigned_parameter("limit");
+  if (limit > kMaxListedChangeCount) {
+    throw Error(ErrorCode::limit_exceeded, "limit {} exceeds {}", limit, kMaxListedChangeCount);
+  }
+  std::deque<RefChange> newest;
+  visit_ref_changes(*refs.state, refs.record.id, 0, [&](const RefChange& change) {
+    if (name.empty() || change.name == name) {
+      newest.push_back(change);
+    }
+    if (newest.size() > limit) {
+      newest.pop_front();
+    }
+    return true;
+  });
+  nlohmann::json changes = nlohmann::json::array();
+  std::ranges::transform(newest, std::back_inserter(changes), describe_change);
+  send_json(response, {{"changes", changes}});
+}
+
+RefChange find_change_to_undo(const RefSnapshot& refs, const net::Request& request) {
+  const std::string& name = request.get_parameter("ref");
+  const std::optional<RefChange> change =
+      request.parameters.contains("change")
+          ? find_ref_change(*refs.state, refs.record.id, request.get_unsigned_parameter("change"))
+          : find_latest_ref_change(*refs.state, refs.record.id, name);
+  if (!change || change->name != name) {
+    throw Error(ErrorCode::not_found, "ref {} has no such change within the retention period",
+                quote_text(name));
+  }
+  if (change->old_value.is_zero()) {
+    throw Error(ErrorCode::conflict, "change {} created ref {}, so it has no earlier value",
+                change->id, quote_text(name));
+  }
+  return *change;
+}
+
+// A restoration is a new update like any other, so it is in the audit log and can be undone.
+void restore_ref(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const RefSnapshot refs = repository->read_refs();
+  const RefChange change = find_change_to_undo(refs, request);
+  const auto ref = find_ref(*refs.state, refs.record.id, change.name);
+  const replication::RefUpdate update{
+      .name = change.name,
+      .old_value = ref ? ref->value : git::ObjectId(repository->get_algorithm()),
+      .new_value = change.old_value};
+  const auto rejections = services.pushes.execute_push(*repository, {.updates = {update},
+                                                                     .author = request.identity,
+                                                                     .is_administrator = true,
+                                                                     .overrides_protection = true});
+  if (!rejections.empty()) {
+    throw Error(ErrorCode::conflict, "cannot restore {}: {}", quote_text(change.name),
+                rejections.front().reason);
+  }
+  send_json(response, {{"ref", update.name},
+                       {"old_value", update.old_value.to_hex()},
+                       {"new_value", update.new_value.to_hex()}});
+}
+
+}  // namespace
+
+void register_ref_routes(Router& router, Services& services) {
+  const auto add_route = [&](std::string method, std::string_view path, net::Handler handler) {
+    router.add_route({std::move(method), "/admin/v1/repositories/{repository}" + std::string(path),
+                      Access::admin, std::move(handler)});
+  };
+  const auto context = std::ref(services);
+  add_route("GET", "/protections", std::bind_front(list_protections, context));
+  add_route("PUT", "/protections", std::bind_front(set_protection, true, context));
+  add_route("DELETE", "/protections", std::bind_front(set_protection, false, context));
+  add_route("GET", "/ref-changes", std::bind_front(list_changes, context));
+  add_route("POST", "/restore-ref",
+            services.forwarder.wrap_handler(std::bind_front(restore_ref, context)));
+}
+
+}  // namespace weir::server

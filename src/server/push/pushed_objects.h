@@ -1,0 +1,30 @@
+#pragma once
+
+#include "git/object.h"
+#include "storage/ingest/ingested_pack.h"
+
+namespace weir::server {
+
+// The commits, trees and tags that exist once a push is committed, for the walks in src/git.
+// A blob is found with empty content. `pack` must outlive it. For one thread.
+class PushedObjects final : public git::ObjectReader {
+ public:
+  PushedObjects(const storage::IngestedPack& pack, git::HashAlgorithm algorithm)
+      : pack_(pack), algorithm_(algorithm) {}
+
+  git::HashAlgorithm get_algorithm() const override { return algorithm_; }
+
+  std::optional<git::Object> try_read(const git::ObjectId& id) const override {
+    const std::optional<git::ObjectType> type = pack_.find_type(id);
+    if (!type) {
+      return std::nullopt;
+    }
+    return git::Object{*type, type == git::ObjectType::blob ? Bytes() : *pack_.read_content(id)};
+  }
+
+ private:
+  const storage::IngestedPack& pack_;
+  const git::HashAlgorithm algorithm_;
+};
+
+}  // namespace weir::server
