@@ -1,0 +1,86 @@
+#include "server/maintenance/routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/admin/json_body.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+constexpr std::string_view kLeadershipPath = "/peer/v1/maintenance/leadership";
+constexpr std::string_view kPeerCollectionPrefix = "/peer/v1/maintenance/gc/";
+constexpr std::string_view kLeaderAnswer = "leader";
+
+constexpr std::chrono::seconds kLeadershipTimeout{2};
+// A cycle sends nothing until it ends, and may copy terabytes.
+constexpr std::chrono::hours kCollectionTimeout{24};
+
+bool is_leader(PeerClient& peers, const Peer& voter) {
+  net::ClientRequest request = peers.make_request(voter, "GET", kLeadershipPath);
+  request.deadline = get_deadline_after(kLeadershipTimeout);
+  try {
+    return peers.send(voter, request).body == kLeaderAnswer;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// Only the leader can keep its own compaction from replacing the segments that a cycle rewrites.
+// Returns nullopt if this node should run the cycle.
+std::optional<Peer> choose_other_collector(Services& services) {
+  services.replica.read_current_state();  // Waits for an election in progress.
+  if (services.replica.get_status().is_leader) {
+    return std::nullopt;
+  }
+  const std::vector<Peer> voters = services.peers.list_voters({});
+  for (const Peer& voter : voters) {
+    if (is_leader(services.peers, voter)) {
+      return voter;
+    }
+  }
+  return services.peers.is_edge() ? std::optional(voters.at(0)) : std::nullopt;
+}
+
+void collect_here(Services& services, Maintainer& maintainer, net::Request& request,
+                  net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const CollectionResult result = maintainer.collect_now(*repository);
+  send_json(response, {{"repository", repository->get_name()},
+                       {"live_object_count", result.live_object_count},
+                       {"deleted_object_count", result.deleted_object_count},
+                       {"rewritten_segment_count", result.rewritten_segment_count},
+                       {"freed_bytes", result.freed_bytes}});
+}
+
+void collect_on_leader(Services& services, Maintainer& maintainer, net::Request& request,
+                       net::Response& response) {
+  const std::string name = services.repositories.get_repository(request)->get_name();
+  spdlog::info("{} requested garbage collection of {}", quote_text(request.identity), name);
+  const std::optional<Peer> collector = choose_other_collector(services);
+  if (!collector) {
+    collect_here(services, maintainer, request, response);
+    return;
+  }
+  net::ClientRequest call =
+      services.peers.make_request(*collector, "POST", std::string(kPeerCollectionPrefix) + name);
+  call.stall_timeout = kCollectionTimeout;
+  response.send(net::kJsonContentType, services.peers.send(*collector, call).body);
+}
+
+}  // namespace
+
+void register_maintenance_routes(Router& router, Services& services, Maintainer& maintainer) {
+  router.add_route({"POST", "/admin/v1/repositories/{repository}/gc", Access::admin,
+                    std::bind_front(collect_on_leader, std::ref(services), std::ref(maintainer))});
+  router.add_route({"POST", std::string(kPeerCollectionPrefix) + "{repository}", Access::peer,
+                    std::bind_front(collect_here, std::ref(services), std::ref(maintainer))});
+  router.add_route({"GET", std::string(kLeadershipPath), Access::peer,
+                    [&](net::Request& /*request*/, net::Response& response) {
+                      response.send(net::kTextContentType, services.replica.get_status().is_leader
+                                                               ? kLeaderAnswer
+                                                               : "follower");
+                    }});
+}
+
+}  // namespace weir::server

@@ -1,0 +1,47 @@
+#include "server/maintenance/segment_swap.h"
+
+#include "storage/rewrite/segment_rewriter.h"
+
+namespace weir::server {
+
+std::vector<storage::SegmentPointer> list_catalog_segments(const Snapshot& snapshot,
+                                                           uint64_t after_index) {
+  std::vector<storage::SegmentPointer> segments;
+  for (const replication::Segment& record :
+       replication::list_segments(*snapshot.state, snapshot.record.id, after_index)) {
+    const auto id = storage::SegmentId::from_bytes(record.id);
+    segments.push_back(snapshot.objects.find_segment(id));
+    if (!segments.back()) {
+      throw Error(ErrorCode::conflict, "another node has replaced segment {}", id);
+    }
+  }
+  return segments;
+}
+
+SegmentSwap prepare_swap(Repository& repository, SegmentReplicator& replicator,
+                         const Snapshot& snapshot, std::span<const storage::SegmentPointer> sources,
+                         const storage::RewritePlan& plan, const std::stop_token& stop_token) {
+  storage::SegmentStore& store = repository.get_segment_store();
+  const std::vector<storage::SegmentPointer> outputs = storage::write_planned_segments(
+      store, snapshot.objects, plan, {.epoch = snapshot.record.epoch, .stop_token = stop_token});
+  SegmentSwap swap;
+  try {
+    swap.added_segments = replicator.replicate_segments(repository.get_id(), outputs);
+  } catch (const Error&) {
+    // No command will name them, and each retry would otherwise leave another copy.
+    for (const storage::SegmentPointer& output : outputs) {
+      store.remove(output->get_id());
+    }
+    throw;
+  }
+  for (const replication::Segment& added : swap.added_segments) {
+    swap.added_bytes += added.size_bytes;
+  }
+  for (const storage::SegmentPointer& source : sources) {
+    swap.removed_segment_ids.emplace_back(source->get_id().get_bytes());
+    swap.removed_bytes += source->get_info().size;
+  }
+  return swap;
+}
+
+}  // namespace weir::server

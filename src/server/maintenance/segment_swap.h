@@ -1,0 +1,32 @@
+// The steps that compaction and garbage collection share.
+
+#pragma once
+
+#include <stop_token>
+
+#include "server/peer/segment_replicator.h"
+#include "server/repository/repository.h"
+#include "storage/rewrite/rewrite_plan.h"
+
+namespace weir::server {
+
+// The arguments of a change to the segment catalog.
+struct SegmentSwap {
+  std::vector<Bytes> removed_segment_ids;
+  std::vector<replication::Segment> added_segments;
+  uint64_t removed_bytes = 0;
+  uint64_t added_bytes = 0;
+};
+
+// The segments of the catalog of `snapshot` whose index is above `after_index`. Throws conflict if
+// one has left the catalog since.
+std::vector<storage::SegmentPointer> list_catalog_segments(const Snapshot& snapshot,
+                                                           uint64_t after_index = 0);
+
+// Writes the segments of `plan`, which replace `sources`, and stores them on a majority of the
+// voters. They are invisible until a command names them. Throws unavailable after a stop request.
+SegmentSwap prepare_swap(Repository& repository, SegmentReplicator& replicator,
+                         const Snapshot& snapshot, std::span<const storage::SegmentPointer> sources,
+                         const storage::RewritePlan& plan, const std::stop_token& stop_token);
+
+}  // namespace weir::server

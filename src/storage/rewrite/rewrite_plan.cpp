@@ -1,0 +1,103 @@
+#include "storage/rewrite/rewrite_plan.h"
+
+#include <optional>
+
+namespace weir::storage {
+namespace {
+
+class Planner {
+ public:
+  explicit Planner(const ObjectReader& reader) : reader_(reader) {}
+
+  void add_commits(std::span<const Ordinal> commits) {
+    for (const Ordinal commit : commits) {
+      if (planned_.addChecked(commit)) {
+        plan_.history.push_back({reader_.locate(commit), commit});
+      }
+    }
+  }
+
+  void add_versions(const VersionList& versions) {
+    uint32_t chain_length = 0;
+    for (const Ordinal version : versions) {
+      const EntryLocation source = reader_.locate(version);
+      if (source.get_entry().kind != EntryKind::manifest && planned_.addChecked(version)) {
+        const bool is_whole = chain_length++ % (kMaxMergedDeltaDepth + 1) == 0;
+        get_list(source.get_entry()).push_back({source, version, is_whole ? 0U : 1U});
+      }
+    }
+  }
+
+  // Adds the entries of `segment` that are neither planned already nor in `deleted`.
+  void add_remaining_entries(const Segment& segment, const ObjectSet& deleted) {
+    const std::span<const Ordinal> ordinals = reader_.get_entry_ordinals(segment.get_id());
+    // For each entry: the index in the plan of the base for its deltas, which is the entry itself
+    // or else its nearest planned ancestor.
+    std::vector<std::optional<size_t>> bases(ordinals.size());
+    std::optional<size_t> family_start;
+    for (EntryIndex index = 0; index < ordinals.size(); ++index) {
+      const Entry& entry = segment.get_table().get_entry(index);
+      const Ordinal ordinal = ordinals[index];
+      if (entry.kind == EntryKind::delta) {
+        bases[index] = bases[entry.base_index];
+      } else {
+        family_start.reset();
+      }
+      if (entry.kind == EntryKind::tombstone || deleted.contains(ordinal)) {
+        add_tombstone(entry, ordinal, deleted);
+      } else if (planned_.addChecked(ordinal)) {
+        std::vector<PlannedEntry>& list = get_list(entry);
+        family_start = family_start.value_or(list.size());
+        const size_t base = bases[index].value_or(*family_start);
+        bases[index] = list.size();
+        list.push_back({{&segment, index}, ordinal, static_cast<uint32_t>(list.size() - base)});
+      }
+    }
+  }
+
+  RewritePlan take_plan() { return std::move(plan_); }
+
+ private:
+  std::vector<PlannedEntry>& get_list(const Entry& entry) {
+    return entry.type == git::ObjectType::blob ? plan_.blobs : plan_.history;
+  }
+
+  // Nobody can ask whether a chunk has expired, and a revived object needs no tombstone.
+  void add_tombstone(const Entry& entry, Ordinal ordinal, const ObjectSet& deleted) {
+    if (entry.kind != EntryKind::chunk &&
+        (deleted.contains(ordinal) || !reader_.is_present(ordinal))) {
+      plan_.tombstones.add(ordinal);
+    }
+  }
+
+  const ObjectReader& reader_;
+  RewritePlan plan_;
+  ObjectSet planned_;
+};
+
+}  // namespace
+
+RewritePlan plan_merge(const ObjectReader& reader, std::span<const SegmentPointer> sources,
+                       std::span<const VersionList> version_lists,
+                       std::span<const Ordinal> commit_order) {
+  Planner planner(reader);
+  planner.add_commits(commit_order);
+  for (const VersionList& versions : version_lists) {
+    planner.add_versions(versions);
+  }
+  for (const SegmentPointer& source : sources) {
+    planner.add_remaining_entries(*source, {});
+  }
+  return planner.take_plan();
+}
+
+RewritePlan plan_deletion(const ObjectReader& reader, std::span<const SegmentPointer> sources,
+                          const ObjectSet& deleted) {
+  Planner planner(reader);
+  for (const SegmentPointer& source : sources) {
+    planner.add_remaining_entries(*source, deleted);
+  }
+  return planner.take_plan();
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+
+#include "server/maintenance/live_set.h"
+#include "server/maintenance/merge_policy.h"
+#include "support/object_fixture.h"
+
+namespace weir::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+storage::SegmentInfo make_history_segment(uint64_t size) {
+  return {.size = size, .history = {0, 1}};
+}
+
+TEST(MergePolicyTest, AGeometricSeriesIsLeftAlone) {
+  std::vector<storage::SegmentInfo> segments;
+  for (uint64_t size = 10; size < kSmallMergeTier.max_segment_bytes; size *= 3) {
+    segments.push_back(make_history_segment(size));
+  }
+  ASSERT_GT(segments.size(), kSmallMergeTier.min_segment_count);
+  EXPECT_THAT(choose_merges(segments, kSmallMergeTier), IsEmpty());
+}
+
+TEST(MergePolicyTest, BlobsAndHistoryAreMergedSeparately) {
+  std::vector<storage::SegmentInfo> segments(8, make_history_segment(100));
+  segments.resize(17, {.tail_offset = 50, .size = 100});
+  EXPECT_THAT(choose_merges(segments, kSmallMergeTier), ElementsAre(SizeIs(8), SizeIs(9)));
+  EXPECT_THAT(choose_merges(segments, kLargeMergeTier), IsEmpty());
+}
+
+TEST(MergePolicyTest, SegmentCountAndCopiesStayLogarithmic) {
+  constexpr uint64_t kPushCount = 100'000;
+  constexpr uint64_t kPushBytes = 1000;
+  std::vector<storage::SegmentInfo> segments;
+  uint64_t copied_bytes = 0;
+  for (uint64_t push = 0; push < kPushCount; ++push) {
+    segments.push_back(make_history_segment(kPushBytes));
+    for (const MergeTier& tier : {kSmallMergeTier, kLargeMergeTier}) {
+      for (const std::vector<size_t>& merge : choose_merges(segments, tier)) {
+        uint64_t size = 0;
+        for (const size_t index : merge) {
+          size += std::exchange(segments[index].size, 0);
+        }
+        std::erase_if(segments, [](const storage::SegmentInfo& info) { return info.size == 0; });
+        segments.push_back(make_history_segment(size));
+        copied_bytes += size;
+      }
+    }
+    ASSERT_LT(segments.size(), 24);
+  }
+  EXPECT_LT(copied_bytes, 16 * kPushCount * kPushBytes);
+}
+
+TEST(LiveSetTest, ALaterRootRevivesWhatItReaches) {
+  ObjectFixture objects;
+  const git::ObjectId base = objects.add_commit(objects.add_tree({{"file", "base"}}));
+  const git::ObjectId dead = objects.add_commit(objects.add_tree({{"dir/file", "dead"}}), {base});
+  const git::ObjectId late = objects.add_commit(objects.add_tree({{"other/file", "dead"}}), {base});
+  const storage::ObjectReader reader = objects.open_reader();
+  graph::HistoryIndex history(objects.directory.get_path() / "history-index");
+  LiveSet live(history);
+  const auto is_live = [&](const git::ObjectId& id) {
+    return live.get_ordinals().contains(reader.get_ordinal(id));
+  };
+
+  live.add_roots(reader, storage::ObjectSet::bitmapOf(1, reader.get_ordinal(base)));
+  EXPECT_EQ(live.get_ordinals().cardinality(), 3);
+
+  live.add_roots(reader, storage::ObjectSet::bitmapOf(1, reader.get_ordinal(late)));
+  EXPECT_TRUE(is_live(objects.add_blob("dead")));
+  EXPECT_TRUE(is_live(objects.add_tree({{"file", "dead"}})));
+  EXPECT_FALSE(is_live(dead));
+}
+
+}  // namespace
+}  // namespace weir::server
