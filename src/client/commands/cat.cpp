@@ -1,0 +1,72 @@
+#include "client/commands/cat.h"
+
+#include "client/workspace/checkout/checkout_blobs.h"
+#include "client/workspace/history/revision.h"
+#include "client/workspace/paths.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+git::ObjectId resolve_path(Workspace& workspace, std::string_view revision,
+                           const std::string& path) {
+  const FetchingReader reader(workspace);
+  const git::ObjectId tree = git::peel_to_tree(reader, resolve_revision(workspace, revision));
+  const std::optional<git::PathEntry> entry =
+      git::find_path(reader, tree, strip_trailing_slash(path));
+  if (!entry) {
+    throw Error(ErrorCode::not_found, "{} does not exist in {}", quote_text(path),
+                quote_text(revision));
+  }
+  if (entry->mode == git::kModeGitlink) {
+    throw Error(ErrorCode::invalid_input, "{} is a submodule at commit {}", quote_text(path),
+                entry->id);
+  }
+  if (!workspace.get_objects().contains(entry->id)) {
+    BlobConsumer ignore_content;
+    const BlobRequest request{.blobs = {{entry->id}}};
+    const BlobFetchResult result = fetch_blobs(workspace.get_remote(), workspace.get_objects(),
+                                               request, ignore_content, workspace.get_progress());
+    throw_if_paths_missing(result.missing, request.blobs, std::array{std::string_view(path)});
+  }
+  return entry->id;
+}
+
+git::ObjectId resolve_object(Workspace& workspace, std::string_view name,
+                             const Path& current_directory) {
+  const size_t colon = name.find(':');
+  if (colon == std::string_view::npos) {
+    const git::ObjectId id = resolve_revision(workspace, name);
+    workspace.fetch_object(id);
+    return id;
+  }
+  std::string path(name.substr(colon + 1));
+  if (path.starts_with("./") || path.starts_with("../")) {
+    path = workspace.get_relative_path(current_directory / path);
+  }
+  return resolve_path(workspace, name.substr(0, colon), path);
+}
+
+void write_tree_listing(git::HashAlgorithm algorithm, ByteView tree, Sink& output) {
+  for (const git::TreeEntry& entry : git::TreeView(algorithm, tree)) {
+    const std::string_view type = entry.is_blob() ? "blob" : entry.is_tree() ? "tree" : "commit";
+    output.write(
+        fmt::format("{:06o} {} {}\t{}\n", entry.mode, type, entry.id, escape_text(entry.name)));
+  }
+}
+
+}  // namespace
+
+void write_object(Workspace& workspace, std::string_view name, const Path& current_directory,
+                  Sink& output) {
+  const git::ObjectId id = resolve_object(workspace, name, current_directory);
+  const ObjectStore& objects = workspace.get_objects();
+  const std::optional<git::ObjectHeader> header = objects.try_read_header(id);
+  if (header && header->type == git::ObjectType::tree) {
+    write_tree_listing(objects.get_algorithm(), objects.read(id, header->type), output);
+  } else {
+    objects.read_to_sink(id, output);
+  }
+}
+
+}  // namespace weir::client

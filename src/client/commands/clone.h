@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/workspace/checkout/checkout.h"
+
+namespace weir::client {
+
+struct CloneOptions {
+  std::string url;
+  Path destination;                  // Absent, or an empty directory.
+  std::string filter = "blob:none";  // Empty fetches every object.
+  Selection selection;
+  // A branch or a tag, or a full commit id. With neither, the remote's default branch.
+  std::optional<std::string> branch;
+  std::optional<std::string> revision;
+};
+
+struct CloneResult {
+  CheckoutResult checkout;
+  RemoteStatistics statistics;
+};
+
+// Builds the workspace in a hidden directory beside the destination and renames it when it is
+// complete, so a failure leaves nothing. An existing empty directory may be a mount point or some
+// process's current directory, so it is not replaced: the repository is built inside it and the
+// files are checked out in place. Either way, repeating a killed clone finishes it.
+CloneResult clone(const CloneOptions& options, Progress& progress);
+
+}  // namespace weir::client

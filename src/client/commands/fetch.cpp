@@ -1,0 +1,229 @@
+#include "client/commands/fetch.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "client/fetch/history_fetch.h"
+#include "client/store/pack_merge.h"
+#include "client/store/promise_ledger.h"
+#include "client/workspace/history/tracking.h"
+#include "git/ref_name.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+using IdsByName = absl::flat_hash_map<std::string, git::ObjectId>;
+
+std::optional<git::ObjectId> find_id(const IdsByName& ids, const std::string& name) {
+  const auto entry = ids.find(name);
+  return entry == ids.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void remove_duplicates(std::vector<git::ObjectId>& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+}
+
+class Fetch {
+ public:
+  Fetch(Workspace& workspace, const FetchScope& scope, const wire::RefList& listing)
+      : workspace_(workspace),
+        scope_(scope),
+        listing_(listing),
+        refspecs_(read_refspecs(workspace)) {}
+
+  FetchResult run(int64_t listing_time) {
+    read_local_refs();
+    compare_refs();
+    FetchResult result{.object_count = fetch_objects()};
+    record(listing_time + listing_.retention.count());
+    update_refs();
+    if (result.object_count > 0) {
+      merge_small_packs(workspace_.get_objects());
+    }
+    result.changes = std::move(changes_);
+    return result;
+  }
+
+ private:
+  std::optional<std::string> get_local_name(const std::string& remote_name) const {
+    if (scope_.ref_names && std::ranges::count(*scope_.ref_names, remote_name) == 0) {
+      return std::nullopt;
+    }
+    return remote_name.starts_with(kTagPrefix) ? remote_name
+                                               : find_tracking_ref(refspecs_, remote_name);
+  }
+
+  // Reads the local counterparts of the remote's refs in the scope.
+  void read_local_refs() {
+    const RefStore& refs = workspace_.get_refs();
+    if (scope_.ref_names) {
+      for (const std::string& name : *scope_.ref_names) {
+        const std::optional<std::string> local_name = get_local_name(name);
+        if (const auto id = local_name ? refs.resolve(*local_name) : std::nullopt) {
+          local_ids_.emplace(name, *id);
+        }
+      }
+      return;
+    }
+    for (const LocalRef& tag : refs.list(kTagPrefix)) {
+      local_ids_.emplace(tag.name, tag.id);
+    }
+    for (const Refspec& refspec : refspecs_) {
+      for (const LocalRef& ref : refs.list(refspec.get_destination_prefix())) {
+        if (const std::optional<std::string> name = refspec.map_to_remote(ref.name)) {
+          local_ids_.emplace(*name, ref.id);
+        }
+      }
+    }
+  }
+
+  void compare_refs() {
+    for (const auto& [name, id] : local_ids_) {
+      if (!name.starts_with(kTagPrefix) && listing_.find(name) == nullptr) {
+        changes_.push_back({*get_local_name(name), id, std::nullopt});
+      }
+    }
+    for (const wire::Ref& ref : listing_.refs) {
+      const std::optional<std::string> local_name = get_local_name(ref.name);
+      if (!local_name || !git::is_valid_ref_name(*local_name)) {
+        continue;
+      }
+      const std::optional<git::ObjectId> old_id = find_id(local_ids_, ref.name);
+      if (old_id && old_id != ref.id && ref.name.starts_with(kTagPrefix) &&
+          !was_promised(ref.name, *old_id)) {
+        workspace_.get_progress().warn(fmt::format(
+            "keeping the local tag {}, which differs from the remote's", quote_text(ref.name)));
+        continue;
+      }
+      fetched_refs_.push_back(&ref);
+      if (old_id != ref.id) {
+        changes_.push_back({*local_name, old_id, ref.id});
+      }
+    }
+    std::ranges::sort(changes_, {}, &RefChange::name);
+  }
+
+  bool was_promised(const std::string& name, const git::ObjectId& id) {
+    if (!promised_ids_) {
+      promised_ids_.emplace();
+      for (const Promise& promise : read_promises(workspace_.get_directory())) {
+        promised_ids_->emplace(promise.ref, promise.tip);
+      }
+    }
+    return find_id(*promised_ids_, name) == id;
+  }
+
+  uint64_t fetch_objects() {
+    wire::HistoryRequest request{.algorithm = workspace_.get_algorithm(),
+                                 .filter = workspace_.get_filter()};
+    for (const RefChange& change : changes_) {
+      if (change.new_id) {
+        request.wants.push_back(*change.new_id);
+      }
+    }
+    if (scope_.commit) {
+      request.wants.push_back(*scope_.commit);
+    }
+    if (request.wants.empty()) {
+      return 0;
+    }
+    remove_duplicates(request.wants);
+    request.haves = list_haves();
+    return fetch_history(workspace_.get_remote(), workspace_.get_objects(), request,
+                         workspace_.get_progress())
+        .object_count;
+  }
+
+  std::vector<git::ObjectId> list_haves() const {
+    std::vector<git::ObjectId> haves;
+    for (const auto& [name, id] : local_ids_) {
+      haves.push_back(id);
+    }
+    const std::string remote_head =
+        fmt::format("refs/remotes/{}/HEAD", workspace_.get_remote_name());
+    for (const std::string& name : {std::string("HEAD"), remote_head}) {
+      if (const std::optional<git::ObjectId> id = workspace_.get_refs().resolve(name)) {
+        haves.push_back(*id);
+      }
+    }
+    // Without a common commit the server would send the whole history again.
+    if (scope_.ref_names && !workspace_.get_refs().resolve(remote_head)) {
+      for (const LocalRef& ref : workspace_.get_refs().list("refs/remotes/")) {
+        haves.push_back(ref.id);
+      }
+    }
+    remove_duplicates(haves);
+    return haves;
+  }
+
+  void record(int64_t expiry_time) const {
+    const std::string& remote = workspace_.get_remote_name();
+    const std::string filter = workspace_.get_filter();
+    std::vector<Promise> promises;
+    promises.reserve(fetched_refs_.size());
+    for (const wire::Ref* ref : fetched_refs_) {
+      promises.push_back({remote, ref->name, ref->id, filter, expiry_time});
+    }
+    if (!promises.empty()) {
+      record_promises(workspace_.get_directory(), promises);
+    }
+  }
+
+  // Deletions go first, because a deleted branch may have the name of a new branch's directory.
+  void update_refs() const {
+    for (const bool is_deletion : {true, false}) {
+      std::vector<RefUpdate> updates;
+      for (const RefChange& change : changes_) {
+        if (change.new_id.has_value() != is_deletion) {
+          updates.push_back(
+              {change.name, change.new_id.value_or(git::ObjectId(listing_.algorithm))});
+        }
+      }
+      if (!updates.empty()) {
+        workspace_.get_refs().update(updates, "weir fetch");
+      }
+    }
+  }
+
+  Workspace& workspace_;
+  const FetchScope& scope_;
+  const wire::RefList& listing_;
+  const std::vector<Refspec> refspecs_;
+  IdsByName local_ids_;                    // By the name on the remote.
+  std::optional<IdsByName> promised_ids_;  // Read from the ledger on first use.
+  std::vector<const wire::Ref*> fetched_refs_;
+  std::vector<RefChange> changes_;
+};
+
+}  // namespace
+
+FetchResult fetch(Workspace& workspace, const FetchScope& scope) {
+  wire::RefsRequest request;
+  if (scope.ref_names) {
+    request.prefixes = *scope.ref_names;
+  } else {
+    request.prefixes.emplace_back(kTagPrefix);
+    for (const Refspec& refspec : read_refspecs(workspace)) {
+      request.prefixes.push_back(refspec.get_source_prefix());
+    }
+  }
+  const int64_t listing_time = get_unix_time();
+  const wire::RefList listing = request.prefixes.empty()
+                                    ? wire::RefList{.algorithm = workspace.get_algorithm()}
+                                    : workspace.get_remote().list_refs(request);
+  return fetch_listed_refs(workspace, scope, listing, listing_time);
+}
+
+FetchResult fetch_listed_refs(Workspace& workspace, const FetchScope& scope,
+                              const wire::RefList& listing, int64_t listing_time) {
+  if (listing.algorithm != workspace.get_algorithm()) {
+    throw Error(ErrorCode::invalid_input, "the remote uses {} and this repository uses {}",
+                git::to_string(listing.algorithm), git::to_string(workspace.get_algorithm()));
+  }
+  return Fetch(workspace, scope, listing).run(listing_time);
+}
+
+}  // namespace weir::client

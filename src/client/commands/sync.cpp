@@ -1,0 +1,120 @@
+#include "client/commands/sync.h"
+
+#include "client/commands/fetch.h"
+#include "client/workspace/history/divergence.h"
+#include "client/workspace/history/revision.h"
+#include "client/workspace/history/tracking.h"
+#include "git/ref_name.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+std::string get_branch_ref(std::string_view name) {
+  return name.starts_with(kBranchPrefix) ? std::string(name)
+                                         : fmt::format("{}{}", kBranchPrefix, name);
+}
+
+// Returns the refs on the remote whose value can decide what `name` means.
+std::vector<std::string> list_candidate_refs(const Workspace& workspace, std::string_view name) {
+  std::vector<std::string> refs = {
+      name.starts_with(kTagPrefix) ? std::string(name) : fmt::format("{}{}", kTagPrefix, name)};
+  if (git::is_valid_ref_name(get_branch_ref(name))) {
+    if (std::optional<std::string> upstream = find_upstream(workspace, get_branch_ref(name))) {
+      refs.push_back(std::move(*upstream));
+    }
+  }
+  for (const Refspec& refspec : read_refspecs(workspace)) {
+    for (const std::string& local_name :
+         {std::string(name), fmt::format("refs/remotes/{}", name)}) {
+      if (std::optional<std::string> remote_name = refspec.map_to_remote(local_name)) {
+        refs.push_back(std::move(*remote_name));
+      }
+    }
+  }
+  std::erase_if(refs, std::not_fn(git::is_valid_ref_name));
+  return refs;
+}
+
+void fetch_revision(Workspace& workspace, std::string_view revision) {
+  const std::string_view name = get_revision_base(revision);
+  if (const std::optional<git::ObjectId> id = git::ObjectId::try_parse_hex(name)) {
+    if (id->get_algorithm() == workspace.get_algorithm() &&
+        !workspace.get_objects().contains(*id)) {
+      fetch(workspace, {.ref_names = std::vector<std::string>(), .commit = id});
+    }
+  } else if (name != "HEAD" && name != "@") {
+    fetch(workspace, {.ref_names = list_candidate_refs(workspace, name)});
+    if (!try_resolve_revision(workspace, name)) {
+      fetch(workspace);  // It may be an abbreviated id of a commit on any branch.
+    }
+  }
+}
+
+// Returns the commit that `branch` is to move to from `local`, or nullopt if there is no such
+// branch.
+std::optional<git::ObjectId> find_branch_target(Workspace& workspace, const std::string& branch,
+                                                const std::optional<git::ObjectId>& local) {
+  const std::optional<git::ObjectId> upstream = resolve_upstream(workspace, branch);
+  if (!local || !upstream) {
+    return local ? local : upstream;
+  }
+  const Divergence divergence =
+      find_divergence(workspace.get_objects(), {&*local, 1}, {&*upstream, 1});
+  if (divergence.only_left.empty()) {
+    return upstream;
+  }
+  if (divergence.only_right.empty()) {
+    return local;
+  }
+  throw Error(
+      ErrorCode::conflict,
+      "cannot fast-forward {}: it has {} commits that the remote's branch lacks, and lacks {}; "
+      "run 'git rebase' or 'git merge', or detach HEAD with 'weir sync {}'",
+      quote_text(branch.substr(kBranchPrefix.size())), divergence.only_left.size(),
+      divergence.only_right.size(), *upstream);
+}
+
+CheckoutTarget find_target(Workspace& workspace, std::string_view revision) {
+  const std::string branch = get_branch_ref(revision);
+  if (const Head head = workspace.read_head(); revision == "HEAD" && head.commit) {
+    return {head, head.branch ? head.commit : std::nullopt};
+  }
+  if (git::is_valid_ref_name(branch) && !git::ObjectId::try_parse_hex(revision)) {
+    const std::optional<git::ObjectId> local = workspace.get_refs().resolve(branch);
+    if (const std::optional<git::ObjectId> commit = find_branch_target(workspace, branch, local)) {
+      return {{branch, commit}, local};
+    }
+  }
+  return {{std::nullopt, peel_to_commit(workspace, resolve_revision(workspace, revision))}};
+}
+
+}  // namespace
+
+CheckoutResult sync(Workspace& workspace, const SyncOptions& options) {
+  const Head head = workspace.read_head();
+  if (!options.revision && !head.branch && !options.selection) {
+    throw Error(ErrorCode::invalid_input,
+                "HEAD is detached, so there is no branch to fast-forward; name a revision");
+  }
+  const std::string revision = options.revision.value_or(head.branch.value_or("HEAD"));
+  if (options.fetches_refs) {
+    fetch_revision(workspace, revision);
+  }
+  if (!options.revision && head.branch && !resolve_upstream(workspace, *head.branch)) {
+    workspace.get_progress().warn(
+        fmt::format("the remote has no branch for {} to follow",
+                    quote_text(head.branch->substr(kBranchPrefix.size()))));
+    if (!head.commit) {
+      return {.old_head = head, .new_head = head};
+    }
+  }
+  const CheckoutTarget target = find_target(workspace, revision);
+  const std::optional<std::string>& branch = target.head.branch;
+  if (branch && !target.branch_base && find_upstream(workspace, *branch) == branch) {
+    set_upstream(workspace, *branch);
+  }
+  return check_out(workspace, target, options.selection);
+}
+
+}  // namespace weir::client

@@ -1,0 +1,145 @@
+#include "client/commands/verify.h"
+
+#include <absl/hash/hash.h>
+#include <tbb/concurrent_unordered_set.h>
+#include <tbb/concurrent_vector.h>
+#include <tbb/parallel_for_each.h>
+
+#include "client/workspace/paths.h"
+#include "git/filter.h"
+#include "git/hasher.h"
+#include "git/object_walk.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+class ObjectVerifier {
+ public:
+  explicit ObjectVerifier(const ObjectStore& objects) : objects_(objects) {}
+
+  // Returns the number of objects.
+  uint64_t check_hashes() {
+    std::vector<git::ObjectId> ids = objects_.list_loose_objects();
+    const std::vector<const Pack*> packs = objects_.get_packs();
+    for (const Pack* pack : packs) {
+      append_in_pack_order(*pack, ids);
+    }
+    tbb::parallel_for_each(packs, [this](const Pack* pack) {
+      check_trailer(pack->get_path());
+      check_trailer(Path(pack->get_path()).replace_extension(".idx"));
+    });
+    tbb::parallel_for_each(ids, [this](const git::ObjectId& id) { check_hash(id); });
+    return ids.size();
+  }
+
+  // Blobs are promised, and so are trees unless `has_all_trees`.
+  void check_connectivity(const std::vector<git::ObjectId>& tips, bool has_all_trees) {
+    tbb::concurrent_unordered_set<git::ObjectId, absl::Hash<git::ObjectId>> visited;
+    tbb::parallel_for_each(tips, [&](const git::ObjectId& id, tbb::feeder<git::ObjectId>& feeder) {
+      const auto follow = [&](const git::ObjectId& child, git::ObjectType type) {
+        const bool is_promised =
+            type == git::ObjectType::blob || (type == git::ObjectType::tree && !has_all_trees);
+        if (!is_promised && visited.insert(child).second) {
+          feeder.add(child);
+        }
+      };
+      if (const std::optional<git::Object> object = objects_.try_read(id)) {
+        git::for_each_reference(objects_.get_algorithm(), object->type, object->data, follow);
+      } else if (id != git::get_empty_tree_id(objects_.get_algorithm())) {
+        problems_.push_back(fmt::format("object {} is missing", id));
+      }
+    });
+  }
+
+  void throw_if_damaged() {
+    if (!problems_.empty()) {
+      std::vector<std::string> problems(problems_.begin(), problems_.end());
+      std::ranges::sort(problems);
+      throw Error(ErrorCode::corruption, "the repository is damaged:{}", format_list(problems));
+    }
+  }
+
+ private:
+  // In this order a delta follows its base, which is then still cached.
+  static void append_in_pack_order(const Pack& pack, std::vector<git::ObjectId>& ids) {
+    const git::PackIndex& index = pack.get_index();
+    std::vector<std::pair<uint64_t, size_t>> offsets(index.get_entry_count());
+    for (size_t position = 0; position < offsets.size(); ++position) {
+      offsets[position] = {index.get_offset(position), position};
+    }
+    std::ranges::sort(offsets);
+    for (const auto& [offset, position] : offsets) {
+      ids.push_back(index.get_id(position));
+    }
+  }
+
+  void check_trailer(const Path& path) {
+    const MappedFile file(path);
+    const ByteView data = file.get_data();
+    const size_t body_size = data.size() - git::get_hash_size(objects_.get_algorithm());
+    if (git::hash_bytes(objects_.get_algorithm(), data.substr(0, body_size)).get_bytes() !=
+        data.substr(body_size)) {
+      problems_.push_back(fmt::format("{} does not match its checksum", quote_text(path.native())));
+    }
+  }
+
+  void check_hash(const git::ObjectId& id) {
+    try {
+      const git::ObjectHeader header = objects_.try_read_header(id).value_or(git::ObjectHeader());
+      git::Hasher hasher(objects_.get_algorithm(), header.type, header.size);
+      objects_.read_to_sink(id, hasher);
+      if (hasher.finish() != id) {
+        problems_.push_back(fmt::format("object {} does not match its hash", id));
+      }
+    } catch (const Error& error) {
+      problems_.push_back(fmt::format("object {} is unreadable: {}", id, error.what()));
+    }
+  }
+
+  const ObjectStore& objects_;
+  tbb::concurrent_vector<std::string> problems_;
+};
+
+std::vector<git::ObjectId> list_tips(const Workspace& workspace) {
+  std::vector<git::ObjectId> tips;
+  for (const LocalRef& ref : workspace.get_refs().list()) {
+    tips.push_back(ref.id);
+  }
+  if (const std::optional<git::ObjectId> head = workspace.read_head().commit) {
+    tips.push_back(*head);
+  }
+  return tips;
+}
+
+bool keeps_all_trees(const std::string& filter_spec) {
+  const auto filter =
+      filter_spec.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(filter_spec);
+  return !filter.tree_depth_limit && filter.keeps_type(git::ObjectType::tree);
+}
+
+}  // namespace
+
+VerifyResult verify(Workspace& workspace) {
+  ObjectVerifier verifier(workspace.get_objects());
+  VerifyResult result{.object_count = verifier.check_hashes()};
+  verifier.throw_if_damaged();
+  // A shallow clone that stock Git made lacks its older commits on purpose.
+  if (!std::filesystem::exists(workspace.get_directory().common_dir / "shallow")) {
+    verifier.check_connectivity(list_tips(workspace), keeps_all_trees(workspace.get_filter()));
+    verifier.throw_if_damaged();
+  }
+
+  const Index index = read_index(workspace.get_index_path(), workspace.get_algorithm());
+  result.changes = find_local_changes(workspace, index, FileCheck::by_content);
+  if (std::vector<std::string> paths = result.changes.damaged; !paths.empty()) {
+    std::ranges::transform(paths, paths.begin(), escape_text);
+    throw Error(ErrorCode::corruption,
+                "these files differ from the index although their size and times are unchanged; "
+                "remove them and run 'git restore' on them:{}",
+                format_list(paths));
+  }
+  return result;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,47 @@
+// Moves the working tree, the index and HEAD to a commit.
+//
+// Safety argument. The steps are, each durable before the next starts:
+//   1. Fetch and verify every blob. Find conflicts. No visible state has changed.
+//   2. Write the intent log.
+//   3. Remove and write files.
+//   4. Write the sparse patterns, then the index, then the branch and HEAD.
+//   5. Remove the intent log.
+// After a crash the next command plans the logged checkout again, with no network. If the index is
+// the old one, the plan is the same, and each file is old, new, partly written or absent; anything
+// else is the user's and stays. If the index is the new one, the plan is empty. Git's index lock is
+// held from the conflict check on, so stock Git cannot change a half-updated working tree.
+
+#pragma once
+
+#include "client/workspace/sparse/selection.h"
+#include "client/workspace/workspace.h"
+
+namespace weir::client {
+
+struct CheckoutResult {
+  Head old_head;
+  Head new_head;
+  SparseState sparse;
+  uint64_t written_count = 0;
+  uint64_t removed_count = 0;
+  uint64_t fetched_blob_count = 0;
+};
+
+struct CheckoutTarget {
+  Head head;  // Its commit is set.
+  // The value that the branch of `head` has now. Unset if it is new, or if HEAD is to be detached.
+  std::optional<git::ObjectId> branch_base;
+};
+
+// Checks out `target` and points HEAD at it. With no `selection`, the current one stays and its
+// named profiles are read again from the commit.
+//
+// Throws conflict, naming the paths and with nothing changed, if local work would be lost.
+// The caller holds the WorkspaceLock.
+CheckoutResult check_out(Workspace& workspace, const CheckoutTarget& target,
+                         const std::optional<Selection>& selection);
+
+// Does nothing unless an intent log exists. The caller holds the workspace lock.
+void complete_interrupted_checkout(Workspace& workspace);
+
+}  // namespace weir::client

@@ -1,0 +1,84 @@
+#include "client/workspace/checkout/checkout_blobs.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "client/workspace/paths.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+wire::CheckoutRequest describe_checkout(const PlanOptions& options,
+                                        const git::SparseProfile& old_cone) {
+  wire::CheckoutRequest request{.target_tree = options.target_tree, .base_tree = options.head_tree};
+  std::vector<std::string> directories = options.profile.get_directories();
+  if (options.head_tree == options.target_tree) {
+    // Only the profile changes, so the blobs are those of the added directories.
+    request.base_tree.reset();
+    std::erase_if(directories, [&](const std::string& directory) {
+      return old_cone.get_coverage(directory) == git::Coverage::full;
+    });
+  }
+  if (!options.profile.is_full()) {
+    request.cone_directories = std::move(directories);
+  }
+  return request;
+}
+
+}  // namespace
+
+uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<const FileChange> changes,
+                              const PlanOptions& options, const git::SparseProfile& old_cone) {
+  ObjectStore& objects = workspace.get_objects();
+  BlobRequest request{.checkout = describe_checkout(options, old_cone)};
+  std::vector<std::string_view> paths;
+  for (const FileChange& change : changes) {
+    if (change.writes_blob() && !objects.contains(change.new_version->id)) {
+      const bool has_base = change.old_version && change.old_version->mode != git::kModeGitlink;
+      request.blobs.push_back({change.new_version->id,
+                               has_base ? std::optional(change.old_version->id) : std::nullopt});
+      paths.push_back(change.path);
+    }
+  }
+  if (request.blobs.empty()) {
+    return 0;
+  }
+  BlobConsumer ignore_content;
+  const BlobFetchResult result = fetch_blobs(workspace.get_remote(), objects, request,
+                                             ignore_content, workspace.get_progress());
+  throw_if_paths_missing(result.missing, request.blobs, paths);
+  return result.blob_count;
+}
+
+void throw_if_paths_missing(std::span<const MissingObject> missing,
+                            std::span<const WantedBlob> blobs,
+                            std::span<const std::string_view> paths) {
+  if (missing.empty()) {
+    return;
+  }
+  const bool has_expired = std::ranges::any_of(missing, &MissingObject::is_expired);
+  absl::flat_hash_set<git::ObjectId> ids;
+  for (const MissingObject& object : missing) {
+    ids.insert(object.id);
+  }
+  std::vector<std::string> lines;
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    if (ids.contains(blobs[index].id)) {
+      lines.push_back(fmt::format("{} ({})", escape_text(paths[index]), blobs[index].id));
+    }
+  }
+  if (!has_expired) {
+    throw Error(ErrorCode::not_found, "the server does not have the content of:{}",
+                format_list(lines));
+  }
+  throw Error(ErrorCode::expired,
+              "the server's retention period has expired for the content of:{}\n"
+              "Local commits and files are intact. Move your work to a current commit with "
+              "'git rebase --onto', choose a profile without these paths, or ask someone who has "
+              "the files to push the commit again.",
+              format_list(lines));
+}
+
+}  // namespace weir::client

@@ -1,0 +1,182 @@
+#include "client/workspace/checkout/file_writer.h"
+
+#include <set>
+
+#include "client/workspace/files/batches.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+// Up to this many changes are synced one by one. syncfs(2) is faster for more, but it also waits
+// for the data of every other process on the file system.
+constexpr size_t kMaxSeparatelySyncedChanges = 128;
+
+// Each directory sorts before its ancestors.
+using DirectorySet = std::set<std::string_view, std::greater<>>;
+
+// Returns the directories that contain the changes which `is_selected` accepts, at any depth.
+template <typename Predicate>
+DirectorySet list_ancestors(std::span<const FileChange> changes, Predicate is_selected) {
+  DirectorySet prefixes;
+  for (const FileChange& change : changes) {
+    if (is_selected(change)) {
+      std::string_view prefix = get_parent_prefix(change.path);
+      while (prefixes.insert(prefix).second) {
+        prefix = get_parent_prefix(prefix);
+      }
+    }
+  }
+  return prefixes;
+}
+
+bool is_removal(const FileChange& change) {
+  return !change.new_version;
+}
+
+void remove_empty_directories(const Directory& parent, const std::string& name) {
+  if (const std::optional<Directory> directory = parent.open_below(name + '/')) {
+    for (const std::string& child : directory->list_names()) {
+      remove_empty_directories(*directory, child);
+    }
+    parent.remove_empty_directory(name.c_str());
+  }
+}
+
+class FileWriter {
+ public:
+  FileWriter(const CheckoutContext& context, const FileTimes& times, CheckoutPlan& plan,
+             Progress& progress)
+      : context_(context),
+        root_(context.tree.root),
+        times_(times),
+        plan_(plan),
+        progress_(progress),
+        syncs_separately_(plan.changes.size() <= kMaxSeparatelySyncedChanges) {}
+
+  void run() {
+    const std::span<const FileChange> changes = plan_.changes;
+    progress_.add_expected_files(changes.size());
+    for_each_batch(changes, is_removal, [this](const Batch& batch) { remove_batch(batch); });
+    remove_emptied_directories();
+    for_each_batch(changes, std::not_fn(is_removal),
+                   [this](const Batch& batch) { write_batch(batch); });
+    sync_changes();
+  }
+
+ private:
+  using Batch = DirectoryBatch<const FileChange>;
+
+  void remove_batch(const Batch& batch) const {
+    if (const std::optional<Directory> directory = root_.open_below(batch.prefix)) {
+      for (const FileChange* change : batch.items) {
+        if (change->disk_state == DiskState::replaceable) {
+          directory->remove_file(batch.get_name(*change));
+        } else if (change->old_version->mode == git::kModeGitlink) {
+          // A submodule that has been cloned is not empty, so it stays.
+          directory->remove_empty_directory(batch.get_name(*change));
+        }
+      }
+    }
+    progress_.add_finished_files(batch.items.size(), 0);
+  }
+
+  // The current directory stays, as in Git, so that the user's shell is not left in a removed one.
+  void remove_emptied_directories() const {
+    struct stat current{};
+    const bool has_current = ::stat(".", &current) == 0;
+    for (const std::string_view prefix : list_ancestors(plan_.changes, is_removal)) {
+      const std::string name(get_base_name(prefix));
+      const std::optional<Directory> parent = root_.open_below(get_parent_prefix(prefix));
+      const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+      if (status && !(has_current && status->st_ino == current.st_ino)) {
+        parent->remove_empty_directory(name.c_str());
+      }
+    }
+  }
+
+  void write_batch(const Batch& batch) const {
+    const std::optional<Directory> directory = root_.create_below(batch.prefix);
+    if (!directory) {
+      progress_.warn(fmt::format("{} was not checked out, because a local file is in the way",
+                                 quote_text(batch.prefix)));
+      return;
+    }
+    for (const FileChange* change : batch.items) {
+      const char* name = batch.get_name(*change);
+      std::optional<struct stat> status;
+      if (clear_path(*directory, name, change->disk_state)) {
+        status = write_entry(*directory, name, *change);
+      }
+      if (status) {
+        std::ranges::lower_bound(plan_.index.entries, change->path, {}, &IndexEntry::path)->stat =
+            StatData::from_status(*status);
+      }
+      progress_.add_finished_files(1, status ? status->st_size : 0);
+    }
+  }
+
+  // Returns whether the path is free to be written.
+  static bool clear_path(const Directory& directory, const char* name, DiskState state) {
+    if (state == DiskState::replaceable) {
+      directory.remove_file(name);
+    } else if (state == DiskState::directory) {
+      remove_empty_directories(directory, name);
+      return !directory.get_status(name);
+    }
+    return state != DiskState::foreign;
+  }
+
+  // Returns the status for the index, if it needs one and may trust it.
+  std::optional<struct stat> write_entry(const Directory& directory, const char* name,
+                                         const FileChange& change) const {
+    const auto& [mode, id] = *change.new_version;
+    if (mode == git::kModeGitlink) {
+      directory.create_below(std::string(name) + '/');
+      return std::nullopt;
+    }
+    if (mode == git::kModeSymlink && context_.tree.supports_links) {
+      directory.create_link(name, context_.objects.read(id, git::ObjectType::blob));
+      return times_.apply(directory.get_descriptor(), name);
+    }
+    File file = directory.create_file(name, mode == git::kModeExecutable ? 0777 : 0666);
+    const Conversion conversion = mode == git::kModeSymlink
+                                      ? Conversion()
+                                      : context_.new_attributes.get_conversion(change.path);
+    write_converted_blob(context_.objects, id, conversion, file);
+    const std::optional<struct stat> status = times_.apply(file.get_descriptor(), nullptr);
+    if (syncs_separately_) {
+      file.sync();
+    }
+    return status;
+  }
+
+  void sync_changes() const {
+    if (!syncs_separately_) {
+      root_.sync_file_system();
+      return;
+    }
+    const auto is_any = [](const FileChange&) { return true; };
+    tbb::parallel_for_each(list_ancestors(plan_.changes, is_any), [&](std::string_view prefix) {
+      if (const std::optional<Directory> directory = root_.open_below(prefix)) {
+        directory->sync();
+      }
+    });
+  }
+
+  const CheckoutContext& context_;
+  const Directory& root_;
+  const FileTimes& times_;
+  CheckoutPlan& plan_;
+  Progress& progress_;
+  const bool syncs_separately_;
+};
+
+}  // namespace
+
+void update_working_tree(const CheckoutContext& context, const FileTimes& times, CheckoutPlan& plan,
+                         Progress& progress) {
+  FileWriter(context, times, plan, progress).run();
+}
+
+}  // namespace weir::client

@@ -1,0 +1,80 @@
+#include "client/workspace/checkout/intent.h"
+
+#include "util/codec.h"
+
+namespace weir::client {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+
+Path get_intent_path(const GitDirectory& directory) {
+  return directory.git_dir / "weir-checkout";
+}
+
+void write_id(Encoder& encoder, const std::optional<git::ObjectId>& id) {
+  encoder.write_string(id ? id->get_bytes() : "");
+}
+
+std::optional<git::ObjectId> read_id(Decoder& decoder) {
+  const ByteView bytes = decoder.read_string();
+  return bytes.empty() ? std::nullopt : std::optional(git::ObjectId::from_bytes(bytes));
+}
+
+void write_head(Encoder& encoder, const Head& head) {
+  encoder.write_string(head.branch.value_or(""));
+  write_id(encoder, head.commit);
+}
+
+Head read_head(Decoder& decoder) {
+  const std::string branch(decoder.read_string());
+  return {branch.empty() ? std::nullopt : std::optional(branch), read_id(decoder)};
+}
+
+}  // namespace
+
+Bytes CheckoutIntent::encode() const {
+  Bytes data;
+  Encoder encoder(data);
+  encoder.write_varint(kFormatVersion);
+  write_head(encoder, old_head);
+  write_head(encoder, new_head);
+  write_id(encoder, branch_base);
+  encoder.write_string(sparse.to_sparse_checkout());
+  encoder.write_varint(changes_sparse_state ? 1 : 0);
+  encoder.write_fixed(compute_checksum(data));
+  return data;
+}
+
+CheckoutIntent CheckoutIntent::decode(ByteView data) {
+  Decoder decoder(data, "checkout log weir-checkout", ErrorCode::corruption);
+  decoder.expect_version(kFormatVersion);
+  CheckoutIntent intent;
+  intent.old_head = read_head(decoder);
+  intent.new_head = read_head(decoder);
+  intent.branch_base = read_id(decoder);
+  const auto sparse = SparseState::parse_sparse_checkout(decoder.read_string());
+  intent.changes_sparse_state = decoder.read_varint() != 0;
+  const ByteView body = data.substr(0, data.size() - decoder.get_remaining().size());
+  if (decoder.read_fixed<uint64_t>() != compute_checksum(body) || !sparse) {
+    decoder.fail("the content does not match its checksum");
+  }
+  decoder.expect_end();
+  intent.sparse = *sparse;
+  return intent;
+}
+
+void write_intent(const GitDirectory& directory, const CheckoutIntent& intent) {
+  write_file_atomically(get_intent_path(directory), intent.encode());
+}
+
+void remove_intent(const GitDirectory& directory) {
+  std::filesystem::remove(get_intent_path(directory));
+  sync_directory(directory.git_dir);
+}
+
+std::optional<CheckoutIntent> read_intent(const GitDirectory& directory) {
+  const std::optional<Bytes> data = read_file_if_exists(get_intent_path(directory));
+  return data ? std::optional(CheckoutIntent::decode(*data)) : std::nullopt;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,31 @@
+// The intent log of a checkout: weir-checkout in the Git directory (docs/workspace-format.md).
+
+#pragma once
+
+#include "client/workspace/sparse/selection.h"
+#include "client/workspace/workspace.h"
+
+namespace weir::client {
+
+// Enough to plan the same checkout again.
+struct CheckoutIntent {
+  Head old_head;
+  Head new_head;                             // Its commit is set.
+  std::optional<git::ObjectId> branch_base;  // The value of the new branch before the checkout.
+  SparseState sparse;
+  bool changes_sparse_state = false;
+
+  Bytes encode() const;
+  // Throws corruption.
+  static CheckoutIntent decode(ByteView data);
+
+  bool operator==(const CheckoutIntent&) const = default;
+};
+
+// These are atomic and durable.
+void write_intent(const GitDirectory& directory, const CheckoutIntent& intent);
+void remove_intent(const GitDirectory& directory);
+
+std::optional<CheckoutIntent> read_intent(const GitDirectory& directory);
+
+}  // namespace weir::client

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "client/workspace/checkout/checkout_context.h"
+#include "client/workspace/checkout/plan.h"
+
+namespace weir::client {
+
+// Throws, before anything is changed, if a file of `changes` cannot be written: invalid_input for a
+// conversion that Weir cannot run or an invalid link target, io_failure for too little disk space.
+// `config` says which filter drivers leave the content as it is.
+void check_writable(const CheckoutContext& context, const Config& config,
+                    std::span<const FileChange> changes);
+
+}  // namespace weir::client

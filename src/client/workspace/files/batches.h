@@ -1,0 +1,43 @@
+#pragma once
+
+#include <tbb/parallel_for_each.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "client/workspace/paths.h"
+
+namespace weir::client {
+
+// Files of one directory. The kernel serialises changes to a directory, so a batch is the unit of
+// parallel work, and its directory is opened once.
+template <typename Item>
+struct DirectoryBatch {
+  std::string_view prefix;
+  std::vector<Item*> items;
+
+  // The NUL-terminated name of `item` in the directory.
+  const char* get_name(const Item& item) const { return item.path.c_str() + prefix.size(); }
+};
+
+// Calls `process` in parallel for batches of the `items` that `is_selected` accepts. Each item has
+// a string member `path`, and `items` is sorted by it.
+template <typename Item, typename Predicate, typename Function>
+void for_each_batch(std::span<Item> items, Predicate is_selected, Function process) {
+  constexpr size_t kMaxBatchSize = 64;
+  std::vector<DirectoryBatch<Item>> batches;
+  for (Item& item : items) {
+    if (!std::invoke(is_selected, item)) {
+      continue;
+    }
+    const std::string_view prefix = get_parent_prefix(item.path);
+    if (batches.empty() || batches.back().prefix != prefix ||
+        batches.back().items.size() == kMaxBatchSize) {
+      batches.push_back({prefix});
+    }
+    batches.back().items.push_back(&item);
+  }
+  tbb::parallel_for_each(batches, process);
+}
+
+}  // namespace weir::client

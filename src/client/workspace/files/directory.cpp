@@ -1,0 +1,164 @@
+#include "client/workspace/files/directory.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+
+}  // namespace
+
+Directory Directory::open_root(const Path& path) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) {
+    throw_system_error("open", quote_text(path.native()));
+  }
+  return {std::move(descriptor), ""};
+}
+
+std::optional<Directory> Directory::open_below(std::string_view prefix) const {
+  return descend(prefix, false);
+}
+
+std::optional<Directory> Directory::create_below(std::string_view prefix) const {
+  return descend(prefix, true);
+}
+
+std::optional<Directory> Directory::descend(std::string_view prefix, bool creates_missing) const {
+  FileDescriptor current;
+  std::string_view remaining = prefix.empty() ? "./" : prefix;
+  while (!remaining.empty()) {
+    const int parent = current.is_open() ? current.get() : get_descriptor();
+    const std::string name(remaining.substr(0, remaining.find('/')));
+    remaining.remove_prefix(std::min(name.size() + 1, remaining.size()));
+    int child = ::openat(parent, name.c_str(), kDirectoryFlags);
+    if (child < 0 && errno == ENOENT && creates_missing) {
+      if (::mkdirat(parent, name.c_str(), 0777) != 0 && errno != EEXIST) {
+        fail("create directory", prefix);
+      }
+      child = ::openat(parent, name.c_str(), kDirectoryFlags);
+    }
+    if (child < 0) {
+      if (errno == ENOENT || errno == ENOTDIR || errno == ELOOP) {
+        return std::nullopt;
+      }
+      fail("open directory", prefix);
+    }
+    current = FileDescriptor(child);
+  }
+  return Directory(std::move(current), std::string(prefix_).append(prefix));
+}
+
+std::optional<struct stat> Directory::get_status(const char* name) const {
+  struct stat status{};
+  if (::fstatat(get_descriptor(), name, &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    return status;
+  }
+  if (errno != ENOENT) {
+    fail("stat", name);
+  }
+  return std::nullopt;
+}
+
+std::optional<File> Directory::open_file(const char* name, int flags) const {
+  // O_NONBLOCK keeps a FIFO from blocking the call.
+  FileDescriptor descriptor(
+      ::openat(get_descriptor(), name, flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (descriptor.is_open()) {
+    return File(std::move(descriptor), prefix_ + name);
+  }
+  if (errno != ENOENT) {
+    fail("open", name);
+  }
+  return std::nullopt;
+}
+
+std::string Directory::read_link(const char* name) const {
+  char target[PATH_MAX];
+  const ssize_t size = ::readlinkat(get_descriptor(), name, target, sizeof(target));
+  if (size < 0) {
+    fail("read link", name);
+  }
+  return {target, static_cast<size_t>(size)};
+}
+
+std::vector<std::string> Directory::list_names() const {
+  DIR* stream = ::fdopendir(::openat(get_descriptor(), ".", kDirectoryFlags));
+  if (stream == nullptr) {
+    fail("list", ".");
+  }
+  const absl::Cleanup close_stream = [&] { ::closedir(stream); };
+  std::vector<std::string> names;
+  while (const dirent* entry = ::readdir(stream)) {
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") {
+      names.emplace_back(name);
+    }
+  }
+  return names;
+}
+
+File Directory::create_file(const char* name, mode_t mode) const {
+  FileDescriptor descriptor(
+      ::openat(get_descriptor(), name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!descriptor.is_open()) {
+    fail("create", name);
+  }
+  return {std::move(descriptor), prefix_ + name};
+}
+
+void Directory::create_link(const char* name, const std::string& target) const {
+  if (::symlinkat(target.c_str(), get_descriptor(), name) != 0) {
+    fail("create link", name);
+  }
+}
+
+void Directory::remove_file(const char* name) const {
+  if (::unlinkat(get_descriptor(), name, 0) != 0 && errno != ENOENT) {
+    fail("remove", name);
+  }
+}
+
+bool Directory::remove_empty_directory(const char* name) const {
+  return ::unlinkat(get_descriptor(), name, AT_REMOVEDIR) == 0;
+}
+
+void Directory::sync() const {
+  if (::fsync(get_descriptor()) != 0) {
+    fail("sync", ".");
+  }
+}
+
+void Directory::sync_file_system() const {
+  if (::syncfs(get_descriptor()) != 0) {
+    fail("sync the file system of", ".");
+  }
+}
+
+uint64_t Directory::get_free_bytes() const {
+  struct statvfs status{};
+  if (::fstatvfs(get_descriptor(), &status) != 0) {
+    fail("get the free space of", ".");
+  }
+  // Some virtual file systems report no size at all.
+  return status.f_blocks == 0 ? UINT64_MAX : status.f_bavail * status.f_frsize;
+}
+
+void Directory::fail(std::string_view action, std::string_view name) const {
+  const int error_number = errno;
+  const std::string subject = quote_text(std::string(prefix_).append(name));
+  errno = error_number;
+  throw_system_error(action, subject);
+}
+
+}  // namespace weir::client

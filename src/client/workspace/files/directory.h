@@ -1,0 +1,62 @@
+// Access to the working tree that never follows a symbolic link.
+//
+// Every operation takes one path component and an open directory, and directories are opened one
+// component at a time with O_NOFOLLOW. With names that exclude "..", "/" and ".git", no link in the
+// working tree can redirect a write, whenever the link is created.
+
+#pragma once
+
+#include <sys/stat.h>
+
+#include <vector>
+
+#include "util/file.h"
+
+namespace weir::client {
+
+// An open directory. Thread-safe. Failures that a method does not mention throw io_failure.
+class Directory {
+ public:
+  static Directory open_root(const Path& path);
+
+  // Opens the directory at relative path `prefix` (see paths.h). Returns nullopt if a component is
+  // missing or is not a directory.
+  std::optional<Directory> open_below(std::string_view prefix) const;
+  // As open_below(), but creates missing components. Returns nullopt if one is not a directory.
+  std::optional<Directory> create_below(std::string_view prefix) const;
+
+  // These return nullopt if there is no entry `name`.
+  std::optional<struct stat> get_status(const char* name) const;
+  std::optional<File> open_file(const char* name, int flags) const;
+  std::string read_link(const char* name) const;
+  std::vector<std::string> list_names() const;
+
+  // These fail if the entry exists.
+  File create_file(const char* name, mode_t mode) const;
+  void create_link(const char* name, const std::string& target) const;
+
+  // Removes a file or a link, if it exists.
+  void remove_file(const char* name) const;
+  // Returns false unless the entry was an empty directory that could be removed.
+  bool remove_empty_directory(const char* name) const;
+
+  // Makes the changes to the entries durable.
+  void sync() const;
+  // Makes everything on the directory's file system durable.
+  void sync_file_system() const;
+  uint64_t get_free_bytes() const;
+
+  int get_descriptor() const { return descriptor_.get(); }
+
+ private:
+  Directory(FileDescriptor descriptor, std::string prefix)
+      : descriptor_(std::move(descriptor)), prefix_(std::move(prefix)) {}
+
+  std::optional<Directory> descend(std::string_view prefix, bool creates_missing) const;
+  [[noreturn]] void fail(std::string_view action, std::string_view name) const;
+
+  FileDescriptor descriptor_;
+  std::string prefix_;  // For error messages.
+};
+
+}  // namespace weir::client

@@ -1,0 +1,27 @@
+// Compares the working tree with the index, and the index with a commit.
+
+#pragma once
+
+#include "client/workspace/index/index.h"
+#include "client/workspace/workspace.h"
+
+namespace weir::client {
+
+// Sorted paths. Untracked files are not looked for.
+struct LocalChanges {
+  uint64_t file_count = 0;          // Entries that are checked out.
+  std::vector<std::string> staged;  // The index differs from HEAD, or has a merge conflict.
+  std::vector<std::string> modified;
+  std::vector<std::string> deleted;
+  // Files whose content differs although their stat data matches the index, so Git cannot notice.
+  std::vector<std::string> damaged;
+};
+
+enum class FileCheck : uint8_t {
+  by_stat,     // Reads only the files whose stat data differs from the index.
+  by_content,  // Hashes every file.
+};
+
+LocalChanges find_local_changes(Workspace& workspace, const Index& index, FileCheck check);
+
+}  // namespace weir::client

@@ -1,0 +1,158 @@
+#include "client/workspace/sparse/profiles.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "client/workspace/paths.h"
+#include "git/object_walk.h"
+#include "git/tree_diff.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+// The Levenshtein distance, ignoring case.
+size_t compute_edit_distance(std::string_view left, std::string_view right) {
+  std::vector<size_t> row(right.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char character : left) {
+    size_t diagonal = row[0]++;
+    for (size_t column = 1; column < row.size(); ++column) {
+      const bool differs = absl::ascii_tolower(character) != absl::ascii_tolower(right[column - 1]);
+      const size_t distance =
+          std::min({diagonal + (differs ? 1 : 0), row[column] + 1, row[column - 1] + 1});
+      diagonal = std::exchange(row[column], distance);
+    }
+  }
+  return row.back();
+}
+
+// Returns " (did you mean ...?)" for the candidate nearest to `name`, or nothing if none is near.
+std::string suggest_name(std::string_view name, const std::vector<std::string>& candidates) {
+  constexpr size_t kMaxTypingErrors = 2;
+  const auto get_distance = [&](const std::string& other) {
+    return compute_edit_distance(name, other);
+  };
+  const auto nearest = std::ranges::min_element(candidates, {}, get_distance);
+  if (nearest == candidates.end() || get_distance(*nearest) > kMaxTypingErrors) {
+    return "";
+  }
+  return fmt::format(" (did you mean {}?)", quote_text(*nearest));
+}
+
+// Looks up directories and reads each tree once.
+class DirectoryFinder {
+ public:
+  DirectoryFinder(const git::ObjectReader& objects, const git::ObjectId& root) : objects_(objects) {
+    unread_trees_.emplace("", root);
+  }
+
+  // Returns nullopt if `path` is a directory.
+  std::optional<std::string> describe_if_missing(const std::string& path) {
+    for (size_t start = 0; start < path.size();) {
+      const size_t end = std::min(path.find('/', start), path.size());
+      const std::vector<std::string>& siblings = list_subdirectories(path.substr(0, start));
+      if (!std::ranges::binary_search(siblings, path.substr(0, end))) {
+        return quote_text(path) + suggest_name(path.substr(0, end), siblings);
+      }
+      start = end + 1;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Returns sorted full paths. The parent of `prefix` has been listed.
+  const std::vector<std::string>& list_subdirectories(const std::string& prefix) {
+    std::vector<std::string>& paths = subdirectories_[prefix];
+    if (const auto tree = unread_trees_.extract(prefix)) {
+      const Bytes content = objects_.read(tree.mapped(), git::ObjectType::tree);
+      for (const git::TreeEntry& entry : git::TreeView(objects_.get_algorithm(), content)) {
+        if (entry.is_tree()) {
+          paths.push_back(prefix + std::string(entry.name));
+          unread_trees_.emplace(paths.back() + '/', entry.id);
+        }
+      }
+      std::ranges::sort(paths);
+    }
+    return paths;
+  }
+
+  const git::ObjectReader& objects_;
+  absl::flat_hash_map<std::string, git::ObjectId> unread_trees_;
+  absl::flat_hash_map<std::string, std::vector<std::string>> subdirectories_;
+};
+
+}  // namespace
+
+std::vector<std::string> ProfileCatalog::list_names() const {
+  std::vector<std::string> names;
+  const auto directory = git::find_path(objects_, tree_, kProfileDirectory);
+  if (directory && directory->mode == git::kModeTree) {
+    git::diff_trees(objects_, git::ObjectId(objects_.get_algorithm()), directory->id,
+                    [&](const git::TreeChange& change) {
+                      if (change.new_entry->is_blob()) {
+                        names.emplace_back(change.path);
+                      }
+                      return true;
+                    });
+  }
+  return names;
+}
+
+Selection ProfileCatalog::read_profile(const std::string& name) const {
+  const std::string path = fmt::format("{}/{}", kProfileDirectory, name);
+  const std::optional<git::PathEntry> file = git::find_path(objects_, tree_, path);
+  const bool is_file = file && (file->mode == git::kModeFile || file->mode == git::kModeExecutable);
+  if (!is_file || name != escape_text(name)) {
+    std::vector<std::string> names = list_names();
+    const std::string suggestion = suggest_name(name, names);
+    std::ranges::transform(names, names.begin(), escape_text);
+    throw Error(ErrorCode::not_found, "there is no profile {}{}; {}/ has{}", quote_text(name),
+                suggestion, kProfileDirectory, names.empty() ? " none" : ":" + format_list(names));
+  }
+  const Bytes content = objects_.read(file->id, git::ObjectType::blob);
+  if (content.size() > kMaxProfileBytes) {
+    throw Error(ErrorCode::limit_exceeded, "{} is larger than {}", quote_text(path),
+                format_byte_count(kMaxProfileBytes));
+  }
+  return Selection::parse(content, path);
+}
+
+git::SparseProfile ProfileCatalog::resolve(const Selection& selection) const {
+  std::vector<std::string> directories = selection.directories.get_directories();
+  std::vector<std::string> pending = selection.profile_names;
+  std::set<std::string> included;
+  while (!pending.empty()) {
+    const auto [name, is_new] = included.insert(std::move(pending.back()));
+    pending.pop_back();
+    if (included.size() > kMaxIncludedProfiles) {
+      throw Error(ErrorCode::limit_exceeded, "more than {} profiles are included",
+                  kMaxIncludedProfiles);
+    }
+    if (is_new) {
+      const Selection profile = read_profile(*name);
+      std::ranges::copy(profile.profile_names, std::back_inserter(pending));
+      std::ranges::copy(profile.directories.get_directories(), std::back_inserter(directories));
+    }
+  }
+  return git::SparseProfile::from_directories(std::move(directories));
+}
+
+std::vector<std::string> ProfileCatalog::describe_missing_directories(
+    const git::SparseProfile& cone) const {
+  DirectoryFinder finder(objects_, tree_);
+  std::vector<std::string> descriptions;
+  for (const std::string& path : cone.get_directories()) {
+    if (std::optional<std::string> description = finder.describe_if_missing(path)) {
+      descriptions.push_back(std::move(*description));
+    }
+  }
+  return descriptions;
+}
+
+}  // namespace weir::client

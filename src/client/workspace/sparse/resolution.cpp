@@ -1,0 +1,42 @@
+#include "client/workspace/sparse/resolution.h"
+
+#include "client/workspace/paths.h"
+#include "client/workspace/sparse/profiles.h"
+
+namespace weir::client {
+
+SparseState resolve_sparse_state(Workspace& workspace, const git::ObjectId& tree,
+                                 const std::optional<SparseState>& current,
+                                 const std::optional<Selection>& selection) {
+  const FetchingReader reader(workspace);
+  const ProfileCatalog catalog(reader, tree);
+  if (selection) {
+    const git::SparseProfile cone = catalog.resolve(*selection);
+    if (const auto missing = catalog.describe_missing_directories(cone); !missing.empty()) {
+      throw Error(ErrorCode::not_found, "the commit does not have these directories:{}",
+                  format_list(missing));
+    }
+    return {*selection, cone};
+  }
+  if (!current) {
+    throw Error(
+        ErrorCode::invalid_input,
+        "the sparse patterns are not in cone form; pass --profile, --sparse-file or --full");
+  }
+  SparseState state = *current;
+  try {
+    state.cone = catalog.resolve(state.selection);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::invalid_input) {
+      throw;
+    }
+    workspace.get_progress().warn(fmt::format("keeping the current directories: {}", error.what()));
+  }
+  if (const auto missing = catalog.describe_missing_directories(state.cone); !missing.empty()) {
+    workspace.get_progress().warn("the commit does not have these directories:" +
+                                  format_list(missing));
+  }
+  return state;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "client/workspace/sparse/selection.h"
+#include "client/workspace/workspace.h"
+
+namespace weir::client {
+
+// Returns the sparse state for a checkout of `tree`, from `selection` or else from `current`.
+//
+// A new selection must be valid at `tree`. The current one only draws warnings, so that a sync can
+// reach a commit from before a directory or a profile was added.
+SparseState resolve_sparse_state(Workspace& workspace, const git::ObjectId& tree,
+                                 const std::optional<SparseState>& current,
+                                 const std::optional<Selection>& selection);
+
+}  // namespace weir::client

@@ -1,0 +1,131 @@
+#include "client/workspace/sparse/selection.h"
+
+#include <algorithm>
+
+#include "client/workspace/attributes/conversion.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kIncludeDirective = "%include";
+constexpr std::string_view kProfileComment = "# weir v1 profile ";
+constexpr std::string_view kDirectoryComment = "# weir v1 directory /";
+
+Path get_patterns_path(const GitDirectory& directory) {
+  return directory.git_dir / "info" / "sparse-checkout";
+}
+
+std::string parse_include(std::string_view line, size_t line_number) {
+  const size_t separator = line.find_first_of(" \t");
+  if (line.substr(0, separator) != kIncludeDirective || separator == std::string_view::npos) {
+    throw Error(ErrorCode::invalid_input, "line {}: expected '{} NAME', but found {}", line_number,
+                kIncludeDirective, quote_text(line));
+  }
+  return std::string(line.substr(line.find_first_not_of(" \t", separator)));
+}
+
+Selection parse_text(std::string_view text) {
+  Selection selection;
+  std::string directory_lines;  // With the line numbers of `text`.
+  size_t line_number = 0;
+  for (const std::string_view line : split_trimmed_lines(text)) {
+    ++line_number;
+    if (line.starts_with('%')) {
+      selection.profile_names.push_back(parse_include(line, line_number));
+    } else {
+      directory_lines.append(line);
+    }
+    directory_lines.push_back('\n');
+  }
+  selection.directories = git::SparseProfile::parse(directory_lines);
+  return selection;
+}
+
+}  // namespace
+
+Selection Selection::parse(ByteView content, std::string_view file_name) {
+  // Windows PowerShell writes UTF-16 by default.
+  const bool is_utf16 = content.starts_with("\xff\xfe") || content.starts_with("\xfe\xff");
+  const auto decoded = is_utf16 ? convert_to_blob({.encoding = "UTF-16"}, content) : std::nullopt;
+  try {
+    return parse_text(decoded ? *decoded : content);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "{}: {}", quote_text(file_name), error.what());
+  }
+}
+
+void Selection::add(const Selection& other) {
+  for (const std::string& name : other.profile_names) {
+    if (std::ranges::count(profile_names, name) == 0) {
+      profile_names.push_back(name);
+    }
+  }
+  std::vector<std::string> all = directories.get_directories();
+  std::ranges::copy(other.directories.get_directories(), std::back_inserter(all));
+  directories = git::SparseProfile::from_directories(std::move(all));
+}
+
+std::string SparseState::to_sparse_checkout() const {
+  std::string text;
+  if (!selection.profile_names.empty()) {
+    for (const std::string& name : selection.profile_names) {
+      text += fmt::format("{}{}\n", kProfileComment, name);
+    }
+    for (const std::string& directory : selection.directories.get_directories()) {
+      text += fmt::format("{}{}/\n", kDirectoryComment, directory);
+    }
+  }
+  return text + cone.to_sparse_checkout();
+}
+
+std::optional<SparseState> SparseState::parse_sparse_checkout(std::string_view text) {
+  const std::optional<git::SparseProfile> cone = git::SparseProfile::parse_sparse_checkout(text);
+  if (!cone) {
+    return std::nullopt;
+  }
+  std::vector<std::string> names;
+  std::vector<std::string> directories;
+  for (const std::string_view line : split_trimmed_lines(text)) {
+    if (line.starts_with(kProfileComment)) {
+      names.emplace_back(line.substr(kProfileComment.size()));
+    } else if (line.starts_with(kDirectoryComment)) {
+      directories.emplace_back(line.substr(kDirectoryComment.size()));
+    }
+  }
+  if (names.empty()) {
+    return SparseState{{.directories = *cone}, *cone};
+  }
+  return SparseState{{names, git::SparseProfile::from_directories(directories)}, *cone};
+}
+
+std::optional<SparseState> read_sparse_state(const GitDirectory& directory) {
+  const std::optional<Bytes> text = read_file_if_exists(get_patterns_path(directory));
+  if (!text || !Config::load(directory).get_bool("core.sparsecheckout").value_or(false)) {
+    return SparseState();
+  }
+  return SparseState::parse_sparse_checkout(*text);
+}
+
+void write_sparse_state(const GitDirectory& directory, const SparseState& state) {
+  const Path path = get_patterns_path(directory);
+  create_directories_durably(path.parent_path());
+  write_file_atomically(path, state.to_sparse_checkout());
+  if (state == SparseState()) {
+    update_config(directory, {{"core.sparseCheckout", {"false"}}}, ConfigScope::worktree);
+    return;
+  }
+  std::vector<ConfigChange> changes = {{"core.sparseCheckout", {"true"}},
+                                       {"core.sparseCheckoutCone", {"true"}}};
+  if (allows_sparse_index(Config::load(directory))) {
+    changes.push_back({"index.sparse", {"true"}});
+  }
+  update_config(directory, changes, ConfigScope::worktree);
+}
+
+bool allows_sparse_index(const Config& config) {
+  return config.get_bool("index.sparse").value_or(true);
+}
+
+}  // namespace weir::client

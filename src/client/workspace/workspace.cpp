@@ -1,0 +1,103 @@
+#include "client/workspace/workspace.h"
+
+#include <algorithm>
+
+#include "client/fetch/history_fetch.h"
+#include "client/workspace/paths.h"
+#include "git/tree.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+std::string choose_remote_name(const Config& config) {
+  constexpr std::string_view kSection = "remote.";
+  constexpr std::string_view kUrlKey = ".url";
+  if (!config.get_string(fmt::format("{}{}{}", kSection, kDefaultRemoteName, kUrlKey))) {
+    for (const auto& [key, value] : config.list(kSection)) {
+      if (key.ends_with(kUrlKey)) {
+        return key.substr(kSection.size(), key.size() - kSection.size() - kUrlKey.size());
+      }
+    }
+  }
+  return std::string(kDefaultRemoteName);
+}
+
+}  // namespace
+
+Workspace::Workspace(GitDirectory directory, Progress& progress)
+    : directory_(std::move(directory)),
+      config_(Config::load(directory_)),
+      progress_(progress),
+      objects_(directory_.get_objects_directory(), directory_.algorithm),
+      refs_(directory_),
+      file_times_(config_.get_bool("weir.exactfiletimes").value_or(false) ? FileTimes::exact()
+                                                                          : FileTimes::after_now()),
+      remote_name_(choose_remote_name(config_)) {}
+
+Workspace Workspace::discover(Progress& progress) {
+  return {GitDirectory::discover(std::filesystem::current_path()), progress};
+}
+
+Head Workspace::read_head() const {
+  return {refs_.read_symbolic("HEAD"), refs_.resolve("HEAD")};
+}
+
+std::string Workspace::get_relative_path(const Path& path) const {
+  const Path relative = path.lexically_normal().lexically_relative(directory_.work_tree);
+  if (relative.empty() || *relative.begin() == "..") {
+    throw Error(ErrorCode::invalid_input, "{} is outside the workspace", quote_text(path.native()));
+  }
+  return relative == "." ? "" : std::string(strip_trailing_slash(relative.native()));
+}
+
+std::optional<std::string> Workspace::get_remote_setting(std::string_view key) const {
+  return config_.get_string(fmt::format("remote.{}.{}", remote_name_, key));
+}
+
+std::string Workspace::get_filter() const {
+  return get_remote_setting("partialclonefilter").value_or("");
+}
+
+Remote& Workspace::get_remote() {
+  if (!remote_) {
+    const std::optional<std::string> url = get_remote_setting("url");
+    if (!url) {
+      throw Error(ErrorCode::invalid_input, "the repository at {} has no remote",
+                  quote_text(directory_.work_tree.native()));
+    }
+    create_directories_durably(directory_.get_weir_directory());
+    remote_.emplace(*url, RemoteOptions{.node_file = directory_.get_weir_directory() / "nodes"});
+  }
+  return *remote_;
+}
+
+RemoteStatistics Workspace::get_remote_statistics() const {
+  return remote_ ? remote_->get_statistics() : RemoteStatistics();
+}
+
+void Workspace::fetch_object(const git::ObjectId& id) {
+  if (!objects_.contains(id)) {
+    BlobConsumer ignore_content;
+    const BlobRequest request{.blobs = {{id}}};
+    throw_if_missing(
+        fetch_blobs(get_remote(), objects_, request, ignore_content, progress_).missing);
+  }
+}
+
+void Workspace::fetch_trees(std::vector<git::ObjectId> trees) {
+  std::ranges::sort(trees);
+  trees.erase(std::ranges::unique(trees).begin(), trees.end());
+  fetch_history(get_remote(), objects_, {.algorithm = get_algorithm(), .wants = std::move(trees)},
+                progress_);
+}
+
+std::optional<git::Object> FetchingReader::try_read(const git::ObjectId& id) const {
+  if (id == git::get_empty_tree_id(get_algorithm())) {
+    return git::Object{.type = git::ObjectType::tree};
+  }
+  workspace_.fetch_object(id);
+  return workspace_.get_objects().try_read(id);
+}
+
+}  // namespace weir::client

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "client/workspace/workspace.h"
+
+namespace weir::client {
+
+// Excludes other Weir commands from a working tree. It is a flock(2), so it ends with its process.
+// Lock order: this lock, then Git's index lock, then the locks of refs and configuration files.
+class WorkspaceLock {
+ public:
+  // Waits for a running command. Then it cleans up after a killed one: it removes stale locks and
+  // temporary files, and completes an interrupted checkout.
+  explicit WorkspaceLock(Workspace& workspace);
+
+ private:
+  File file_;
+};
+
+}  // namespace weir::client
