@@ -14,6 +14,16 @@
 
 namespace weir::cli {
 
+void add_clone_command(CLI::App& app, Console& console);
+void add_sync_command(CLI::App& app, Console& console);
+void add_fetch_command(CLI::App& app, Console& console);
+void add_cat_command(CLI::App& app, Console& console);
+void add_status_command(CLI::App& app, Console& console);
+void add_verify_command(CLI::App& app, Console& console);
+void add_profile_command(CLI::App& app, Console& console);
+void add_hydrate_command(CLI::App& app, Console& console);
+void add_evict_command(CLI::App& app, Console& console);
+void add_pin_command(CLI::App& app, Console& console);
 void add_completion_command(CLI::App& app, Console& console);
 
 }  // namespace weir::cli

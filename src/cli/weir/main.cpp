@@ -9,6 +9,16 @@ namespace weir::cli {
 namespace {
 
 void add_commands(CLI::App& app, Console& console) {
+  add_clone_command(app, console);
+  add_sync_command(app, console);
+  add_fetch_command(app, console);
+  add_cat_command(app, console);
+  add_status_command(app, console);
+  add_verify_command(app, console);
+  add_profile_command(app, console);
+  add_hydrate_command(app, console);
+  add_evict_command(app, console);
+  add_pin_command(app, console);
   add_completion_command(app, console);
 }
 

@@ -23,11 +23,7 @@ git::ObjectId resolve_path(Workspace& workspace, std::string_view revision,
                 entry->id);
   }
   if (!workspace.get_objects().contains(entry->id)) {
-    BlobConsumer ignore_content;
-    const BlobRequest request{.blobs = {{entry->id}}};
-    const BlobFetchResult result = fetch_blobs(workspace.get_remote(), workspace.get_objects(),
-                                               request, ignore_content, workspace.get_progress());
-    throw_if_paths_missing(result.missing, request.blobs, std::array{std::string_view(path)});
+    fetch_named_blobs(workspace, {.blobs = {{entry->id}}}, std::array{std::string_view(path)});
   }
   return entry->id;
 }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
+#include "client/auth/http_settings.h"
 #include "client/commands/fetch.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
@@ -79,7 +80,7 @@ class Clone {
       throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",
                   quote_text(filter_));
     }
-    Remote remote(options.url);
+    Remote remote(options.url, {.http = load_http_settings(options.url, Config::load_global())});
     listing_time_ = get_unix_time();
     listing_ =
         remote.list_refs({.prefixes = {std::string(kBranchPrefix), std::string(kTagPrefix)}});

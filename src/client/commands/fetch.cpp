@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/fetch/history_fetch.h"
-#include "client/store/pack_merge.h"
+#include "client/promises/promisor_objects.h"
 #include "client/store/promise_ledger.h"
 #include "client/workspace/history/tracking.h"
 #include "git/ref_name.h"
+#include "util/algorithm.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -19,11 +21,6 @@ using IdsByName = absl::flat_hash_map<std::string, git::ObjectId>;
 std::optional<git::ObjectId> find_id(const IdsByName& ids, const std::string& name) {
   const auto entry = ids.find(name);
   return entry == ids.end() ? std::nullopt : std::optional(entry->second);
-}
-
-void remove_duplicates(std::vector<git::ObjectId>& ids) {
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
 }
 
 class Fetch {
@@ -37,19 +34,24 @@ class Fetch {
   FetchResult run(int64_t listing_time) {
     read_local_refs();
     compare_refs();
-    FetchResult result{.object_count = fetch_objects()};
+    FetchResult result{.object_count = fetch_objects(), .retention = listing_.retention};
+    std::ranges::transform(fetched_refs_, std::back_inserter(result.current_tips), &wire::Ref::id);
     record(listing_time + listing_.retention.count());
     update_refs();
     if (result.object_count > 0) {
-      merge_small_packs(workspace_.get_objects());
+      workspace_.merge_packs();
     }
     result.changes = std::move(changes_);
     return result;
   }
 
  private:
+  bool is_in_scope(const std::string& remote_name) const {
+    return !scope_.ref_names || std::ranges::count(*scope_.ref_names, remote_name) > 0;
+  }
+
   std::optional<std::string> get_local_name(const std::string& remote_name) const {
-    if (scope_.ref_names && std::ranges::count(*scope_.ref_names, remote_name) == 0) {
+    if (!is_in_scope(remote_name)) {
       return std::nullopt;
     }
     return remote_name.starts_with(kTagPrefix) ? remote_name
@@ -130,46 +132,57 @@ class Fetch {
     if (request.wants.empty()) {
       return 0;
     }
-    remove_duplicates(request.wants);
-    request.haves = list_haves();
+    sort_and_deduplicate(request.wants);
+    request.haves = prepare_haves();
     return fetch_history(workspace_.get_remote(), workspace_.get_objects(), request,
                          workspace_.get_progress())
         .object_count;
   }
 
-  std::vector<git::ObjectId> list_haves() const {
+  // Offers only what came from the remote, after copying what was pushed to it
+  // (promisor_objects.h).
+  std::vector<git::ObjectId> prepare_haves() const {
+    const RefStore& refs = workspace_.get_refs();
+    const std::string prefix = fmt::format("refs/remotes/{}/", workspace_.get_remote_name());
     std::vector<git::ObjectId> haves;
     for (const auto& [name, id] : local_ids_) {
-      haves.push_back(id);
-    }
-    const std::string remote_head =
-        fmt::format("refs/remotes/{}/HEAD", workspace_.get_remote_name());
-    for (const std::string& name : {std::string("HEAD"), remote_head}) {
-      if (const std::optional<git::ObjectId> id = workspace_.get_refs().resolve(name)) {
-        haves.push_back(*id);
+      if (!name.starts_with(kTagPrefix)) {
+        haves.push_back(id);
       }
     }
-    // Without a common commit the server would send the whole history again.
-    if (scope_.ref_names && !workspace_.get_refs().resolve(remote_head)) {
-      for (const LocalRef& ref : workspace_.get_refs().list("refs/remotes/")) {
-        haves.push_back(ref.id);
-      }
+    // A narrow scope still needs a common commit, or the server sends the whole history again.
+    if (const std::optional<git::ObjectId> default_branch = refs.resolve(prefix + "HEAD")) {
+      haves.push_back(*default_branch);
+    } else if (scope_.ref_names) {
+      std::ranges::transform(refs.list(prefix), std::back_inserter(haves), &LocalRef::id);
     }
-    remove_duplicates(haves);
+    copy_pushed_objects(workspace_.get_objects(), haves);
+
+    const PromisorObjects promisor_objects(workspace_.get_objects());
+    std::vector<git::ObjectId> others = {refs.resolve("HEAD").value_or(git::ObjectId())};
+    std::ranges::copy(local_ids_ | std::views::values, std::back_inserter(others));
+    std::ranges::copy_if(others, std::back_inserter(haves), [&](const git::ObjectId& id) {
+      return !id.is_zero() && promisor_objects.contains(id);
+    });
+    sort_and_deduplicate(haves);
     return haves;
   }
 
+  // Replaces the promises of the refs in the scope.
   void record(int64_t expiry_time) const {
+    if (scope_.ref_names && scope_.ref_names->empty()) {
+      return;
+    }
     const std::string& remote = workspace_.get_remote_name();
     const std::string filter = workspace_.get_filter();
-    std::vector<Promise> promises;
-    promises.reserve(fetched_refs_.size());
-    for (const wire::Ref* ref : fetched_refs_) {
-      promises.push_back({remote, ref->name, ref->id, filter, expiry_time});
-    }
-    if (!promises.empty()) {
-      record_promises(workspace_.get_directory(), promises);
-    }
+    update_promises(workspace_.get_directory(), [&](std::vector<Promise>& promises) {
+      std::erase_if(promises, [&](const Promise& promise) {
+        return promise.remote == remote && !promise.ref.empty() && is_in_scope(promise.ref);
+      });
+      for (const wire::Ref* ref : fetched_refs_) {
+        promises.push_back({remote, ref->name, ref->id, filter, expiry_time});
+      }
+    });
   }
 
   // Deletions go first, because a deleted branch may have the name of a new branch's directory.

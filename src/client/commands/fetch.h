@@ -21,6 +21,8 @@ struct RefChange {
 struct FetchResult {
   std::vector<RefChange> changes;
   uint64_t object_count = 0;
+  std::vector<git::ObjectId> current_tips;  // The values of the refs in the scope.
+  std::chrono::seconds retention{0};
 };
 
 // Fetches history through the workspace's filter, records the promises, and then updates the

@@ -1,6 +1,7 @@
 #include "client/commands/sync.h"
 
 #include "client/commands/fetch.h"
+#include "client/commands/pin.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
@@ -44,10 +45,12 @@ void fetch_revision(Workspace& workspace, std::string_view revision) {
       fetch(workspace, {.ref_names = std::vector<std::string>(), .commit = id});
     }
   } else if (name != "HEAD" && name != "@") {
-    fetch(workspace, {.ref_names = list_candidate_refs(workspace, name)});
+    const FetchResult fetched =
+        fetch(workspace, {.ref_names = list_candidate_refs(workspace, name)});
     if (!try_resolve_revision(workspace, name)) {
       fetch(workspace);  // It may be an abbreviated id of a commit on any branch.
     }
+    renew_branch_pins_if_due(workspace, fetched);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <tbb/parallel_for_each.h>
 
 #include "client/workspace/paths.h"
-#include "git/filter.h"
 #include "git/hasher.h"
 #include "git/object_walk.h"
 #include "util/text.h"
@@ -112,12 +111,6 @@ std::vector<git::ObjectId> list_tips(const Workspace& workspace) {
   return tips;
 }
 
-bool keeps_all_trees(const std::string& filter_spec) {
-  const auto filter =
-      filter_spec.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(filter_spec);
-  return !filter.tree_depth_limit && filter.keeps_type(git::ObjectType::tree);
-}
-
 }  // namespace
 
 VerifyResult verify(Workspace& workspace) {
@@ -126,7 +119,7 @@ VerifyResult verify(Workspace& workspace) {
   verifier.throw_if_damaged();
   // A shallow clone that stock Git made lacks its older commits on purpose.
   if (!std::filesystem::exists(workspace.get_directory().common_dir / "shallow")) {
-    verifier.check_connectivity(list_tips(workspace), keeps_all_trees(workspace.get_filter()));
+    verifier.check_connectivity(list_tips(workspace), workspace.has_all_trees());
     verifier.throw_if_damaged();
   }
 

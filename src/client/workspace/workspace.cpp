@@ -2,9 +2,14 @@
 
 #include <algorithm>
 
+#include "client/auth/http_settings.h"
 #include "client/fetch/history_fetch.h"
+#include "client/store/pack_merge.h"
+#include "client/store/staged_file.h"
 #include "client/workspace/paths.h"
+#include "git/filter.h"
 #include "git/tree.h"
+#include "util/algorithm.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -59,6 +64,13 @@ std::string Workspace::get_filter() const {
   return get_remote_setting("partialclonefilter").value_or("");
 }
 
+bool Workspace::has_all_trees() const {
+  const std::string spec = get_filter();
+  const git::ObjectFilter filter =
+      spec.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(spec);
+  return !filter.tree_depth_limit && filter.keeps_type(git::ObjectType::tree);
+}
+
 Remote& Workspace::get_remote() {
   if (!remote_) {
     const std::optional<std::string> url = get_remote_setting("url");
@@ -67,7 +79,9 @@ Remote& Workspace::get_remote() {
                   quote_text(directory_.work_tree.native()));
     }
     create_directories_durably(directory_.get_weir_directory());
-    remote_.emplace(*url, RemoteOptions{.node_file = directory_.get_weir_directory() / "nodes"});
+    remote_.emplace(*url, RemoteOptions{.node_file = directory_.get_weir_directory() / "nodes",
+                                        .retry_timeout = retry_timeout_,
+                                        .http = load_http_settings(*url, config_)});
   }
   return *remote_;
 }
@@ -82,14 +96,28 @@ void Workspace::fetch_object(const git::ObjectId& id) {
     const BlobRequest request{.blobs = {{id}}};
     throw_if_missing(
         fetch_blobs(get_remote(), objects_, request, ignore_content, progress_).missing);
+    merge_packs();
   }
 }
 
 void Workspace::fetch_trees(std::vector<git::ObjectId> trees) {
-  std::ranges::sort(trees);
-  trees.erase(std::ranges::unique(trees).begin(), trees.end());
+  sort_and_deduplicate(trees);
   fetch_history(get_remote(), objects_, {.algorithm = get_algorithm(), .wants = std::move(trees)},
                 progress_);
+}
+
+void Workspace::merge_packs() {
+  try {
+    merge_small_packs(objects_);
+  } catch (const Error& error) {
+    progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
+  }
+}
+
+std::vector<Path> list_worktree_directories(const GitDirectory& directory) {
+  std::vector<Path> paths = list_directory(directory.common_dir / "worktrees");
+  paths.push_back(directory.common_dir);
+  return paths;
 }
 
 std::optional<git::Object> FetchingReader::try_read(const git::ObjectId& id) const {

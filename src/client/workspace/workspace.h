@@ -54,8 +54,12 @@ class Workspace {
   std::optional<std::string> get_remote_setting(std::string_view key) const;
   // The spec of the partial clone filter. Empty for a full clone.
   std::string get_filter() const;
+  // Whether the filter keeps every tree.
+  bool has_all_trees() const;
   // Connects on first use. Throws invalid_input if no remote is configured.
   Remote& get_remote();
+  // Limits how long a busy cluster is retried. Call it before get_remote().
+  void set_retry_timeout(Milliseconds timeout) { retry_timeout_ = timeout; }
   // All zero if the remote was not used.
   RemoteStatistics get_remote_statistics() const;
 
@@ -63,6 +67,8 @@ class Workspace {
   void fetch_object(const git::ObjectId& id);
   // Fetches `trees` with all their subtrees, which a filter such as tree:0 has left out.
   void fetch_trees(std::vector<git::ObjectId> trees);
+  // Keeps the number of packs bounded. Call it after a fetch. A failure is only a warning.
+  void merge_packs();
 
  private:
   const GitDirectory directory_;
@@ -72,8 +78,12 @@ class Workspace {
   const RefStore refs_;
   const FileTimes file_times_;
   const std::string remote_name_;
+  Milliseconds retry_timeout_ = RemoteOptions().retry_timeout;
   std::optional<Remote> remote_;
 };
+
+// Returns the Git directory of the main worktree and of each linked one.
+std::vector<Path> list_worktree_directories(const GitDirectory& directory);
 
 // Reads from a workspace and fetches each absent object with its own request, so it suits a few
 // objects only. Despite the interface, it is not thread-safe.

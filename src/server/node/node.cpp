@@ -10,6 +10,7 @@
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
 #include "server/peer/segment_routes.h"
+#include "server/promises/routes.h"
 #include "server/push/receive_pack.h"
 #include "server/upload_pack/routes.h"
 #include "util/text.h"
@@ -102,6 +103,7 @@ void Node::register_routes() {
   register_status_routes(router_, services_);
   register_ref_routes(router_, services_);
   register_token_routes(router_, services_);
+  register_promise_routes(router_, services_);
 }
 
 void Node::handle_request(net::Request& request, net::Response& response) {

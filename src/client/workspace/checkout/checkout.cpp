@@ -12,6 +12,7 @@
 #include "client/workspace/history/revision.h"
 #include "client/workspace/paths.h"
 #include "client/workspace/sparse/resolution.h"
+#include "util/algorithm.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -22,8 +23,7 @@ constexpr int kMaxPlanAttempts = 64;
 
 std::string format_conflicts(std::vector<Conflict> conflicts) {
   constexpr std::array kDescriptions = {"local edit", "staged change", "untracked file"};
-  std::ranges::sort(conflicts);
-  conflicts.erase(std::ranges::unique(conflicts).begin(), conflicts.end());
+  sort_and_deduplicate(conflicts);
   std::vector<std::string> lines;
   lines.reserve(conflicts.size());
   for (const Conflict& conflict : conflicts) {

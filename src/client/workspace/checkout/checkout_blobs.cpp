@@ -27,31 +27,6 @@ wire::CheckoutRequest describe_checkout(const PlanOptions& options,
   return request;
 }
 
-}  // namespace
-
-uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<const FileChange> changes,
-                              const PlanOptions& options, const git::SparseProfile& old_cone) {
-  ObjectStore& objects = workspace.get_objects();
-  BlobRequest request{.checkout = describe_checkout(options, old_cone)};
-  std::vector<std::string_view> paths;
-  for (const FileChange& change : changes) {
-    if (change.writes_blob() && !objects.contains(change.new_version->id)) {
-      const bool has_base = change.old_version && change.old_version->mode != git::kModeGitlink;
-      request.blobs.push_back({change.new_version->id,
-                               has_base ? std::optional(change.old_version->id) : std::nullopt});
-      paths.push_back(change.path);
-    }
-  }
-  if (request.blobs.empty()) {
-    return 0;
-  }
-  BlobConsumer ignore_content;
-  const BlobFetchResult result = fetch_blobs(workspace.get_remote(), objects, request,
-                                             ignore_content, workspace.get_progress());
-  throw_if_paths_missing(result.missing, request.blobs, paths);
-  return result.blob_count;
-}
-
 void throw_if_paths_missing(std::span<const MissingObject> missing,
                             std::span<const WantedBlob> blobs,
                             std::span<const std::string_view> paths) {
@@ -79,6 +54,34 @@ void throw_if_paths_missing(std::span<const MissingObject> missing,
               "'git rebase --onto', choose a profile without these paths, or ask someone who has "
               "the files to push the commit again.",
               format_list(lines));
+}
+
+}  // namespace
+
+uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<const FileChange> changes,
+                              const PlanOptions& options, const git::SparseProfile& old_cone) {
+  ObjectStore& objects = workspace.get_objects();
+  BlobRequest request{.checkout = describe_checkout(options, old_cone)};
+  std::vector<std::string_view> paths;
+  for (const FileChange& change : changes) {
+    if (change.writes_blob() && !objects.contains(change.new_version->id)) {
+      const bool has_base = change.old_version && change.old_version->mode != git::kModeGitlink;
+      request.blobs.push_back({change.new_version->id,
+                               has_base ? std::optional(change.old_version->id) : std::nullopt});
+      paths.push_back(change.path);
+    }
+  }
+  return request.blobs.empty() ? 0 : fetch_named_blobs(workspace, request, paths).blob_count;
+}
+
+BlobFetchResult fetch_named_blobs(Workspace& workspace, const BlobRequest& request,
+                                  std::span<const std::string_view> paths) {
+  BlobConsumer ignore_content;
+  BlobFetchResult result = fetch_blobs(workspace.get_remote(), workspace.get_objects(), request,
+                                       ignore_content, workspace.get_progress());
+  throw_if_paths_missing(result.missing, request.blobs, paths);
+  workspace.merge_packs();
+  return result;
 }
 
 }  // namespace weir::client

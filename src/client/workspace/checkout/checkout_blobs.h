@@ -11,9 +11,9 @@ namespace weir::client {
 uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<const FileChange> changes,
                               const PlanOptions& options, const git::SparseProfile& old_cone);
 
-// Throws the error for `missing`, unless it is empty. `paths[i]` is where `blobs[i]` is needed.
-void throw_if_paths_missing(std::span<const MissingObject> missing,
-                            std::span<const WantedBlob> blobs,
-                            std::span<const std::string_view> paths);
+// Fetches `request.blobs`, where `paths[i]` is a path of blob i. If the cluster cannot supply some,
+// it stores the others and throws expired or not_found, naming the paths.
+BlobFetchResult fetch_named_blobs(Workspace& workspace, const BlobRequest& request,
+                                  std::span<const std::string_view> paths);
 
 }  // namespace weir::client

@@ -1,5 +1,6 @@
 #include "client/workspace/checkout/intent.h"
 
+#include "client/store/staged_file.h"
 #include "util/codec.h"
 
 namespace weir::client {
@@ -68,7 +69,7 @@ void write_intent(const GitDirectory& directory, const CheckoutIntent& intent) {
 }
 
 void remove_intent(const GitDirectory& directory) {
-  std::filesystem::remove(get_intent_path(directory));
+  remove_file(get_intent_path(directory));
   sync_directory(directory.git_dir);
 }
 

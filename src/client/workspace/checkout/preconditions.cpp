@@ -1,7 +1,7 @@
 #include "client/workspace/checkout/preconditions.h"
 
-#include "client/store/ref_store.h"
 #include "client/workspace/paths.h"
+#include "client/workspace/workspace.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -20,13 +20,7 @@ void check_no_operation_in_progress(const GitDirectory& directory) {
 }
 
 void check_branch_unused(const GitDirectory& directory, const std::string& branch) {
-  std::vector<Path> git_directories = {directory.common_dir};
-  std::error_code no_worktrees;
-  for (const auto& entry :
-       std::filesystem::directory_iterator(directory.common_dir / "worktrees", no_worktrees)) {
-    git_directories.push_back(entry.path());
-  }
-  for (const Path& path : git_directories) {
+  for (const Path& path : list_worktree_directories(directory)) {
     GitDirectory other = directory;
     other.git_dir = path;
     if (!std::filesystem::equivalent(path, directory.git_dir) &&

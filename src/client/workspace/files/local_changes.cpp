@@ -6,6 +6,7 @@
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/working_tree.h"
 #include "client/workspace/history/revision.h"
+#include "util/algorithm.h"
 
 namespace weir::client {
 namespace {
@@ -14,8 +15,7 @@ using PathList = tbb::concurrent_vector<std::string>;
 
 std::vector<std::string> sort_paths(const PathList& paths) {
   std::vector<std::string> sorted(paths.begin(), paths.end());
-  std::ranges::sort(sorted);
-  sorted.erase(std::ranges::unique(sorted).begin(), sorted.end());
+  sort_and_deduplicate(sorted);
   return sorted;
 }
 

@@ -155,4 +155,11 @@ std::vector<std::string> ProfileCatalog::describe_missing_directories(
   return descriptions;
 }
 
+void ProfileCatalog::warn_of_missing_directories(const git::SparseProfile& cone,
+                                                 Progress& progress) const {
+  if (const auto missing = describe_missing_directories(cone); !missing.empty()) {
+    progress.warn("the commit does not have these directories:" + format_list(missing));
+  }
+}
+
 }  // namespace weir::client

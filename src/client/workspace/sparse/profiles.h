@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "client/workspace/progress.h"
 #include "client/workspace/sparse/selection.h"
 #include "git/object.h"
 
@@ -29,6 +30,7 @@ class ProfileCatalog {
 
   // Describes each directory of `cone` that the tree lacks, with a similar name if there is one.
   std::vector<std::string> describe_missing_directories(const git::SparseProfile& cone) const;
+  void warn_of_missing_directories(const git::SparseProfile& cone, Progress& progress) const;
 
  private:
   const git::ObjectReader& objects_;

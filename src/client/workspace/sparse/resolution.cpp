@@ -32,10 +32,7 @@ SparseState resolve_sparse_state(Workspace& workspace, const git::ObjectId& tree
     }
     workspace.get_progress().warn(fmt::format("keeping the current directories: {}", error.what()));
   }
-  if (const auto missing = catalog.describe_missing_directories(state.cone); !missing.empty()) {
-    workspace.get_progress().warn("the commit does not have these directories:" +
-                                  format_list(missing));
-  }
+  catalog.warn_of_missing_directories(state.cone, workspace.get_progress());
   return state;
 }
 

@@ -1,0 +1,35 @@
+#include "client/commands/cat.h"
+
+#include <unistd.h>
+
+#include "cli/weir/commands.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr char kExamples[] = R"(Examples:
+  weir cat v2.1:src/main.cpp
+  weir cat HEAD~3:./notes.txt   a path from the current directory
+  weir cat 3b18e512dba79e4c8300dd08aeb37f8e728b8dad)";
+
+void run_cat(const std::string& name) {
+  client::Progress no_progress;  // Bars would mix with the content on a terminal.
+  client::Workspace workspace = client::Workspace::discover(no_progress);
+  File standard_output(FileDescriptor(::dup(STDOUT_FILENO)), "standard output");
+  BufferedSink output(standard_output);
+  client::write_object(workspace, name, std::filesystem::current_path(), output);
+  output.flush();
+}
+
+}  // namespace
+
+void add_cat_command(CLI::App& app, Console& /*console*/) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App* command =
+      app.add_subcommand("cat", "Print a file or an object, fetching it if necessary");
+  command->add_option("object", *name, "Object id or REVISION:PATH")->required();
+  command->footer(kExamples);
+  command->callback([name] { run_cat(*name); });
+}
+
+}  // namespace weir::cli

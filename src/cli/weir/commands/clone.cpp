@@ -1,0 +1,60 @@
+#include "client/commands/clone.h"
+
+#include "cli/weir/reports.h"
+#include "cli/weir/selection_options.h"
+#include "client/workspace/paths.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr char kExamples[] = R"(Examples:
+  weir clone https://git.example.com/game.git game
+  weir clone https://git.example.com/game.git game --profile engine
+  weir clone https://git.example.com/game.git game --filter blob:limit=64k --branch release)";
+
+struct Arguments {
+  client::CloneOptions clone;
+  std::optional<std::string> directory;
+  SelectionOptions selection;
+};
+
+void run_clone(Arguments& arguments, Console& console) {
+  client::CloneOptions& options = arguments.clone;
+  const Path name = client::get_base_name(options.url);
+  options.destination =
+      arguments.directory.value_or(name.extension() == ".git" ? name.stem() : name);
+  options.selection = arguments.selection.read_selection().value_or(client::Selection());
+  if (options.filter == "none") {
+    options.filter.clear();
+  }
+  const client::CloneResult result = client::clone(options, console.get_progress());
+  print_checkout(console, result.checkout, result.statistics);
+}
+
+}  // namespace
+
+void add_clone_command(CLI::App& app, Console& console) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* command =
+      app.add_subcommand("clone", "Create a workspace: all history, and the files of one commit");
+  command->add_option("url", arguments->clone.url, "URL of the repository on any node")->required();
+  command->add_option("directory", arguments->directory,
+                      "New or empty directory; default: the repository's name");
+  command
+      ->add_option("--filter", arguments->clone.filter,
+                   "Git filter for the history: blob:none, blob:limit=SIZE, tree:DEPTH, "
+                   "sparse:oid=BLOB, combine:A+B, or none for every object")
+      ->type_name("SPEC")
+      ->capture_default_str();
+  arguments->selection.add_to(*command);
+  CLI::Option* branch =
+      command->add_option("-b,--branch", arguments->clone.branch, "Check out this branch or tag")
+          ->type_name("NAME");
+  command->add_option("--revision", arguments->clone.revision, "Detach HEAD at this full commit id")
+      ->type_name("OID")
+      ->excludes(branch);
+  command->footer(kExamples);
+  command->callback([arguments, &console] { run_clone(*arguments, console); });
+}
+
+}  // namespace weir::cli

@@ -1,0 +1,45 @@
+#include "client/commands/fetch.h"
+
+#include "cli/weir/commands.h"
+#include "cli/weir/reports.h"
+#include "client/commands/pin.h"
+#include "client/workspace/paths.h"
+#include "client/workspace/workspace_lock.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+void run_fetch(Console& console) {
+  client::Workspace workspace = client::Workspace::discover(console.get_progress());
+  const client::WorkspaceLock lock(workspace);
+  const client::FetchResult result = client::fetch(workspace);
+  client::renew_branch_pins(workspace);
+
+  nlohmann::json refs = nlohmann::json::array();
+  std::vector<std::string> lines;
+  for (const client::RefChange& change : result.changes) {
+    refs.push_back(
+        {{"name", change.name}, {"old", to_json(change.old_id)}, {"new", to_json(change.new_id)}});
+    const std::string_view action = !change.new_id ? "deleted" : change.old_id ? "updated" : "new";
+    lines.push_back(fmt::format("{:<8}{}", action, escape_text(change.name)));
+  }
+  console.print_result(
+      {{"refs", refs},
+       {"fetched_objects", result.object_count},
+       {"transfer", to_json(workspace.get_remote_statistics())}},
+      lines.empty() ? "Every branch and tag is up to date."
+                    : fmt::format("Fetched {}:{}", format_count(result.object_count, "object"),
+                                  client::format_list(lines)));
+}
+
+}  // namespace
+
+void add_fetch_command(CLI::App& app, Console& console) {
+  CLI::App* command =
+      app.add_subcommand("fetch", "Fetch the history of every branch and tag; change no file");
+  command->footer("Example:\n  weir fetch && git log ..origin/main");
+  command->callback([&console] { run_fetch(console); });
+}
+
+}  // namespace weir::cli

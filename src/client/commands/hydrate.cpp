@@ -1,0 +1,177 @@
+#include "client/commands/hydrate.h"
+
+#include <ranges>
+
+#include "client/promises/absent_blobs.h"
+#include "client/promises/expiring_bases.h"
+#include "client/promises/promisor_objects.h"
+#include "client/promises/survey.h"
+#include "client/workspace/checkout/checkout_blobs.h"
+#include "client/workspace/history/divergence.h"
+#include "client/workspace/history/revision.h"
+#include "client/workspace/history/tracking.h"
+#include "client/workspace/paths.h"
+#include "client/workspace/sparse/profiles.h"
+#include "git/commit.h"
+#include "util/algorithm.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+// Turns revisions into the pairs of trees whose differences hold their blobs.
+class TreePairs {
+ public:
+  explicit TreePairs(Workspace& workspace) : workspace_(workspace) {}
+
+  void add_revision(std::string_view revision) {
+    const size_t separator = revision.find("..");
+    if (separator == std::string_view::npos) {
+      add_snapshot(resolve_commit(revision));
+      return;
+    }
+    const git::ObjectId start = resolve_commit(revision.substr(0, separator));
+    const git::ObjectId end = resolve_commit(revision.substr(separator + 2));
+    add_snapshot(end);
+    add_commits(find_divergence(workspace_.get_objects(), {&end, 1}, {&start, 1}).only_left);
+  }
+
+  void add_offline_work() {
+    for (const auto& [name, commit] : list_local_work(workspace_, true)) {
+      add_snapshot(commit);
+      const auto upstream =
+          name.starts_with(kBranchPrefix) ? resolve_upstream(workspace_, name) : std::nullopt;
+      if (upstream) {
+        add_snapshot(*upstream);
+        const Divergence divergence =
+            find_divergence(workspace_.get_objects(), {&commit, 1}, {&*upstream, 1});
+        add_commits(divergence.only_left);
+        add_commits(divergence.only_right);
+      }
+    }
+  }
+
+  void add_history() {
+    add_commits(find_divergence(workspace_.get_objects(), snapshots_, {}).only_left);
+  }
+
+  // Fetches the trees if the filter has left them out.
+  std::vector<TreePair> finish() {
+    if (!workspace_.has_all_trees() && !pairs_.empty()) {
+      std::vector<git::ObjectId> trees;
+      for (const TreePair& pair : pairs_) {
+        trees.insert(trees.end(), {pair.old_tree, pair.new_tree});
+      }
+      // A tree that was made here has all its subtrees or shares them with its parent's.
+      const PromisorObjects promisor_objects(workspace_.get_objects());
+      std::erase_if(trees, [&](const git::ObjectId& id) {
+        return id.is_zero() ||
+               (workspace_.get_objects().contains(id) && !promisor_objects.contains(id));
+      });
+      workspace_.fetch_trees(std::move(trees));
+    }
+    return std::move(pairs_);
+  }
+
+ private:
+  git::ObjectId resolve_commit(std::string_view revision) {
+    return peel_to_commit(workspace_,
+                          resolve_revision(workspace_, revision.empty() ? "HEAD" : revision));
+  }
+
+  void add_snapshot(const git::ObjectId& commit) {
+    if (std::ranges::count(snapshots_, commit) == 0) {
+      snapshots_.push_back(commit);
+      pairs_.push_back(
+          {git::ObjectId(workspace_.get_algorithm()), read_commit_tree(workspace_, commit)});
+    }
+  }
+
+  void add_commits(const std::vector<git::ObjectId>& ids) {
+    for (const git::ObjectId& id : ids) {
+      const Bytes content = FetchingReader(workspace_).read(id, git::ObjectType::commit);
+      const git::Commit commit = git::parse_commit(workspace_.get_algorithm(), content);
+      for (const git::ObjectId& parent : commit.parents) {
+        pairs_.push_back({read_commit_tree(workspace_, parent), commit.tree});
+      }
+    }
+  }
+
+  Workspace& workspace_;
+  std::vector<git::ObjectId> snapshots_;
+  std::vector<TreePair> pairs_;
+};
+
+AbsentBlobs select_blobs(Workspace& workspace, const HydrateOptions& options) {
+  TreePairs pairs(workspace);
+  for (const std::string& revision : options.revisions) {
+    pairs.add_revision(revision);
+  }
+  if (options.revisions.empty() && options.paths.empty()) {
+    pairs.add_offline_work();
+  } else if (options.revisions.empty()) {
+    pairs.add_revision("HEAD");
+  }
+  if (options.includes_history) {
+    pairs.add_history();
+  }
+  PathScope scope{read_sparse_state(workspace.get_directory()).value_or(SparseState()).cone,
+                  options.paths};
+  if (!scope.profile.is_full()) {
+    // An offline sync reads the profiles again.
+    std::vector<std::string> directories = scope.profile.get_directories();
+    directories.emplace_back(kProfileDirectory);
+    scope.profile = git::SparseProfile::from_directories(std::move(directories));
+  }
+  AbsentBlobs absent = find_absent_blobs(workspace.get_objects(), pairs.finish(), scope);
+  if (std::vector<std::string>& paths = absent.unmatched_paths; !paths.empty()) {
+    std::ranges::transform(paths, paths.begin(), quote_text);
+    throw Error(ErrorCode::not_found, "the selected commits have no file at:{}",
+                format_list(paths));
+  }
+  return absent;
+}
+
+// Counts `absent` in `result`, and removes the blobs that are too large.
+void measure_blobs(Workspace& workspace, std::optional<uint64_t> max_blob_bytes,
+                   AbsentBlobs& absent, HydrateResult& result) {
+  std::vector<git::ObjectId> ids;
+  std::ranges::copy(absent.blobs | std::views::values, std::back_inserter(ids));
+  const wire::Survey survey = survey_blobs(workspace, {}, ids);
+  auto all = std::exchange(absent.blobs, {});
+  for (size_t index = 0; index < all.size(); ++index) {
+    const uint64_t size = survey.blobs[index].size.value_or(0);
+    if (size > max_blob_bytes.value_or(UINT64_MAX)) {
+      ++result.skipped_count;
+    } else {
+      ++result.blob_count;
+      result.content_bytes += size;
+      absent.blobs.push_back(std::move(all[index]));
+    }
+  }
+}
+
+}  // namespace
+
+HydrateResult hydrate(Workspace& workspace, const HydrateOptions& options) {
+  AbsentBlobs absent = select_blobs(workspace, options);
+  HydrateResult result;
+  if (!absent.blobs.empty() && (options.is_dry_run || options.max_blob_bytes)) {
+    measure_blobs(workspace, options.max_blob_bytes, absent, result);
+  }
+  if (absent.blobs.empty() || options.is_dry_run) {
+    return result;
+  }
+  BlobRequest request;
+  std::vector<std::string_view> paths;
+  for (const auto& [path, id] : absent.blobs) {
+    request.blobs.push_back({id});
+    paths.push_back(path);
+  }
+  const BlobFetchResult fetched = fetch_named_blobs(workspace, request, paths);
+  result.blob_count = fetched.blob_count;
+  result.content_bytes = fetched.content_bytes;
+  return result;
+}
+
+}  // namespace weir::client

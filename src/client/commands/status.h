@@ -1,0 +1,32 @@
+#pragma once
+
+#include "client/promises/expiring_bases.h"
+#include "client/workspace/files/local_changes.h"
+#include "client/workspace/history/divergence.h"
+#include "client/workspace/sparse/selection.h"
+
+namespace weir::client {
+
+struct BlobTotals {
+  uint64_t count = 0;
+  uint64_t bytes = 0;  // Of the content, uncompressed.
+};
+
+struct WorkspaceStatus {
+  Head head;
+  std::optional<Divergence> upstream;  // HEAD is the left side. Unset with no upstream.
+  std::optional<SparseState> sparse;   // Unset if the patterns are not in cone form.
+  LocalChanges changes;
+  uint64_t object_count = 0;  // An object in two packs counts twice.
+  uint64_t pack_bytes = 0;
+  BlobTotals present_blobs;  // Those that came from the remote.
+  // Blobs that the fetched refs reach and the workspace lacks. Unset if the server was not reached.
+  std::optional<BlobTotals> promised_blobs;
+  std::vector<ExpiringBase> expiring_bases;
+};
+
+// It fetches no ref. With `asks_server`, it makes one request for the promised totals, and only
+// warns if that fails. The caller holds the WorkspaceLock.
+WorkspaceStatus get_status(Workspace& workspace, bool asks_server);
+
+}  // namespace weir::client

@@ -1,0 +1,109 @@
+#include "client/promises/expiring_bases.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <map>
+
+#include "client/promises/promisor_objects.h"
+#include "client/store/promise_ledger.h"
+#include "client/workspace/history/divergence.h"
+#include "git/commit.h"
+#include "git/object_walk.h"
+
+namespace weir::client {
+namespace {
+
+using IdSet = absl::flat_hash_set<git::ObjectId>;
+
+IdSet list_unshared_commits(const ObjectStore& objects, std::span<const LocalRef> refs,
+                            std::span<const git::ObjectId> remote_tips) {
+  const IdSet remote_set(remote_tips.begin(), remote_tips.end());
+  std::vector<git::ObjectId> local_commits;
+  for (const LocalRef& ref : refs) {
+    if (!remote_set.contains(ref.id)) {
+      local_commits.push_back(ref.id);
+    }
+  }
+  if (local_commits.empty()) {
+    return {};
+  }
+  std::vector<git::ObjectId> remote_commits;
+  for (const git::ObjectId& tip : remote_tips) {
+    if (objects.contains(tip)) {
+      remote_commits.push_back(git::peel_tags(objects, tip).id);
+    }
+  }
+  const std::vector<git::ObjectId> commits =
+      find_divergence(objects, local_commits, remote_commits).only_left;
+  return {commits.begin(), commits.end()};
+}
+
+// Walks from `tip` through local commits, and returns the first commits from the server.
+std::vector<git::ObjectId> find_bases(const ObjectStore& objects,
+                                      const PromisorObjects& promisor_objects,
+                                      const IdSet& unshared, const git::ObjectId& tip) {
+  std::vector<git::ObjectId> bases;
+  std::vector<git::ObjectId> pending = {tip};
+  IdSet visited;
+  while (!pending.empty()) {
+    const git::ObjectId id = pending.back();
+    pending.pop_back();
+    if (!unshared.contains(id) || !visited.insert(id).second) {
+      continue;
+    }
+    if (promisor_objects.contains(id)) {
+      bases.push_back(id);
+    } else if (const std::optional<git::Object> commit = objects.try_read(id)) {
+      std::ranges::copy(git::parse_commit(objects.get_algorithm(), commit->data).parents,
+                        std::back_inserter(pending));
+    }
+  }
+  return bases;
+}
+
+}  // namespace
+
+std::vector<LocalRef> list_local_work(const Workspace& workspace, bool includes_all_work) {
+  std::vector<LocalRef> refs = workspace.get_refs().list(kBranchPrefix);
+  if (includes_all_work) {
+    if (const Head head = workspace.read_head(); !head.branch && head.commit) {
+      refs.push_back({"HEAD", *head.commit});
+    }
+    if (const std::optional<git::ObjectId> stash = workspace.get_refs().resolve("refs/stash")) {
+      refs.push_back({"refs/stash", *stash});
+    }
+  }
+  return refs;
+}
+
+std::vector<ExpiringBase> find_expiring_bases(Workspace& workspace, std::span<const LocalRef> refs,
+                                              std::span<const git::ObjectId> remote_tips) {
+  const ObjectStore& objects = workspace.get_objects();
+  const PromisorObjects promisor_objects(objects);
+  const IdSet unshared = list_unshared_commits(objects, refs, remote_tips);
+  std::map<git::ObjectId, ExpiringBase> bases;
+  for (const LocalRef& ref : refs) {
+    for (const git::ObjectId& commit : find_bases(objects, promisor_objects, unshared, ref.id)) {
+      bases.try_emplace(commit, ExpiringBase{commit}).first->second.refs.push_back(ref.name);
+    }
+  }
+  if (bases.empty()) {
+    return {};
+  }
+  for (const Promise& promise : read_promises(workspace.get_directory())) {
+    if (const auto base = bases.find(promise.tip); base != bases.end()) {
+      base->second.expiry_time =
+          std::max(base->second.expiry_time.value_or(0), promise.expiry_time);
+      base->second.is_pinned |= promise.ref.empty();
+    }
+  }
+  std::vector<ExpiringBase> result;
+  result.reserve(bases.size());
+  for (auto& [commit, base] : bases) {
+    result.push_back(std::move(base));
+  }
+  return result;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,110 @@
+#include "server/promises/routes.h"
+
+#include "graph/object_selection.h"
+#include "replication/model/pins.h"
+#include "wire/promises.h"
+#include "wire/protocol.h"
+
+namespace weir::server {
+namespace {
+
+storage::ObjectSet select_blobs(Repository& repository, const storage::ObjectReader& reader,
+                                const std::vector<git::ObjectId>& tips) {
+  graph::SelectionRequest selection{.filter = git::ObjectFilter::parse("object:type=blob")};
+  for (const git::ObjectId& id : tips) {
+    if (const std::optional<storage::Ordinal> ordinal = reader.find(id)) {
+      selection.wants.push_back(*ordinal);
+    }
+  }
+  return graph::select_objects(reader, repository.get_history(), selection);
+}
+
+Bytes serve_survey(Services& services, Repository& repository, net::Request& request) {
+  const auto query = wire::SurveyRequest::decode(request.read_body(wire::kMaxRequestBytes));
+  const storage::ObjectReader reader = repository.read_snapshot().objects;
+  const auto ticket = services.admission.admit(CostClass::bulk);
+  const storage::ObjectSet reachable = select_blobs(repository, reader, query.tips);
+
+  wire::Survey survey;
+  for (const storage::Ordinal ordinal : reachable) {
+    // The tips themselves bypass the filter.
+    if (const storage::ObjectInfo info = reader.get_info(ordinal);
+        info.type == git::ObjectType::blob) {
+      ++survey.reachable_count;
+      survey.reachable_bytes += info.size;
+    }
+  }
+  for (const git::ObjectId& id : query.blobs) {
+    wire::SurveyedBlob& blob = survey.blobs.emplace_back();
+    const std::optional<storage::Ordinal> ordinal = reader.find(id);
+    if (ordinal && reader.get_type(*ordinal) == git::ObjectType::blob) {
+      blob = {reader.get_size(*ordinal), reachable.contains(*ordinal)};
+    }
+  }
+  return survey.encode();
+}
+
+wire::PinResponse renew_pins(Services& services, Repository& repository, const std::string& owner,
+                             const wire::PinRequest& query) {
+  const Snapshot snapshot = repository.read_snapshot();
+  replication::RenewPins command{repository.get_id(), snapshot.record.epoch, owner};
+  wire::PinResponse response{query.algorithm, std::chrono::duration_cast<std::chrono::seconds>(
+                                                  services.config.replica.retention)};
+  for (const git::ObjectId& id : query.ids) {
+    switch (snapshot.objects.get_status(id)) {
+      case storage::ObjectStatus::present:
+        command.object_ids.push_back(id);
+        break;
+      case storage::ObjectStatus::expired:
+        response.expired_ids.push_back(id);
+        break;
+      case storage::ObjectStatus::unknown:
+        response.unknown_ids.push_back(id);
+        break;
+    }
+  }
+  const auto ticket = services.admission.admit(CostClass::push);
+  try {
+    services.replica.submit(command);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::conflict) {
+      throw;
+    }
+    // A sweep may have deleted the objects. The client repeats the request, which looks again.
+    throw Error(ErrorCode::overloaded, "garbage collection is in progress: {}", error.what());
+  }
+  return response;
+}
+
+Bytes serve_pins(Services& services, Repository& repository, net::Request& request) {
+  const auto query = wire::PinRequest::decode(request.read_body(wire::kMaxRequestBytes));
+  if (query.ids.size() > replication::kMaxPinsPerOwner) {
+    throw Error(ErrorCode::limit_exceeded, "the request names {} objects; the quota is {} pins",
+                query.ids.size(), replication::kMaxPinsPerOwner);
+  }
+  if (!query.removes_pins) {
+    return renew_pins(services, repository, request.identity, query).encode();
+  }
+  const auto ticket = services.admission.admit(CostClass::push);
+  services.replica.submit(
+      replication::RemovePins{repository.get_id(), request.identity, query.ids});
+  return wire::PinResponse{query.algorithm}.encode();
+}
+
+}  // namespace
+
+void register_promise_routes(Router& router, Services& services) {
+  for (const auto& [endpoint, serve] : {std::pair(wire::kSurveyEndpoint, &serve_survey),
+                                        std::pair(wire::kPinsEndpoint, &serve_pins)}) {
+    router.add_route(
+        {.method = "POST",
+         .pattern = fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint),
+         .access = Access::read,
+         .handler = [&services, serve = serve](net::Request& request, net::Response& response) {
+           const RepositoryPointer repository = services.repositories.get_repository(request);
+           response.send(wire::kContentType, serve(services, *repository, request));
+         }});
+  }
+}
+
+}  // namespace weir::server
