@@ -17,7 +17,6 @@ constexpr size_t kMinReadStepBytes = 4 * kKibibyte;
 void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_timeout) {
   request_ = {.method = request.body ? "POST" : "GET",
               .url = remote_.nodes_.get_url(node_) + remote_.path_prefix_ + request.endpoint,
-              .headers = remote_.headers_,
               .body = request.body.value_or(ByteView()),
               .stall_timeout = stall_timeout,
               .stop_token = stop_source_.get_token(),

@@ -7,7 +7,6 @@
 #include "client/transport/proximity.h"
 #include "client/transport/retry_policy.h"
 #include "net/address.h"
-#include "util/text.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -45,9 +44,6 @@ Remote::Remote(std::string url, RemoteOptions options)
   scheme_ = parsed.scheme;
   path_prefix_ = fmt::format("{}{}{}", parsed.path, parsed.path.ends_with(".git") ? "" : ".git",
                              wire::kPathPrefix);
-  if (!parsed.user.empty() || !parsed.password.empty()) {
-    headers_.set("Authorization", "Basic " + encode_base64(parsed.user + ":" + parsed.password));
-  }
   nodes_.add_nodes({parsed.get_origin()});
   if (options_.uses_other_nodes && !options_.node_file.empty()) {
     add_nodes(read_node_file(options_.node_file, parsed.get_origin()));

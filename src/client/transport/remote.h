@@ -91,7 +91,6 @@ class Remote {
   const RemoteOptions options_;
   std::string scheme_;
   std::string path_prefix_;  // The repository's path and wire::kPathPrefix.
-  net::Headers headers_;     // The credentials in the URL, if any.
 
   net::HttpClient http_;
   NodeSet nodes_;

@@ -1,0 +1,88 @@
+#include "server/native/checkout/tree_differ.h"
+
+#include "git/tree_diff.h"
+#include "util/error.h"
+#include "wire/protocol.h"
+
+namespace weir::server {
+namespace {
+
+constexpr uint64_t kMaxVisitedDirectories = 10'000'000;
+constexpr uint64_t kMaxChangedBlobs = 50'000'000;
+
+}  // namespace
+
+ChangeTotals ChangeTotals::for_blob(const ChangedBlob& blob) {
+  if (blob.size >= wire::kLargeBlobBytes) {
+    return {.large_blob_count = 1};
+  }
+  return {.blob_count = 1, .content_bytes = blob.size};
+}
+
+ChangeTotals& ChangeTotals::operator+=(const ChangeTotals& other) {
+  blob_count += other.blob_count;
+  content_bytes += other.content_bytes;
+  large_blob_count += other.large_blob_count;
+  if (blob_count + large_blob_count > kMaxChangedBlobs) {
+    throw Error(ErrorCode::limit_exceeded, "the checkout exceeds the limit of {} changed files",
+                kMaxChangedBlobs);
+  }
+  return *this;
+}
+
+std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees, size_t depth) {
+  if (depth > git::kMaxTreeDepth || ++visited_count_ > kMaxVisitedDirectories) {
+    throw Error(ErrorCode::limit_exceeded,
+                "the checkout exceeds the limit of {} directories or of {} levels",
+                kMaxVisitedDirectories, git::kMaxTreeDepth);
+  }
+  return std::make_shared<const DirectoryDiff>(compute_diff(trees));
+}
+
+ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
+  const std::shared_ptr<const DirectoryDiff> diff = get_diff(trees, depth);
+  ChangeTotals totals;
+  for (const ChangedBlob& blob : diff->blobs) {
+    totals += ChangeTotals::for_blob(blob);
+  }
+  for (const ChangedDirectory& directory : diff->directories) {
+    totals += get_totals(directory.trees, depth + 1);
+  }
+  return totals;
+}
+
+DirectoryDiff TreeDiffer::compute_diff(const TreePair& trees) const {
+  const git::HashAlgorithm algorithm = reader_.get_algorithm();
+  DirectoryDiff diff;
+  git::diff_tree_entries(
+      algorithm, *read_tree(trees.base), *read_tree(trees.target),
+      [&](const git::TreeEntry* base, const git::TreeEntry* target) {
+        if (target == nullptr || target->is_gitlink() || (base && base->id == target->id)) {
+          return;
+        }
+        const git::ObjectId base_id =
+            base != nullptr && !base->is_gitlink() ? base->id : git::ObjectId(algorithm);
+        if (target->is_tree()) {
+          diff.directories.push_back({std::string(target->name), {base_id, target->id}});
+        } else {
+          diff.blobs.push_back(
+              {target->id, base_id, reader_.get_size(reader_.get_ordinal(target->id))});
+        }
+      });
+  return diff;
+}
+
+storage::ContentPointer TreeDiffer::read_tree(const git::ObjectId& id) const {
+  static const auto empty_content = std::make_shared<const Bytes>();
+  if (id.is_zero() || id == git::get_empty_tree_id(id.get_algorithm())) {
+    return empty_content;
+  }
+  const storage::Ordinal ordinal = reader_.get_ordinal(id);
+  if (reader_.get_type(ordinal) != git::ObjectType::tree) {
+    throw Error(ErrorCode::invalid_input, "object {} is a {}, not a tree", id,
+                git::to_string(reader_.get_type(ordinal)));
+  }
+  return reader_.read_content(ordinal);
+}
+
+}  // namespace weir::server

@@ -1,0 +1,68 @@
+// The differences between two trees, one directory at a time.
+
+#pragma once
+
+#include <atomic>
+
+#include "storage/object_reader.h"
+
+namespace weir::server {
+
+struct TreePair {
+  git::ObjectId base;  // Zero if the directory is new.
+  git::ObjectId target;
+
+  bool operator==(const TreePair&) const = default;
+};
+
+struct ChangedBlob {
+  git::ObjectId id;
+  git::ObjectId base_id;  // Zero if no blob was at the path.
+  uint64_t size = 0;
+};
+
+struct ChangedDirectory {
+  std::string name;
+  TreePair trees;
+};
+
+struct ChangeTotals {
+  uint64_t blob_count = 0;  // Of blobs below wire::kLargeBlobBytes.
+  uint64_t content_bytes = 0;
+  uint64_t large_blob_count = 0;
+
+  static ChangeTotals for_blob(const ChangedBlob& blob);
+  ChangeTotals& operator+=(const ChangeTotals& other);
+};
+
+// The entries that the target of a pair adds or changes, in tree order. It is a pure function of
+// the pair, so every node numbers its *items* alike: the blobs, then the directories.
+struct DirectoryDiff {
+  std::vector<ChangedBlob> blobs;
+  std::vector<ChangedDirectory> directories;
+
+  size_t get_item_count() const { return blobs.size() + directories.size(); }
+};
+
+// Serves one request, and bounds its work: a tree that repeats a subtree can have exponentially
+// many paths. Methods throw limit_exceeded past the bounds, and not_found or expired for an absent
+// tree. Not thread-safe.
+class TreeDiffer {
+ public:
+  // `reader` must outlive the differ.
+  explicit TreeDiffer(const storage::ObjectReader& reader) : reader_(reader) {}
+
+  // `depth` is the nesting of the directory below the start of the walk.
+  std::shared_ptr<const DirectoryDiff> get_diff(const TreePair& trees, size_t depth);
+  // Counts the changes at every level below `trees`.
+  ChangeTotals get_totals(const TreePair& trees, size_t depth);
+
+ private:
+  DirectoryDiff compute_diff(const TreePair& trees) const;
+  storage::ContentPointer read_tree(const git::ObjectId& id) const;
+
+  const storage::ObjectReader& reader_;
+  uint64_t visited_count_ = 0;
+};
+
+}  // namespace weir::server

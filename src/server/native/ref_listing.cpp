@@ -1,0 +1,64 @@
+#include "server/native/ref_listing.h"
+
+#include <algorithm>
+
+#include "replication/model/refs.h"
+
+namespace weir::server {
+namespace {
+
+// A list of 200,000 refs has about 12 MB.
+constexpr uint64_t kCacheBytes = 128 * kMebibyte;
+constexpr size_t kShardCount = 2;
+
+// Sorts `prefixes` and drops those that extend another, so that their refs are disjoint and sorted.
+void normalize_prefixes(std::vector<std::string>& prefixes) {
+  if (prefixes.empty()) {
+    prefixes.emplace_back();
+  }
+  std::ranges::sort(prefixes);
+  std::vector<std::string> shortest;
+  for (std::string& prefix : prefixes) {
+    if (shortest.empty() || !prefix.starts_with(shortest.back())) {
+      shortest.push_back(std::move(prefix));
+    }
+  }
+  prefixes = std::move(shortest);
+}
+
+}  // namespace
+
+RefListing::RefListing(std::chrono::seconds retention)
+    : retention_(retention), lists_(kCacheBytes, kShardCount) {}
+
+std::shared_ptr<const Bytes> RefListing::get_list(const RefSnapshot& refs,
+                                                  wire::RefsRequest request) {
+  wire::RefList list{.algorithm = refs.record.hash_algorithm,
+                     .version = refs.record.refs_version + 1,
+                     .retention = retention_,
+                     .head_target = replication::get_head_branch(*refs.state, refs.record)};
+  if (request.known_version == list.version) {
+    return std::make_shared<const Bytes>(list.encode());
+  }
+
+  normalize_prefixes(request.prefixes);
+  request.known_version = list.version;
+  const Bytes key = fmt::format("{} {}", refs.record.id, request.encode());
+  return encodings_.run(key, [&] {
+    if (auto cached = lists_.find(key)) {
+      return cached;
+    }
+    for (const std::string& prefix : request.prefixes) {
+      replication::visit_refs(
+          *refs.state, refs.record.id, prefix,
+          [&](std::string_view name, const replication::Ref& ref) {
+            list.refs.push_back({std::string(name), ref.value, ref.peeled_value});
+          });
+    }
+    auto encoded = std::make_shared<const Bytes>(list.encode());
+    lists_.insert(key, encoded, 2 * key.size() + encoded->size());
+    return encoded;
+  });
+}
+
+}  // namespace weir::server

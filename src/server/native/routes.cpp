@@ -1,0 +1,186 @@
+// A handler waits for read barriers before it asks for admission, so a node without a quorum still
+// has free slots for the objects that it holds.
+
+#include "server/native/routes.h"
+
+#include <algorithm>
+
+#include "graph/object_selection.h"
+#include "server/native/checkout/checkout_planner.h"
+#include "server/native/checkout/slice_key.h"
+#include "server/native/history_plan.h"
+#include "server/native/record_encoder.h"
+#include "server/native/ref_listing.h"
+#include "storage/pack/pack_assembler.h"
+#include "util/text.h"
+#include "wire/protocol.h"
+#include "wire/records.h"
+
+namespace weir::server {
+namespace {
+
+// A request for more objects than this is a bulk transfer.
+constexpr size_t kMaxSmallObjectCount = 16;
+// A response to a request by id ends with the record that takes it past this size.
+constexpr uint64_t kObjectsResponseTargetBytes = 8 * kMebibyte;
+
+void check_algorithm(const Repository& repository, git::HashAlgorithm algorithm) {
+  if (algorithm != repository.get_algorithm()) {
+    throw Error(ErrorCode::invalid_input, "the request has {} ids, but repository {} uses {}",
+                git::to_string(algorithm), repository.get_name(),
+                git::to_string(repository.get_algorithm()));
+  }
+}
+
+Bytes read_slice_key(const net::Request& request) {
+  const std::string& hex = request.get_parameter("key");
+  std::optional<Bytes> key = decode_hex(hex);
+  if (!key || key->size() > wire::kMaxSliceKeyBytes) {
+    throw Error(ErrorCode::invalid_input, "slice key {} is not hex of at most {} bytes",
+                quote_text(hex), wire::kMaxSliceKeyBytes);
+  }
+  return std::move(*key);
+}
+
+class NativeService {
+ public:
+  explicit NativeService(Services& services)
+      : services_(services),
+        ref_listing_(
+            std::chrono::duration_cast<std::chrono::seconds>(services.config.replica.retention)) {}
+
+  void serve_refs(Repository& repository, net::Request& request, net::Response& response) {
+    auto query = wire::RefsRequest::decode(request.read_body(wire::kMaxRequestBytes));
+    const RefSnapshot refs = repository.read_refs();
+    const auto ticket = services_.admission.admit(CostClass::small);
+    response.send(wire::kContentType, *ref_listing_.get_list(refs, std::move(query)));
+  }
+
+  void serve_nodes(Repository&, net::Request&, net::Response& response) {
+    wire::NodeList list;
+    for (const replication::Member& member : services_.replica.get_membership().members) {
+      if (member.phase == replication::MemberPhase::active) {
+        list.urls.push_back(member.url);
+      }
+    }
+    response.send(wire::kContentType, list.encode());
+  }
+
+  void serve_history_plan(Repository& repository, net::Request& request, net::Response& response) {
+    const auto query = wire::HistoryRequest::decode(request.read_body(wire::kMaxRequestBytes));
+    check_algorithm(repository, query.algorithm);
+    graph::SelectionRequest selection;
+    if (!query.filter.empty()) {
+      selection.filter = git::ObjectFilter::parse(query.filter);
+    }
+    const storage::ObjectReader reader = repository.open_reader(query.wants);
+    for (const git::ObjectId& id : query.wants) {
+      selection.wants.push_back(reader.get_ordinal(id));
+    }
+    for (const git::ObjectId& id : query.haves) {
+      if (const std::optional<storage::Ordinal> ordinal = reader.find(id)) {
+        selection.haves.push_back(*ordinal);
+      }
+    }
+    const auto ticket =
+        services_.admission.admit(selection.haves.empty() ? CostClass::bulk : CostClass::small);
+    const storage::ObjectSet objects =
+        graph::select_objects(reader, repository.get_history(), selection);
+    response.send(wire::kContentType, plan_history(reader, objects).encode());
+  }
+
+  void serve_history_slice(Repository& repository, net::Request& request, net::Response& response) {
+    const std::vector<storage::HistoryRun> runs = decode_history_key(read_slice_key(request));
+    storage::ObjectReader reader = repository.get_objects().open_reader();
+    if (!std::ranges::all_of(runs, [&](const storage::HistoryRun& run) {
+          return reader.find_segment(run.segment_id) != nullptr;
+        })) {
+      reader = repository.read_snapshot().objects;
+    }
+    const storage::PackAssembler assembler(reader, runs);
+    const auto ticket = services_.admission.admit(CostClass::bulk);
+    assembler.write_entries(response.start_stream(wire::kContentType));
+  }
+
+  void serve_checkout_plan(Repository& repository, net::Request& request, net::Response& response) {
+    const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
+    check_algorithm(repository, query.target_tree.get_algorithm());
+    const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
+    const storage::ObjectReader reader = repository.open_reader(trees);
+    const auto ticket = services_.admission.admit(CostClass::bulk);
+    TreeDiffer differ(reader);
+    response.send(wire::kContentType, plan_checkout(differ, query).encode());
+  }
+
+  void serve_checkout_slice(Repository& repository, net::Request& request,
+                            net::Response& response) {
+    const SliceKey key = SliceKey::decode(repository.get_algorithm(), read_slice_key(request));
+    const storage::ObjectReader reader = repository.open_reader(key.list_trees());
+    const auto ticket = services_.admission.admit(CostClass::bulk);
+    TreeDiffer differ(reader);
+    const std::vector<ChangedBlob> blobs = key.list_blobs(differ);
+    Sink& body = response.start_stream(wire::kContentType);
+    body.write(wire::encode_records_header(repository.get_algorithm()));
+    for (const ChangedBlob& blob : blobs) {
+      body.write(encode_record(reader, blob.id));
+    }
+  }
+
+  void serve_objects(Repository& repository, net::Request& request, net::Response& response) {
+    const auto query = wire::ObjectsRequest::decode(request.read_body(wire::kMaxRequestBytes));
+    check_algorithm(repository, query.algorithm);
+    std::vector<git::ObjectId> ids(query.objects.size());
+    std::ranges::transform(query.objects, ids.begin(), &wire::WantedObject::id);
+    const storage::ObjectReader reader = repository.open_reader(ids);
+    const auto ticket = services_.admission.admit(
+        ids.size() <= kMaxSmallObjectCount ? CostClass::small : CostClass::bulk);
+    Bytes message = wire::encode_records_header(query.algorithm);
+    for (const wire::WantedObject& object : query.objects) {
+      if (message.size() >= kObjectsResponseTargetBytes) {
+        break;
+      }
+      message += encode_record(reader, object.id);
+    }
+    response.send(wire::kContentType, message);
+  }
+
+  void serve_blob(Repository& repository, net::Request& request, net::Response& response) {
+    const auto id =
+        git::ObjectId::parse_hex(repository.get_algorithm(), request.get_parameter("id"));
+    const storage::ObjectReader reader = repository.open_reader({&id, 1});
+    const storage::Ordinal ordinal = reader.get_ordinal(id);
+    const auto ticket = services_.admission.admit(CostClass::bulk);
+    storage::write_zlib_stream(reader, ordinal, response.start_stream(wire::kContentType));
+  }
+
+ private:
+  Services& services_;
+  RefListing ref_listing_;
+};
+
+}  // namespace
+
+void register_native_routes(Router& router, Services& services) {
+  const auto service = std::make_shared<NativeService>(services);
+  const auto add = [&](const char* method, std::string_view endpoint, std::string_view suffix,
+                       auto serve) {
+    router.add_route(
+        {.method = method,
+         .pattern = fmt::format("/{{repository}}.git{}{}{}", wire::kPathPrefix, endpoint, suffix),
+         .access = Access::read,
+         .handler = [&services, service, serve](net::Request& request, net::Response& response) {
+           std::invoke(serve, *service, *services.repositories.get_repository(request), request,
+                       response);
+         }});
+  };
+  add("POST", wire::kRefsEndpoint, "", &NativeService::serve_refs);
+  add("GET", wire::kNodesEndpoint, "", &NativeService::serve_nodes);
+  add("POST", wire::kHistoryPlanEndpoint, "", &NativeService::serve_history_plan);
+  add("GET", wire::kHistorySliceEndpoint, "/{key}", &NativeService::serve_history_slice);
+  add("POST", wire::kCheckoutPlanEndpoint, "", &NativeService::serve_checkout_plan);
+  add("GET", wire::kCheckoutSliceEndpoint, "/{key}", &NativeService::serve_checkout_slice);
+  add("POST", wire::kObjectsEndpoint, "", &NativeService::serve_objects);
+  add("GET", wire::kBlobEndpoint, "/{id}", &NativeService::serve_blob);
+}
+
+}  // namespace weir::server

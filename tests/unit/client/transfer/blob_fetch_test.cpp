@@ -1,0 +1,215 @@
+#include "client/fetch/blob_fetch.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "client/store/pack_writer.h"
+#include "client/transfer/fake_node.h"
+#include "git/delta.h"
+#include "support/error_matchers.h"
+
+namespace weir::client {
+namespace {
+
+constexpr git::HashAlgorithm kAlgorithm = git::HashAlgorithm::sha256;
+
+git::ObjectId hash_blob(ByteView content) {
+  return git::hash_object(kAlgorithm, git::ObjectType::blob, content);
+}
+
+Bytes make_text(int seed) {
+  Bytes text;
+  for (int line = 0; line < 200; ++line) {
+    text += fmt::format("line {} of file {}\n", line * 7919 % 1000, seed);
+  }
+  return text;
+}
+
+class RecordingConsumer final : public BlobConsumer {
+ public:
+  void consume(size_t index, ByteView content) override {
+    const std::scoped_lock lock(mutex_);
+    EXPECT_TRUE(contents.emplace(index, content).second) << "index " << index << " repeats";
+  }
+
+  std::unique_ptr<BlobStream> open_stream(size_t index, uint64_t) override {
+    return std::make_unique<Stream>(*this, index);
+  }
+
+  std::map<size_t, Bytes> contents;
+
+ private:
+  struct Stream final : BlobStream {
+    Stream(RecordingConsumer& consumer, size_t index) : consumer(consumer), index(index) {}
+    void write(ByteView data) override { content.append(data); }
+    void commit() override { consumer.consume(index, content); }
+
+    RecordingConsumer& consumer;
+    size_t index;
+    Bytes content;
+  };
+
+  std::mutex mutex_;
+};
+
+class BlobFetchTest : public testing::Test {
+ protected:
+  git::ObjectId add_remote_blob(const Bytes& content) {
+    return remote_blobs_.emplace(hash_blob(content), content).first->first;
+  }
+
+  git::ObjectId add_shared_blob(const Bytes& content) {
+    PackWriter writer(store_);
+    writer.append_object(hash_blob(content), git::ObjectType::blob, content);
+    writer.commit();
+    return add_remote_blob(content);
+  }
+
+  Bytes encode_record(const wire::WantedObject& object, bool is_damaged) const {
+    wire::Record record{.id = object.id};
+    Bytes entry;
+    const auto blob = remote_blobs_.find(object.id);
+    if (blob == remote_blobs_.end()) {
+      record.kind =
+          object.id == expired_id_ ? wire::RecordKind::expired : wire::RecordKind::unknown;
+    } else if (blob->second.size() >= wire::kLargeBlobBytes) {
+      record = {.kind = wire::RecordKind::large_blob, .id = object.id, .size = blob->second.size()};
+    } else if (const Bytes content = blob->second + (is_damaged ? "!" : ""); object.base_id) {
+      git::append_ref_delta_entry(
+          entry, *object.base_id,
+          git::encode_delta(remote_blobs_.at(*object.base_id), content, content.size()).value());
+    } else {
+      git::append_object_entry(entry, git::ObjectType::blob, content);
+    }
+    record.entry = entry;
+    Bytes encoded;
+    wire::append_record(encoded, record);
+    return encoded;
+  }
+
+  // Answers at most 50 objects at a time. A damaged node sends well-formed but wrong content.
+  FakeNode::Answer make_answer(bool is_damaged = false) const {
+    return [=, this](std::string_view endpoint, ByteView body, net::Response&) {
+      Bytes message;
+      if (endpoint.starts_with(wire::kBlobEndpoint)) {
+        Bytes content = remote_blobs_.at(
+            git::ObjectId::parse_hex(kAlgorithm, endpoint.substr(endpoint.find('/') + 1)));
+        content.back() ^= is_damaged ? 1 : 0;
+        git::append_deflated(message, content);
+        return message;
+      }
+      if (endpoint != wire::kObjectsEndpoint) {
+        throw Error(ErrorCode::not_found, "the tree is unknown");
+      }
+      message = wire::encode_records_header(kAlgorithm);
+      const auto objects = wire::ObjectsRequest::decode(body).objects;
+      for (size_t index = 0; index < std::min<size_t>(objects.size(), 50); ++index) {
+        message += encode_record(objects[index], is_damaged);
+      }
+      return message;
+    };
+  }
+
+  BlobFetchResult fetch(const FakeNode& node, const BlobRequest& request) {
+    Remote remote(node.get_url(), make_direct_options());
+    remote.discover_nodes();
+    consumer_.contents.clear();
+    return fetch_blobs(remote, store_, request, consumer_, progress_);
+  }
+
+  void expect_delivered_and_stored(const BlobRequest& request) {
+    const ObjectStore reopened(store_.get_directory(), kAlgorithm);
+    ASSERT_EQ(consumer_.contents.size(), request.blobs.size());
+    for (const auto& [index, content] : consumer_.contents) {
+      EXPECT_EQ(hash_blob(content), request.blobs[index].id);
+      EXPECT_TRUE(reopened.read(request.blobs[index].id, git::ObjectType::blob) == content);
+    }
+  }
+
+  TemporaryDirectory directory_;
+  ObjectStore store_{directory_.get_path() / "objects", kAlgorithm};
+  std::map<git::ObjectId, Bytes> remote_blobs_;
+  const git::ObjectId expired_id_ = hash_blob("expired");
+  RecordingConsumer consumer_;
+  TransferProgress progress_;
+};
+
+TEST_F(BlobFetchTest, BlobsArriveByIdWhenTheClusterCannotPlanTheCheckout) {
+  BlobRequest request{.checkout = wire::CheckoutRequest{.target_tree = hash_blob("local tree")}};
+  request.blobs.push_back({add_remote_blob("")});
+  for (int seed = 0; seed < 1000; ++seed) {
+    request.blobs.push_back({add_remote_blob(make_text(seed))});
+  }
+  EXPECT_EQ(fetch(FakeNode(make_answer()), request).blob_count, 1001);
+  expect_delivered_and_stored(request);
+}
+
+TEST_F(BlobFetchTest, AMissingBlobDoesNotFailTheOthersAndARepeatArrivesOnce) {
+  const git::ObjectId present = add_remote_blob("present");
+  const git::ObjectId unknown = hash_blob("unknown");
+  const BlobFetchResult result =
+      fetch(FakeNode(make_answer()), {{{expired_id_}, {present}, {unknown}, {present}}});
+  EXPECT_EQ(consumer_.contents, (std::map<size_t, Bytes>{{1, "present"}}));
+  ASSERT_EQ(result.missing.size(), 2);
+  EXPECT_THAT(
+      [&] { throw_if_missing(result.missing); },
+      ThrowsError(ErrorCode::expired, fmt::format("object {} has expired; object {} is unknown",
+                                                  expired_id_, unknown)));
+}
+
+TEST_F(BlobFetchTest, DeltasAreStoredSelfContainedOverSeveralGenerations) {
+  const FakeNode node(make_answer());
+  Bytes content = make_text(1);
+  git::ObjectId base = add_shared_blob(content);
+  for (int generation = 0; generation < 3; ++generation) {
+    content += "edit\n";
+    const BlobRequest request{
+        {{add_remote_blob(content), base}, {add_remote_blob(content + "sibling\n"), base}}};
+    const std::vector<const Pack*> old_packs = store_.get_packs();
+    EXPECT_EQ(fetch(node, request).delta_count, 2);
+    for (const Pack* pack : old_packs) {
+      remove_pack_files(pack->get_path());
+    }
+    store_.refresh();
+    expect_delivered_and_stored(request);
+    base = request.blobs.front().id;
+  }
+}
+
+TEST_F(BlobFetchTest, ABlobWhoseBaseIsDamagedLocallyIsFetchedWhole) {
+  const git::ObjectId base = add_remote_blob(make_text(1));
+  PackWriter writer(store_);
+  writer.append_object(base, git::ObjectType::blob, make_text(2));
+  writer.commit();
+  const BlobRequest request{{{add_remote_blob(make_text(1) + "edit\n"), base}}};
+  EXPECT_EQ(fetch(FakeNode(make_answer()), request).delta_count, 0);
+  expect_delivered_and_stored(request);
+}
+
+TEST_F(BlobFetchTest, WrongContentIsReplacedFromAnotherNode) {
+  const FakeNode healthy(make_answer());
+  const FakeNode damaged(make_answer(true), {healthy.get_origin()});
+  for (const char fill : {'a', 'b', 'c', 'd'}) {
+    const BlobRequest large{{{add_remote_blob(Bytes(wire::kLargeBlobBytes + 1, fill))}}};
+    fetch(damaged, large);
+    expect_delivered_and_stored(large);
+  }
+  const BlobRequest small{{{add_remote_blob(make_text(1))}}};
+  fetch(damaged, small);
+  expect_delivered_and_stored(small);
+}
+
+TEST_F(BlobFetchTest, WrongContentFromEveryNodeFailsAndStoresNothing) {
+  const FakeNode damaged(make_answer(true));
+  for (const Bytes& content : {make_text(1), Bytes(wire::kLargeBlobBytes, 'x')}) {
+    const BlobRequest request{{{add_remote_blob(content)}}};
+    EXPECT_THAT([&] { fetch(damaged, request); },
+                ThrowsError(ErrorCode::corruption, "do not match"));
+    EXPECT_TRUE(consumer_.contents.empty());
+    EXPECT_TRUE(store_.get_packs().empty());
+  }
+}
+
+}  // namespace
+}  // namespace weir::client

@@ -1,0 +1,120 @@
+#include "client/transport/remote.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "client/transfer/fake_node.h"
+#include "client/transport/retry_policy.h"
+#include "support/error_matchers.h"
+
+namespace weir::client {
+namespace {
+
+Bytes answer_refs(std::string_view, ByteView, net::Response&) {
+  return wire::RefList{.version = 42}.encode();
+}
+
+FakeNode::Answer make_failing_answer(ErrorCode code) {
+  return [code](auto&&...) -> Bytes { throw Error(code, "refused by the test"); };
+}
+
+uint64_t read_version_after_discovery(Remote& remote) {
+  remote.discover_nodes();
+  return remote.list_refs({}).version;
+}
+
+TEST(RemoteTest, TransientErrorsFailOverToAnotherNode) {
+  for (const ErrorCode code : {ErrorCode::overloaded, ErrorCode::unavailable, ErrorCode::io_failure,
+                               ErrorCode::corruption, ErrorCode::internal}) {
+    const FakeNode healthy(answer_refs);
+    const FakeNode failing(make_failing_answer(code), {healthy.get_origin()});
+    Remote remote(failing.get_url(), make_direct_options());
+    EXPECT_EQ(read_version_after_discovery(remote), 42) << to_string(code);
+    EXPECT_EQ(healthy.get_request_count(), 1);
+  }
+}
+
+TEST(RemoteTest, FinalErrorsAreNotRetried) {
+  for (const ErrorCode code :
+       {ErrorCode::not_found, ErrorCode::invalid_input, ErrorCode::permission_denied}) {
+    const FakeNode node(make_failing_answer(code));
+    Remote remote(node.get_url(), make_direct_options());
+    EXPECT_THAT([&] { remote.list_refs({}); }, ThrowsError(code, "refused by the test"));
+    EXPECT_EQ(node.get_request_count(), 1);
+  }
+}
+
+TEST(RemoteTest, WrongBytesAreFetchedFromAnotherNode) {
+  const FakeNode healthy(answer_refs);
+  const FakeNode damaged([](auto&&...) { return Bytes("damaged"); }, {healthy.get_origin()});
+  Remote remote(damaged.get_url(), make_direct_options());
+  EXPECT_EQ(read_version_after_discovery(remote), 42);
+}
+
+TEST(RemoteTest, ABusyNodeIsRetriedUntilItAnswers) {
+  std::atomic<int> refusal_count = 0;
+  const FakeNode node([&](auto&&... arguments) {
+    if (refusal_count++ < 4) {
+      throw Error(ErrorCode::unavailable, "no quorum");
+    }
+    return answer_refs(arguments...);
+  });
+  Remote remote(node.get_url(), make_direct_options());
+  EXPECT_EQ(remote.list_refs({}).version, 42);
+  EXPECT_EQ(remote.get_statistics().retry_count, 4);
+}
+
+TEST(RemoteTest, ASilentNodeIsHedged) {
+  const FakeNode healthy(answer_refs);
+  const FakeNode silent(
+      [](std::string_view, ByteView, net::Response& response) {
+        while (response.is_client_connected()) {
+          std::this_thread::sleep_for(Milliseconds(10));
+        }
+        return Bytes();
+      },
+      {healthy.get_origin()});
+  Remote remote(silent.get_url(), make_direct_options());
+  EXPECT_EQ(read_version_after_discovery(remote), 42);
+  EXPECT_EQ(remote.get_statistics().retry_count, 0);
+  EXPECT_EQ(healthy.get_request_count(), 1);
+}
+
+TEST(RemoteTest, RememberedNodesOutliveTheNodeInTheUrl) {
+  const TemporaryDirectory directory;
+  RemoteOptions options = make_direct_options();
+  options.node_file = directory.get_path() / "weir" / "nodes";
+  const FakeNode survivor(answer_refs);
+  std::optional<FakeNode> first(std::in_place, answer_refs, std::vector{survivor.get_origin()});
+  const std::string url = first->get_url();
+  Remote(url, options).list_refs({});
+  first.reset();
+
+  EXPECT_EQ(Remote(url, options).list_refs({}).version, 42);
+  EXPECT_THAT([&] { Remote(url, make_direct_options()).list_refs({}); },
+              ThrowsError(ErrorCode::unavailable, "no node is reachable"));
+}
+
+TEST(RemoteTest, AUrlWithoutARepositoryIsRefused) {
+  EXPECT_THAT([] { Remote("http://127.0.0.1:1"); },
+              ThrowsError(ErrorCode::invalid_input, "names no repository"));
+}
+
+TEST(RetryPolicyTest, TheDelayIsAtLeastRetryAfter) {
+  RetryPolicy policy(std::chrono::minutes(1));
+  policy.record_failure(
+      0, Error(ErrorCode::overloaded, "busy").with_retry_after(std::chrono::seconds(7)), true);
+  EXPECT_GE(policy.finish_round(), std::chrono::seconds(7));
+  EXPECT_TRUE(policy.get_failed_nodes().empty());
+}
+
+TEST(RetryPolicyTest, AtTheTimeoutANodesAnswerIsPreferredToAConnectionFailure) {
+  RetryPolicy policy(Milliseconds(0));
+  policy.record_failure(0, Error(ErrorCode::unavailable, "no quorum"), true);
+  policy.record_failure(1, Error(ErrorCode::unavailable, "connection refused"), false);
+  EXPECT_THAT([&] { policy.finish_round(); }, ThrowsError(ErrorCode::unavailable, "no quorum"));
+}
+
+}  // namespace
+}  // namespace weir::client
