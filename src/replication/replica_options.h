@@ -41,4 +41,8 @@ struct ReplicaOptions {
   uint64_t retained_entry_count = 5'000;
 };
 
+inline Path get_state_directory(const ReplicaOptions& options) {
+  return options.data_directory / "state";
+}
+
 }  // namespace weir::replication

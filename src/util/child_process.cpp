@@ -15,8 +15,6 @@
 namespace weir {
 namespace {
 
-constexpr int kSignalExitBase = 128;
-
 std::vector<char*> make_pointers(const std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   pointers.reserve(strings.size() + 1);
@@ -98,7 +96,9 @@ File create_memory_file() {
 
 ChildProcess::ChildProcess(const ProcessOptions& options) {
   std::vector<char*> arguments = make_pointers(options.arguments);
-  std::vector<char*> environment = make_environment(options.added_environment);
+  std::vector<char*> environment = options.is_environment_inherited
+                                       ? make_environment(options.added_environment)
+                                       : make_pointers(options.added_environment);
   arguments.push_back(nullptr);
   environment.push_back(nullptr);
   pid_ = spawn(options, arguments.data(), environment.data());

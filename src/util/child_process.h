@@ -10,7 +10,8 @@ struct ProcessOptions {
   // A program name without a slash is searched for in PATH. No shell is involved.
   std::vector<std::string> arguments;
   std::vector<std::string> added_environment;  // "NAME=VALUE"; these override inherited values.
-  Path directory;                              // Empty keeps the current directory.
+  bool is_environment_inherited = true;
+  Path directory;  // Empty keeps the current directory.
   // A negative descriptor keeps the parent's stream.
   int input_descriptor = -1;
   int output_descriptor = -1;
@@ -20,8 +21,10 @@ struct ProcessOptions {
   int parent_death_signal = 0;
 };
 
+inline constexpr int kSignalExitBase = 128;
+
 struct ProcessExit {
-  int code = 0;  // 128 plus the signal number if a signal ended the process.
+  int code = 0;  // kSignalExitBase plus the signal number if a signal ended the process.
   // User and system time, with that of the descendants that the process waited for.
   double cpu_seconds = 0;
 };

@@ -6,20 +6,40 @@ namespace {
 constexpr Table<LogPosition> kLogPosition{TableId::log_position};
 constexpr Table<uint64_t> kLastId{TableId::last_id};
 
-}  // namespace
-
-void State::erase_prefix(ByteView prefix) {
+// Erases keys from `first_key` on, for as long as they satisfy `is_in_range`.
+void erase_while(OrderedMap& map, ByteView first_key,
+                 absl::FunctionRef<bool(ByteView)> is_in_range) {
   std::vector<Bytes> keys;
-  map_.scan(prefix, [&](ByteView key, ByteView /*value*/) {
-    if (!key.starts_with(prefix)) {
+  map.scan(first_key, [&](ByteView key, ByteView /*value*/) {
+    if (!is_in_range(key)) {
       return false;
     }
     keys.emplace_back(key);
     return true;
   });
   for (const Bytes& key : keys) {
-    map_.erase(key);
+    map.erase(key);
   }
+}
+
+}  // namespace
+
+size_t State::count_prefix(ByteView prefix) const {
+  size_t count = 0;
+  map_.scan(prefix, [&](ByteView key, ByteView /*value*/) {
+    const bool is_match = key.starts_with(prefix);
+    count += is_match ? 1 : 0;
+    return is_match;
+  });
+  return count;
+}
+
+void State::erase_prefix(ByteView prefix) {
+  erase_while(map_, prefix, [&](ByteView key) { return key.starts_with(prefix); });
+}
+
+void State::erase_range(ByteView first_key, ByteView end_key) {
+  erase_while(map_, first_key, [&](ByteView key) { return key < end_key; });
 }
 
 uint64_t State::allocate_id() {

@@ -78,7 +78,10 @@ class State {
     map_.erase(key.bytes);
   }
 
+  size_t count_prefix(ByteView prefix) const;
   void erase_prefix(ByteView prefix);
+  // Erases the keys from `first_key` up to, but excluding, `end_key`.
+  void erase_range(ByteView first_key, ByteView end_key);
 
   // Returns a number greater than every number that it returned before. The first is 1.
   uint64_t allocate_id();

@@ -16,7 +16,6 @@ enum class TableId : uint8_t {
   last_id = 2,
   request_outcomes = 3,
   request_parts = 4,
-  request_expiry = 5,
   repository_names = 6,
   repositories = 7,
   refs = 8,

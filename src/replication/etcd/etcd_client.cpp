@@ -1,0 +1,204 @@
+#include "replication/etcd/etcd_client.h"
+
+#include "replication/etcd/gateway.h"
+#include "replication/etcd/protobuf.h"
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+// The head and the origin are adjacent, so that one range read returns both.
+constexpr std::string_view kEntryKey = "weir/entry";
+constexpr std::string_view kHeadKey = "weir/head";
+constexpr std::string_view kOriginKey = "weir/origin";
+constexpr std::string_view kEndKey = "weir/~";
+
+constexpr uint64_t kEmptyStoreRevision = 1;
+constexpr std::chrono::seconds kControlTimeout{2};
+
+Json make_put(std::string_view key, ByteView value) {
+  return {{"key", encode_base64(key)}, {"value", encode_base64(value)}};
+}
+
+Json make_member_request(uint64_t member_id) {
+  return {{"ID", std::to_string(member_id)}};
+}
+
+std::vector<EtcdMember> parse_members(const Json& response) {
+  std::vector<EtcdMember> members;
+  for (const Json& member : get_field(response, "members")) {
+    for (const Json& peer_url : get_field(member, "peerURLs")) {
+      members.push_back({.id = get_integer_field(member, "ID"),
+                         .peer_url = peer_url.get<std::string>(),
+                         .is_learner = get_field(member, "isLearner") == true});
+    }
+  }
+  return members;
+}
+
+// Returns the entries in one message of a watch, and advances `next_revision` past them.
+std::vector<Bytes> parse_watch_result(const Json& result, uint64_t& next_revision) {
+  if (get_integer_field(result, "compact_revision") != 0) {
+    throw Error(ErrorCode::expired, "etcd revision {} has been compacted", next_revision);
+  }
+  if (get_field(result, "canceled") == true) {
+    throw Error(ErrorCode::unavailable, "etcd has canceled the watch of the log");
+  }
+  std::vector<Bytes> entries;
+  for (const Json& event : get_field(result, "events")) {
+    const Json& pair = get_field(event, "kv");
+    const uint64_t revision = get_integer_field(pair, "mod_revision");
+    if (revision != next_revision++) {
+      throw Error(ErrorCode::corruption, "the log has a gap: expected etcd revision {} but got {}",
+                  next_revision - 1, revision);
+    }
+    entries.push_back(get_bytes_field(pair, "value"));
+  }
+  return entries;
+}
+
+}  // namespace
+
+// The log holds the entries after `origin`, up to `head`.
+struct EtcdClient::Bounds {
+  LogPosition origin;
+  uint64_t origin_revision = kEmptyStoreRevision;
+  LogPosition head;
+
+  uint64_t to_revision(Sequence sequence) const {
+    return origin_revision + (sequence - origin.sequence);
+  }
+};
+
+std::string get_etcd_client_url(const ReplicaOptions& options) {
+  return fmt::format("{}://127.0.0.1:{}", options.tls.has_certificate() ? "https" : "http",
+                     options.etcd.client_port);
+}
+
+ByteView extract_log_entry(ByteView raft_entry_data) {
+  // InternalRaftRequest.txn, TxnRequest.success, RequestOp.request_put, PutRequest.key and value.
+  const ProtobufMessage put =
+      ProtobufMessage(raft_entry_data).get_message(6).get_message(2).get_message(2);
+  return put.get_bytes(1) == kEntryKey ? put.get_bytes(2) : ByteView();
+}
+
+EtcdClient::EtcdClient(const ReplicaOptions& options)
+    : url_(get_etcd_client_url(options) + "/v3/"), http_({.tls = options.tls}) {}
+
+void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
+  const Bytes head = wrap_in_envelope(serialize(compute_checksum(entry)));
+  const Json operations = Json::array(
+      {{{"request_put", make_put(kEntryKey, entry)}}, {{"request_put", make_put(kHeadKey, head)}}});
+  call_gateway(http_, url_ + "kv/txn", {{"success", operations}}, deadline, stop_token);
+}
+
+EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_token& stop_token) {
+  const Json response =
+      call_gateway(http_, url_ + "kv/range",
+                   {{"key", encode_base64(kHeadKey)}, {"range_end", encode_base64(kEndKey)}},
+                   deadline, stop_token);
+  Bounds bounds;
+  std::optional<uint64_t> head_checksum;
+  for (const Json& pair : get_field(response, "kvs")) {
+    const Bytes value = get_bytes_field(pair, "value");
+    const ByteView payload = unwrap_envelope(value, "log head");
+    if (get_bytes_field(pair, "key") == kOriginKey) {
+      bounds.origin = deserialize<LogPosition>(payload);
+      bounds.origin_revision = get_integer_field(pair, "mod_revision");
+    } else {
+      head_checksum = deserialize<uint64_t>(payload);
+    }
+  }
+  // Every revision after the origin is an entry, so the store's revision is that of the head.
+  const uint64_t revision = get_integer_field(get_field(response, "header"), "revision");
+  bounds.head = {bounds.origin.sequence + (revision - bounds.origin_revision),
+                 head_checksum.value_or(bounds.origin.entry_checksum)};
+  return bounds;
+}
+
+LogPosition EtcdClient::read_head(Deadline deadline, const std::stop_token& stop_token) {
+  return read_bounds(deadline, stop_token).head;
+}
+
+void EtcdClient::follow(const LogPosition& position, EntryVisitor visitor,
+                        const std::stop_token& stop_token) {
+  const Bounds bounds = read_bounds(get_deadline_after(kControlTimeout), stop_token);
+  if (position.sequence < bounds.origin.sequence) {
+    throw Error(ErrorCode::expired, "the log begins after entry {}", bounds.origin.sequence);
+  }
+  check_not_diverged(position, bounds.head);
+
+  // The watch begins with the entry at `position`, to prove that this is the same log. One watch is
+  // served by one etcd process, whose history cannot change afterwards.
+  bool is_verified = position.sequence == bounds.origin.sequence;
+  if (is_verified) {
+    check_not_diverged(position, bounds.origin);
+  }
+  uint64_t next_revision = bounds.to_revision(position.sequence) + (is_verified ? 1 : 0);
+  const Json watch = {{"key", encode_base64(kEntryKey)},
+                      {"start_revision", std::to_string(next_revision)}};
+  const auto visit_result = [&](const Json& result) {
+    const std::vector<Bytes> received = parse_watch_result(result, next_revision);
+    std::span<const Bytes> entries = received;
+    if (!is_verified && !entries.empty()) {
+      unwrap_envelope(entries.front(), "log entry");
+      check_not_diverged(position, {position.sequence, compute_checksum(entries.front())});
+      entries = entries.subspan(1);
+      is_verified = true;
+    }
+    if (!entries.empty()) {
+      visitor(entries);
+    }
+  };
+  stream_from_gateway(http_, url_ + "watch", {{"create_request", watch}}, visit_result, stop_token);
+}
+
+void EtcdClient::trim(Sequence sequence, const std::stop_token& stop_token) {
+  const Deadline deadline = get_deadline_after(kControlTimeout);
+  const Bounds bounds = read_bounds(deadline, stop_token);
+  if (sequence > bounds.origin.sequence) {
+    call_gateway(http_, url_ + "kv/compaction",
+                 {{"revision", std::to_string(bounds.to_revision(sequence))}}, deadline,
+                 stop_token);
+  }
+}
+
+void EtcdClient::set_origin(const LogPosition& position) {
+  call_gateway(http_, url_ + "kv/put", make_put(kOriginKey, wrap_in_envelope(serialize(position))),
+               get_deadline_after(kControlTimeout));
+}
+
+bool EtcdClient::is_leader(const std::stop_token& stop_token) {
+  const Json status = call_gateway(http_, url_ + "maintenance/status", Json::object(),
+                                   get_deadline_after(kControlTimeout), stop_token);
+  return get_integer_field(status, "leader") ==
+         get_integer_field(get_field(status, "header"), "member_id");
+}
+
+void EtcdClient::transfer_leadership(uint64_t member_id) {
+  call_gateway(http_, url_ + "maintenance/transfer-leadership",
+               {{"targetID", std::to_string(member_id)}}, get_deadline_after(kControlTimeout));
+}
+
+std::vector<EtcdMember> EtcdClient::list_members() {
+  return parse_members(call_gateway(http_, url_ + "cluster/member/list", Json::object(),
+                                    get_deadline_after(kControlTimeout)));
+}
+
+std::vector<EtcdMember> EtcdClient::add_learner(const std::string& peer_url) {
+  return parse_members(call_gateway(http_, url_ + "cluster/member/add",
+                                    {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}},
+                                    get_deadline_after(kControlTimeout)));
+}
+
+void EtcdClient::promote_member(uint64_t member_id) {
+  call_gateway(http_, url_ + "cluster/member/promote", make_member_request(member_id),
+               get_deadline_after(kControlTimeout));
+}
+
+void EtcdClient::remove_member(uint64_t member_id) {
+  call_gateway(http_, url_ + "cluster/member/remove", make_member_request(member_id),
+               get_deadline_after(kControlTimeout));
+}
+
+}  // namespace weir::replication

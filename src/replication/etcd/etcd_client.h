@@ -1,0 +1,63 @@
+// Everything that Weir asks of etcd, over the JSON gateway of this node's own member.
+//
+// The log is the revision history of one key. An append is an unconditional put, so voters never
+// contend, and etcd's revision numbers the entries densely. Trimming is etcd's compaction. The same
+// transaction puts the entry's checksum under a second key, which is all that a barrier reads.
+
+#pragma once
+
+#include "net/http_client.h"
+#include "replication/log/log.h"
+#include "replication/replica_options.h"
+
+namespace weir::replication {
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string peer_url;
+  bool is_learner = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.id, self.peer_url, self.is_learner); }
+};
+
+std::string get_etcd_client_url(const ReplicaOptions& options);
+
+// The log entry in the data of a Raft entry from etcd's write-ahead log. Empty if there is none.
+ByteView extract_log_entry(ByteView raft_entry_data);
+
+// Thread-safe. Every failure throws unavailable, unless Log states otherwise.
+class EtcdClient final : public Log {
+ public:
+  explicit EtcdClient(const ReplicaOptions& options);
+
+  void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
+  LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
+  void follow(const LogPosition& position, EntryVisitor visitor,
+              const std::stop_token& stop_token) override;
+
+  // Discards the entries before `sequence` on all members.
+  void trim(Sequence sequence, const std::stop_token& stop_token);
+
+  // On a new etcd cluster: makes the log continue after `position` instead of starting at 1.
+  void set_origin(const LogPosition& position);
+
+  bool is_leader(const std::stop_token& stop_token);
+  void transfer_leadership(uint64_t member_id);
+
+  // As this member has applied them. A preceding read_head() makes the list current.
+  std::vector<EtcdMember> list_members();
+  // Returns all members, including the new one.
+  std::vector<EtcdMember> add_learner(const std::string& peer_url);
+  // Fails until the learner has nearly caught up.
+  void promote_member(uint64_t member_id);
+  void remove_member(uint64_t member_id);
+
+ private:
+  struct Bounds;
+  Bounds read_bounds(Deadline deadline, const std::stop_token& stop_token);
+
+  const std::string url_;
+  net::HttpClient http_;
+};
+
+}  // namespace weir::replication

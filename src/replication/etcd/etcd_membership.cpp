@@ -1,0 +1,112 @@
+#include "replication/etcd/etcd_membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+const EtcdMember* find_etcd_member(const std::vector<EtcdMember>& members, const Member& voter) {
+  const auto member = std::ranges::find(members, voter.etcd_peer_url, &EtcdMember::peer_url);
+  return member == members.end() ? nullptr : &*member;
+}
+
+// Returns the ids of the other voting members that are part of the quorum now.
+std::vector<uint64_t> list_healthy_peer_ids(PeerClient& peers,
+                                            const std::vector<EtcdMember>& members,
+                                            const Member& excluded_voter,
+                                            const std::stop_token& stop_token) {
+  const std::vector<Member> voters = peers.get_membership().list_voters();
+  const std::vector<std::optional<VoterStatus>> statuses = peers.read_statuses(voters, stop_token);
+  std::vector<uint64_t> ids;
+  for (size_t index = 0; index < voters.size(); ++index) {
+    const EtcdMember* member = find_etcd_member(members, voters[index]);
+    if (member != nullptr && voters[index].name != excluded_voter.name && statuses[index] &&
+        statuses[index]->report.has_quorum) {
+      ids.push_back(member->id);
+    }
+  }
+  return ids;
+}
+
+void remove_leaving_member(EtcdClient& etcd, PeerClient& peers,
+                           const std::vector<EtcdMember>& members, const Member& voter,
+                           bool is_self, const std::stop_token& stop_token) {
+  const EtcdMember& member = *find_etcd_member(members, voter);
+  const size_t remaining_count = std::ranges::count_if(
+      members, [&](const EtcdMember& other) { return !other.is_learner && other.id != member.id; });
+  const std::vector<uint64_t> healthy_ids =
+      list_healthy_peer_ids(peers, members, voter, stop_token);
+  if (healthy_ids.size() < get_majority(remaining_count)) {
+    throw Error(ErrorCode::unavailable,
+                "not removing voter {} yet: only {} of the other {} voters are healthy", voter.name,
+                healthy_ids.size(), remaining_count);
+  }
+  if (is_self) {
+    etcd.transfer_leadership(healthy_ids.front());  // Avoids an election; the new leader goes on.
+  } else {
+    etcd.remove_member(member.id);
+    spdlog::info("removed the etcd member of voter {}", voter.name);
+  }
+}
+
+void try_promote_learner(EtcdClient& etcd, const EtcdMember& learner, const Member& voter) {
+  try {
+    etcd.promote_member(learner.id);
+    spdlog::info("promoted the etcd member of voter {}", voter.name);
+  } catch (const Error& error) {
+    spdlog::debug("voter {} is still a learner: {}", voter.name, error.what());
+  }
+}
+
+}  // namespace
+
+std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, const Membership& membership,
+                                            const Member& voter) {
+  const Member* listed = membership.find_member(voter.name);
+  if (listed == nullptr || listed->etcd_peer_url != voter.etcd_peer_url ||
+      listed->phase == MemberPhase::leaving) {
+    throw Error(ErrorCode::not_found,
+                "the cluster has no voter {} with etcd peer URL {}; see `weir admin member add`",
+                quote_text(voter.name), quote_text(voter.etcd_peer_url));
+  }
+  const std::vector<EtcdMember> members = etcd.list_members();
+  for (const EtcdMember& member : members) {
+    if (member.is_learner && member.peer_url != voter.etcd_peer_url) {
+      throw Error(ErrorCode::conflict, "the voter at {} must catch up, or be removed, first",
+                  member.peer_url);
+    }
+  }
+  if (const EtcdMember* member = find_etcd_member(members, voter)) {
+    etcd.remove_member(member->id);
+  }
+  spdlog::info("adding voter {} to etcd as a learner", voter.name);
+  return etcd.add_learner(voter.etcd_peer_url);
+}
+
+void reconcile_etcd_members(EtcdClient& etcd, PeerClient& peers, Replica& replica,
+                            const std::stop_token& stop_token) {
+  const Membership membership = get_membership(*replica.read_current_state());
+  const std::vector<EtcdMember> members = etcd.list_members();
+  for (const Member& voter : membership.list_voters()) {
+    const EtcdMember* member = find_etcd_member(members, voter);
+    const bool is_leaving = voter.phase == MemberPhase::leaving;
+    if (member == nullptr) {
+      if (is_leaving) {
+        replica.submit(CompleteMemberChange{voter.name, voter.phase});
+      }
+    } else if (is_leaving) {
+      const bool is_self = voter.name == replica.get_options().self.name;
+      remove_leaving_member(etcd, peers, members, voter, is_self, stop_token);
+    } else if (member->is_learner) {
+      try_promote_learner(etcd, *member, voter);
+    } else if (voter.phase == MemberPhase::joining) {
+      replica.submit(CompleteMemberChange{voter.name, voter.phase});
+    }
+  }
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,22 @@
+// Keeps etcd's members in line with the replicated membership. Every step can be repeated.
+
+#pragma once
+
+#include "replication/etcd/etcd_client.h"
+#include "replication/peer/peer_client.h"
+#include "replication/replica.h"
+
+namespace weir::replication {
+
+// Removes the etcd member at the peer URL of `voter`, if there is one, and adds a learner there.
+// Returns all members. Throws not_found unless the current `membership` lists `voter`, and conflict
+// while another learner is catching up.
+std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, const Membership& membership,
+                                            const Member& voter);
+
+// On the leader: promotes a learner that has caught up, removes a leaving voter, and records in the
+// membership that either is done.
+void reconcile_etcd_members(EtcdClient& etcd, PeerClient& peers, Replica& replica,
+                            const std::stop_token& stop_token);
+
+}  // namespace weir::replication

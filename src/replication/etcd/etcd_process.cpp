@@ -1,0 +1,140 @@
+#include "replication/etcd/etcd_process.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "replication/etcd/etcd_client.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr Milliseconds kShutdownTimeout{500};
+constexpr Milliseconds kShutdownPollInterval{5};
+constexpr uint64_t kMaxLogFileBytes = 16 * kMebibyte;
+constexpr int kHeartbeatsPerElectionTimeout = 10;
+
+void add_tls_arguments(std::vector<std::string>& arguments, const net::TlsCredentials& tls) {
+  for (const char* prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, tls.certificate_file.string()));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, tls.key_file.string()));
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, tls.ca_file.string()));
+    arguments.push_back(fmt::format("{}client-cert-auth=true", prefix));
+  }
+}
+
+// Founding members must agree on each other's names, and a joining member knows only their URLs.
+std::string make_member_name(const std::string& peer_url) {
+  return net::Url::parse(peer_url).address.to_string();
+}
+
+std::string format_initial_cluster(const Member& self, const EtcdBootstrap& bootstrap) {
+  std::string text = fmt::format("{}={}", make_member_name(self.etcd_peer_url), self.etcd_peer_url);
+  for (const std::string& peer_url : bootstrap.other_peer_urls) {
+    text += fmt::format(",{}={}", make_member_name(peer_url), peer_url);
+  }
+  return text;
+}
+
+std::vector<std::string> make_arguments(const ReplicaOptions& options,
+                                        const EtcdBootstrap& bootstrap) {
+  const net::Url peer_url = net::Url::parse(options.self.etcd_peer_url);
+  const net::Address listen_address{options.etcd.peer_listen_host, peer_url.address.port};
+  const Milliseconds election_timeout = options.etcd.election_timeout;
+  std::vector<std::string> arguments = {
+      find_etcd_program(options).string(),
+      "--name=" + make_member_name(options.self.etcd_peer_url),
+      "--data-dir=" + get_etcd_directory(options).string(),
+      "--listen-client-urls=" + get_etcd_client_url(options),
+      "--advertise-client-urls=" + get_etcd_client_url(options),
+      fmt::format("--listen-peer-urls={}://{}", peer_url.scheme, listen_address.to_string()),
+      "--initial-advertise-peer-urls=" + options.self.etcd_peer_url,
+      "--initial-cluster=" + format_initial_cluster(options.self, bootstrap),
+      fmt::format("--initial-cluster-state={}", bootstrap.is_new_cluster ? "new" : "existing"),
+      "--initial-cluster-token=" + bootstrap.cluster_token,
+      fmt::format("--election-timeout={}", election_timeout.count()),
+      fmt::format("--heartbeat-interval={}",
+                  election_timeout.count() / kHeartbeatsPerElectionTimeout),
+      "--pre-vote=true",
+      // The strict check refuses changes while any member is down. Here a voter is only ever added
+      // as a learner, and the quorum is checked before one is removed.
+      "--strict-reconfig-check=false",
+      // etcd keeps this many Raft entries in memory.
+      "--snapshot-count=5000",
+      fmt::format("--quota-backend-bytes={}", 8 * kGibibyte),
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  if (options.tls.has_certificate()) {
+    add_tls_arguments(arguments, options.tls);
+  }
+  return arguments;
+}
+
+}  // namespace
+
+Path get_etcd_directory(const ReplicaOptions& options) {
+  return options.data_directory / "etcd";
+}
+
+Path get_etcd_log_path(const ReplicaOptions& options) {
+  return options.data_directory / "etcd.log";
+}
+
+Path find_etcd_program(const ReplicaOptions& options) {
+  const Path& program = options.etcd.program;
+  const char* search_path = std::getenv("PATH");
+  std::vector<std::string> directories = {""};
+  if (!program.has_parent_path()) {
+    directories = absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':');
+  }
+  for (const std::string& directory : directories) {
+    if (::access((directory / program).c_str(), X_OK) == 0) {
+      return directory / program;
+    }
+  }
+  throw Error(ErrorCode::not_found, "cannot find the program {}; install the etcd-server package",
+              program.string());
+}
+
+std::optional<File> try_lock_etcd_directory(const ReplicaOptions& options) {
+  File file = File::open(options.data_directory / "etcd.lock", O_RDONLY | O_CREAT);
+  return file.try_lock() ? std::optional(std::move(file)) : std::nullopt;
+}
+
+// The lock is passed as standard input, which etcd never reads or closes. The environment is not
+// inherited: ETCD_* variables would override flags, and proxy variables would reroute Raft traffic.
+EtcdProcess::EtcdProcess(const ReplicaOptions& options, const EtcdBootstrap& bootstrap,
+                         const File& directory_lock)
+    : log_file_(File::open(get_etcd_log_path(options), O_WRONLY | O_CREAT | O_APPEND)),
+      process_({.arguments = make_arguments(options, bootstrap),
+                .added_environment = {"GOMAXPROCS=4", "ETCD_UNSUPPORTED_ARCH=arm64"},
+                .is_environment_inherited = false,
+                .input_descriptor = directory_lock.get_descriptor(),
+                .output_descriptor = log_file_.get_descriptor(),
+                .error_descriptor = log_file_.get_descriptor(),
+                .parent_death_signal = SIGKILL}) {}
+
+EtcdProcess::~EtcdProcess() {
+  process_.send_signal(SIGTERM);
+  const Deadline deadline = get_deadline_after(kShutdownTimeout);
+  while (!process_.check_exit() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kShutdownPollInterval);
+  }
+}
+
+std::optional<ProcessExit> EtcdProcess::check_exit() {
+  if (log_file_.get_size() > kMaxLogFileBytes) {
+    log_file_.truncate(0);
+  }
+  return process_.check_exit();
+}
+
+Milliseconds EtcdProcess::get_run_time() const {
+  return std::chrono::duration_cast<Milliseconds>(Clock::now() - start_time_);
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "replication/replica_options.h"
+#include "util/child_process.h"
+
+namespace weir::replication {
+
+// How a member with no write-ahead log finds its cluster. A member that has one ignores this.
+struct EtcdBootstrap {
+  std::vector<std::string> other_peer_urls;
+  bool is_new_cluster = false;
+  std::string cluster_token = "weir";  // Part of the id of a new cluster.
+};
+
+Path get_etcd_directory(const ReplicaOptions& options);
+Path get_etcd_log_path(const ReplicaOptions& options);
+
+// Throws not_found, saying what to install, unless options.etcd.program is executable.
+Path find_etcd_program(const ReplicaOptions& options);
+
+// An etcd child holds this lock until it has exited, even if its parent was killed first.
+// Returns nullopt while the lock is held.
+std::optional<File> try_lock_etcd_directory(const ReplicaOptions& options);
+
+// A running etcd member. It stays in this process's group, and the kernel kills it when the thread
+// that created it ends. Not thread-safe.
+class EtcdProcess {
+ public:
+  // `directory_lock` comes from try_lock_etcd_directory(). Throws io_failure.
+  EtcdProcess(const ReplicaOptions& options, const EtcdBootstrap& bootstrap,
+              const File& directory_lock);
+  EtcdProcess(EtcdProcess&&) = delete;
+  // Lets a leader hand over for a moment, then kills the process and waits for it.
+  ~EtcdProcess();
+
+  // Returns nullopt while the process runs. Also keeps the log file within its limit.
+  std::optional<ProcessExit> check_exit();
+
+  Milliseconds get_run_time() const;
+  Clock::time_point get_start_time() const { return start_time_; }
+
+ private:
+  const File log_file_;
+  const Clock::time_point start_time_ = Clock::now();
+  ChildProcess process_;
+};
+
+}  // namespace weir::replication

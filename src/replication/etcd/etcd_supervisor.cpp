@@ -1,0 +1,254 @@
+#include "replication/etcd/etcd_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace weir::replication {
+namespace {
+
+// Also bounds how far the continuity marker trails the disk.
+constexpr Milliseconds kPollInterval{50};
+constexpr Milliseconds kFailureDelay{250};
+constexpr Milliseconds kProbeInterval{200};
+constexpr std::chrono::seconds kProbeTimeout{2};
+constexpr std::chrono::seconds kReplaceTimeout{6};
+
+// After this many consecutive failures before joining a quorum, the disk is assumed to be at fault.
+constexpr size_t kMaxFailedStartCount = 3;
+// etcd preallocates two log files of 64 MB. With less space, a failure says nothing about its data.
+constexpr uint64_t kMinFreeBytes = 128 * kMebibyte;
+
+std::vector<Member> list_voters_except(const Membership& membership, const Member& self) {
+  std::vector<Member> voters = membership.list_voters();
+  std::erase_if(voters, [&](const Member& voter) { return voter.name == self.name; });
+  return voters;
+}
+
+}  // namespace
+
+EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState& applied_state,
+                               EtcdClient& etcd, PeerClient& peers)
+    : options_(options),
+      applied_state_(applied_state),
+      etcd_(etcd),
+      peers_(peers),
+      controller_(options.self.name),
+      marker_file_(options.runtime_directory, options.data_directory),
+      probe_task_("etcd probe", kProbeInterval,
+                  [this](const std::stop_token& stop_token) { probe_member(stop_token); }) {
+  find_etcd_program(options);
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
+}
+
+VoterReport EtcdSupervisor::get_report() {
+  const std::scoped_lock lock(mutex_);
+  if (!wal_reader_) {
+    throw Error(ErrorCode::unavailable, "{}", problem_);
+  }
+  observe_member();
+  return controller_.get_report();
+}
+
+bool EtcdSupervisor::is_leader() const {
+  const std::scoped_lock lock(mutex_);
+  return has_quorum() && is_leader_;
+}
+
+std::string EtcdSupervisor::get_problem() const {
+  const std::scoped_lock lock(mutex_);
+  return problem_;
+}
+
+void EtcdSupervisor::run(const std::stop_token& stop_token) {
+  bool has_begun = false;
+  while (!stop_token.stop_requested()) {
+    try {
+      if (!has_begun) {
+        begin_rejoin();
+        has_begun = true;
+      }
+      if (const std::optional<EtcdBootstrap> bootstrap = try_rejoin(stop_token)) {
+        has_begun = false;
+        run_member(*bootstrap, stop_token);
+      }
+      sleep_unless_stopped(stop_token, kPollInterval);
+    } catch (const std::exception& error) {
+      has_begun = false;
+      set_problem(error.what());
+      sleep_unless_stopped(stop_token, kFailureDelay);
+    }
+  }
+}
+
+void EtcdSupervisor::begin_rejoin() {
+  const std::scoped_lock lock(mutex_);
+  member_start_time_.reset();
+  wal_reader_.reset();
+  if (!directory_lock_) {
+    directory_lock_ = try_lock_etcd_directory(options_);
+  }
+  if (!directory_lock_) {
+    throw Error(ErrorCode::unavailable, "the etcd member of an earlier process is still running");
+  }
+  WalReader wal_reader(get_etcd_directory(options_));
+  controller_.begin(wal_reader.refresh(), marker_file_.read(),
+                    applied_state_.get()->get_position().sequence > 0);
+  wal_reader_.emplace(std::move(wal_reader));
+}
+
+std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  if (controller_.is_trusted()) {
+    return EtcdBootstrap{};
+  }
+  lock.unlock();
+  const Survey survey = survey_voters(stop_token);
+  lock.lock();
+  observe_member();
+  const RejoinDecision decision = controller_.decide(survey);
+  const bool has_log = controller_.get_report().has_log;
+  lock.unlock();
+
+  if (decision.action == RejoinAction::wait) {
+    set_problem(decision.reason);
+    return std::nullopt;
+  }
+  if (decision.action == RejoinAction::request_replacement) {
+    EtcdBootstrap bootstrap = replace_member(survey, stop_token);
+    spdlog::info("joining etcd as a new member: {}", decision.reason);
+    return bootstrap;
+  }
+  spdlog::info("starting the etcd member: {}", decision.reason);
+  EtcdBootstrap bootstrap{.is_new_cluster = !has_log};
+  for (const Member& voter : list_voters_except(membership_, options_.self)) {
+    bootstrap.other_peer_urls.push_back(voter.etcd_peer_url);
+  }
+  return bootstrap;
+}
+
+Survey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
+  if (Membership own = peers_.get_membership(); own.version >= membership_.version) {
+    membership_ = std::move(own);
+  }
+  const std::vector<Member> voters = list_voters_except(membership_, options_.self);
+  Survey survey;
+  for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
+    if (status) {
+      survey.reports.push_back(status->report);
+      membership_ =
+          status->membership.version > membership_.version ? status->membership : membership_;
+    }
+  }
+  if (membership_.find_member(options_.self.name) == nullptr) {
+    throw Error(ErrorCode::not_found, "the cluster has no voter {}; see `weir admin member add`",
+                options_.self.name);
+  }
+  for (const Member& voter : list_voters_except(membership_, options_.self)) {
+    if (std::ranges::count(survey.reports, voter.name, &VoterReport::name) == 0) {
+      survey.silent_voter_names.push_back(voter.name);
+    }
+  }
+  survey.majority = get_majority(membership_.list_active_voters().size());
+  return survey;
+}
+
+EtcdBootstrap EtcdSupervisor::replace_member(const Survey& survey,
+                                             const std::stop_token& stop_token) {
+  const std::string& sponsor_name =
+      std::ranges::find_if(survey.reports, &VoterReport::has_quorum)->name;
+  const Member* sponsor = membership_.find_member(sponsor_name);
+  if (sponsor == nullptr) {
+    throw Error(ErrorCode::unavailable, "voter {} has just left the cluster", sponsor_name);
+  }
+  EtcdBootstrap bootstrap;
+  for (const EtcdMember& member : peers_.call(*sponsor, ReplaceVoterCall{options_.self},
+                                              get_deadline_after(kReplaceTimeout), stop_token)) {
+    if (member.peer_url != options_.self.etcd_peer_url) {
+      bootstrap.other_peer_urls.push_back(member.peer_url);
+    }
+  }
+  // The old data is deleted only now: a quorum without this member has committed its removal.
+  const std::scoped_lock lock(mutex_);
+  marker_file_.remove();
+  std::filesystem::remove_all(get_etcd_directory(options_));
+  controller_.complete_replacement();
+  failed_start_count_ = 0;
+  return bootstrap;
+}
+
+void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token) {
+  is_corruption_reported_ = false;
+  EtcdProcess process(options_, bootstrap, *directory_lock_);
+  std::unique_lock lock(mutex_);
+  member_start_time_ = process.get_start_time();
+  problem_.clear();
+  bool had_quorum = false;
+  while (!stop_token.stop_requested() && !controller_.should_stop(process.get_run_time())) {
+    lock.unlock();
+    sleep_unless_stopped(stop_token, kPollInterval);
+    const std::optional<ProcessExit> exit = process.check_exit();
+    lock.lock();
+    observe_member();
+    had_quorum = had_quorum || has_quorum();
+    if (is_corruption_reported_) {
+      controller_.suspect_disk();
+      throw Error(ErrorCode::corruption, "the etcd member has returned damaged data");
+    }
+    if (exit) {
+      record_exit(exit->code, had_quorum);
+      return;
+    }
+  }
+}
+
+void EtcdSupervisor::record_exit(int exit_code, bool had_quorum) {
+  member_start_time_.reset();
+  if (exit_code > kSignalExitBase) {
+    spdlog::warn("the etcd member was ended by signal {}", exit_code - kSignalExitBase);
+    return;
+  }
+  failed_start_count_ = had_quorum ? 0 : failed_start_count_ + 1;
+  const bool is_disk_full =
+      std::filesystem::space(options_.data_directory).available < kMinFreeBytes;
+  if (!is_disk_full && failed_start_count_ >= kMaxFailedStartCount) {
+    controller_.suspect_disk();
+  }
+  throw Error(ErrorCode::io_failure, "the etcd member exited with status {}{}; see {}", exit_code,
+              is_disk_full ? " and the disk is full" : "", get_etcd_log_path(options_).string());
+}
+
+void EtcdSupervisor::probe_member(const std::stop_token& stop_token) {
+  Clock::time_point quorum_time = Clock::now();
+  bool is_leader = false;
+  try {
+    etcd_.read_head(quorum_time + kProbeTimeout, stop_token);
+    is_leader = etcd_.is_leader(stop_token);
+  } catch (const Error&) {
+    quorum_time = {};
+  }
+  const std::scoped_lock lock(mutex_);
+  quorum_time_ = quorum_time;
+  is_leader_ = is_leader;
+}
+
+void EtcdSupervisor::set_problem(const std::string& problem) {
+  const std::scoped_lock lock(mutex_);
+  if (problem != problem_) {
+    spdlog::warn("the etcd member is not running: {}", problem);
+  }
+  problem_ = problem;
+}
+
+void EtcdSupervisor::observe_member() {
+  controller_.observe(wal_reader_->refresh(), has_quorum());
+  if (const std::optional<ContinuityMarker> marker = controller_.get_marker()) {
+    marker_file_.write(*marker);
+  }
+}
+
+bool EtcdSupervisor::has_quorum() const {
+  return member_start_time_ && quorum_time_ > *member_start_time_;
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "replication/etcd/etcd_process.h"
+#include "replication/etcd/wal_reader.h"
+#include "replication/peer/peer_client.h"
+#include "replication/rejoin/marker_file.h"
+#include "util/threads.h"
+
+namespace weir::replication {
+
+// Runs a voter's etcd member: starts it when RejoinController allows, restarts it when it exits,
+// and keeps the continuity marker current. The public methods are thread-safe.
+class EtcdSupervisor {
+ public:
+  // All arguments must outlive the supervisor. Throws not_found if etcd is not installed.
+  EtcdSupervisor(const ReplicaOptions& options, const AppliedState& applied_state, EtcdClient& etcd,
+                 PeerClient& peers);
+
+  // Returns when the member has exited. Only one thread may call it.
+  void stop() { thread_ = {}; }
+
+  // Reads the disk anew. Throws unavailable until the member of an earlier process has exited.
+  VoterReport get_report();
+
+  bool is_leader() const;
+
+  // Why the member is not running. Empty while it runs.
+  std::string get_problem() const;
+
+  // The member has returned damaged data. It is stopped, and replaced once the others have a
+  // quorum.
+  void report_corruption() { is_corruption_reported_ = true; }
+
+ private:
+  void run(const std::stop_token& stop_token);
+  // Locks the etcd directory and passes its content to the controller.
+  void begin_rejoin();
+  // Returns nullopt if the member may not start yet.
+  std::optional<EtcdBootstrap> try_rejoin(const std::stop_token& stop_token);
+  Survey survey_voters(const std::stop_token& stop_token);
+  EtcdBootstrap replace_member(const Survey& survey, const std::stop_token& stop_token);
+  // Returns when the member has ended.
+  void run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token);
+  void record_exit(int exit_code, bool had_quorum);
+  void probe_member(const std::stop_token& stop_token);
+  void set_problem(const std::string& problem);
+  // These require `mutex_`.
+  void observe_member();
+  bool has_quorum() const;
+
+  const ReplicaOptions& options_;
+  const AppliedState& applied_state_;
+  EtcdClient& etcd_;
+  PeerClient& peers_;
+  std::atomic<bool> is_corruption_reported_ = false;
+
+  // Used by `thread_` only.
+  std::optional<File> directory_lock_;
+  Membership membership_;  // The newest that this node or any surveyed voter has.
+  size_t failed_start_count_ = 0;
+
+  mutable std::mutex mutex_;
+  RejoinController controller_;
+  MarkerFile marker_file_;
+  std::optional<WalReader> wal_reader_;                 // Empty until begin_rejoin() has succeeded.
+  std::optional<Clock::time_point> member_start_time_;  // Empty while the member is stopped.
+  Clock::time_point quorum_time_;  // The start of the last probe, if that succeeded.
+  bool is_leader_ = false;
+  std::string problem_ = "the etcd member has not started yet";
+
+  PeriodicTask probe_task_;
+  std::jthread thread_;
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,95 @@
+#include "replication/leader_duties.h"
+
+#include <algorithm>
+
+#include "replication/etcd/etcd_membership.h"
+#include "replication/model/segments.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr Milliseconds kRetentionPollInterval{100};
+constexpr Milliseconds kSweepPollInterval{500};
+constexpr Milliseconds kMembershipPollInterval{200};
+constexpr Milliseconds kTrimPollInterval{1'000};
+
+}  // namespace
+
+LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers)
+    : replica_(replica),
+      etcd_(etcd),
+      peers_(peers),
+      ticker_(replica.get_options().retention),
+      retention_task_("retention tick", kRetentionPollInterval,
+                      bind_duty(&LeaderDuties::advance_retention_clock)),
+      sweep_task_("sweep timeout", kSweepPollInterval,
+                  bind_duty(&LeaderDuties::abort_stuck_sweeps)),
+      membership_task_("membership change", kMembershipPollInterval,
+                       bind_duty(&LeaderDuties::reconcile_members)),
+      trim_task_("log trimming", kTrimPollInterval, bind_duty(&LeaderDuties::trim_log)) {}
+
+PeriodicTask::Task LeaderDuties::bind_duty(Duty duty) {
+  return [this, duty](const std::stop_token& stop_token) {
+    if (replica_.get_status().is_leader) {
+      (this->*duty)(stop_token);
+    }
+  };
+}
+
+void LeaderDuties::advance_retention_clock(const std::stop_token& /*stop_token*/) {
+  const auto poll_ticker = [&] {
+    const StatePtr state = replica_.get_state();
+    return ticker_.poll(*state, Clock::now());
+  };
+  if (const std::optional<AdvanceRetentionClock> tick = poll_ticker()) {
+    replica_.submit(*tick);
+    poll_ticker();  // Starts the next interval now rather than at the next poll.
+  }
+}
+
+void LeaderDuties::abort_stuck_sweeps(const std::stop_token& /*stop_token*/) {
+  decltype(sweep_start_times_) start_times;
+  for (const Repository& repository : list_repositories(*replica_.get_state())) {
+    if (repository.is_sweeping) {
+      const std::pair sweep(repository.id, repository.epoch);
+      start_times[sweep] = sweep_start_times_.try_emplace(sweep, Clock::now()).first->second;
+    }
+  }
+  sweep_start_times_ = std::move(start_times);
+  for (const auto& [sweep, start_time] : sweep_start_times_) {
+    if (Clock::now() - start_time > kMaxSweepDuration) {
+      replica_.submit(AbortSweep{sweep.first, sweep.second});
+    }
+  }
+}
+
+void LeaderDuties::reconcile_members(const std::stop_token& stop_token) {
+  if (get_membership(*replica_.get_state()).version == 0) {
+    replica_.submit(InitializeMembership{replica_.get_options().initial_voters});
+  }
+  reconcile_etcd_members(etcd_, peers_, replica_, stop_token);
+}
+
+// A trimmed entry survives only in the stored states, so a majority must have synced it there.
+void LeaderDuties::trim_log(const std::stop_token& stop_token) {
+  const uint64_t retained_count = replica_.get_options().retained_entry_count;
+  const Sequence applied_sequence = replica_.get_status().applied_sequence;
+  if (applied_sequence <= trimmed_sequence_ + retained_count + retained_count / 4) {
+    return;
+  }
+  const std::vector<Member> voters = peers_.get_membership().list_voters();
+  std::vector<Sequence> durable_sequences;
+  for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
+    durable_sequences.push_back(status ? status->durable_sequence : 0);
+  }
+  std::ranges::sort(durable_sequences, std::greater());
+  const Sequence sequence = std::min(durable_sequences[get_majority(voters.size()) - 1],
+                                     applied_sequence - retained_count);
+  if (sequence > trimmed_sequence_) {
+    // Set first: the call fails if another leader has trimmed further, and need not be repeated.
+    trimmed_sequence_ = sequence;
+    etcd_.trim(sequence, stop_token);
+  }
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,71 @@
+#include "replication/log/log_follower.h"
+
+#include <spdlog/spdlog.h>
+
+namespace weir::replication {
+namespace {
+
+constexpr Milliseconds kProblemRetryDelay{500};
+
+}  // namespace
+
+LogFollower::LogFollower(Log& log, AppliedState& applied_state, Callbacks callbacks)
+    : log_(log),
+      applied_state_(applied_state),
+      callbacks_(std::move(callbacks)),
+      thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+
+std::string LogFollower::get_problem() const {
+  const std::scoped_lock lock(mutex_);
+  return problem_;
+}
+
+void LogFollower::run(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    try {
+      follow_or_install_snapshot(stop_token);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::unavailable) {
+        sleep_unless_stopped(stop_token, kRetryDelay);
+        continue;
+      }
+      if (error.get_code() == ErrorCode::corruption) {
+        callbacks_.report_corruption();
+      }
+      set_problem(error.what());
+      sleep_unless_stopped(stop_token, kProblemRetryDelay);
+    }
+  }
+}
+
+void LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) {
+  const auto apply_entries = [&](std::span<const Bytes> entries) {
+    applied_state_.apply(entries);
+    set_problem("");
+  };
+  try {
+    log_.follow(applied_state_.get()->get_position(), apply_entries, stop_token);
+    return;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::expired) {
+      throw;
+    }
+  }
+  State snapshot = callbacks_.fetch_snapshot(stop_token);
+  const LogPosition position = applied_state_.get()->get_position();
+  check_not_diverged(position, snapshot.get_position());
+  spdlog::info("installing a state snapshot: from log entry {} to {}", position.sequence,
+               snapshot.get_position().sequence);
+  applied_state_.install(std::move(snapshot));
+  set_problem("");
+}
+
+void LogFollower::set_problem(const std::string& problem) {
+  const std::scoped_lock lock(mutex_);
+  if (!problem.empty() && problem != problem_) {
+    spdlog::error("cannot follow the log: {}", problem);
+  }
+  problem_ = problem;
+}
+
+}  // namespace weir::replication

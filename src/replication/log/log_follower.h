@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "replication/log/applied_state.h"
+#include "replication/log/log.h"
+
+namespace weir::replication {
+
+// A thread that applies the log to an AppliedState. It stops applying, and says why, if the log has
+// diverged from the state or cannot be read, and resumes by itself when that is no longer so.
+class LogFollower {
+ public:
+  struct Callbacks {
+    // Returns a current state from a peer. Called when the next entry has been trimmed.
+    std::function<State(const std::stop_token&)> fetch_snapshot;
+    // Called when an entry fails its checksum.
+    std::function<void()> report_corruption;
+  };
+
+  // `log` and `applied_state` must outlive the follower.
+  LogFollower(Log& log, AppliedState& applied_state, Callbacks callbacks);
+
+  // Thread-safe. Empty unless a divergence or an unreadable entry blocks progress.
+  std::string get_problem() const;
+
+ private:
+  void run(const std::stop_token& stop_token);
+  void follow_or_install_snapshot(const std::stop_token& stop_token);
+  void set_problem(const std::string& problem);
+
+  Log& log_;
+  AppliedState& applied_state_;
+  const Callbacks callbacks_;
+  mutable std::mutex mutex_;
+  std::string problem_;
+  std::jthread thread_;
+};
+
+}  // namespace weir::replication

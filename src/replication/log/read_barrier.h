@@ -1,0 +1,49 @@
+#pragma once
+
+#include <thread>
+
+#include "replication/log/applied_state.h"
+#include "replication/log/log.h"
+
+namespace weir::replication {
+
+// Linearizable reads at one round trip for any number of callers. One thread reads the head of the
+// log in rounds, and a caller uses the first round that starts after its call. Thread-safe.
+class ReadBarrier {
+ public:
+  // `log` and `applied_state` must outlive the barrier.
+  ReadBarrier(Log& log, const AppliedState& applied_state, Milliseconds attempt_timeout);
+
+  // Throws unavailable at `deadline` and after stop().
+  StatePtr read_current_state(Deadline deadline);
+
+  // When read_current_state() last returned.
+  Clock::time_point get_last_success_time() const { return last_success_time_; }
+
+  void stop() { thread_.request_stop(); }
+
+ private:
+  Sequence wait_for_head(Deadline deadline);
+  void run(const std::stop_token& stop_token);
+  // Returns false after a failure.
+  bool run_round(uint64_t round, const std::stop_token& stop_token);
+
+  Log& log_;
+  const AppliedState& applied_state_;
+  AttemptTimeout attempt_timeout_;  // Used by `thread_` only.
+  std::atomic<Clock::time_point> last_success_time_;
+
+  std::mutex mutex_;
+  std::condition_variable_any round_requested_;
+  std::condition_variable_any round_completed_;
+  size_t waiter_count_ = 0;
+  uint64_t requested_round_ = 0;
+  uint64_t started_round_ = 0;
+  uint64_t completed_round_ = 0;  // The newest round that succeeded.
+  Sequence head_sequence_ = 0;    // Read by `completed_round_`.
+  std::string last_error_;        // Empty if the newest round succeeded.
+
+  std::jthread thread_;
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,72 @@
+// The calls between replicas. Each is a POST to kPath whose body is the serialized call in an
+// envelope, and whose answer is a Response in the same form.
+
+#pragma once
+
+#include "replication/etcd/etcd_client.h"
+#include "replication/rejoin/rejoin_controller.h"
+
+namespace weir::replication {
+
+// How long a voter holds ReadEntriesCall when it has no new entry.
+inline constexpr Milliseconds kEntryPollTimeout{1'000};
+
+// Log::append() for an edge.
+struct AppendCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/append";
+  using Response = Empty;
+
+  Bytes entry;
+
+  static auto get_fields(auto& self) { return std::tie(self.entry); }
+};
+
+// Log::read_head() for an edge.
+struct ReadHeadCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/head";
+  using Response = LogPosition;
+};
+
+// Log::follow() for an edge, as a long poll.
+struct ReadEntriesCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/entries";
+  using Response = std::vector<Bytes>;
+
+  LogPosition position;
+
+  static auto get_fields(auto& self) { return std::tie(self.position); }
+};
+
+// The voter's state after a read barrier, from encode_snapshot().
+struct ReadSnapshotCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/snapshot";
+  using Response = Bytes;
+};
+
+struct VoterStatus {
+  VoterReport report;
+  Membership membership;
+  Sequence durable_sequence = 0;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.report, self.membership, self.durable_sequence);
+  }
+};
+
+// Works without a quorum.
+struct ReadVoterStatusCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/status";
+  using Response = VoterStatus;
+};
+
+// Replaces the caller's etcd member, which must be stopped, by a learner. Returns all members.
+struct ReplaceVoterCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/replace";
+  using Response = std::vector<EtcdMember>;
+
+  Member voter;
+
+  static auto get_fields(auto& self) { return std::tie(self.voter); }
+};
+
+}  // namespace weir::replication

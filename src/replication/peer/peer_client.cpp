@@ -1,0 +1,89 @@
+#include "replication/peer/peer_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/state/snapshot.h"
+#include "util/threads.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr std::chrono::seconds kStatusTimeout{1};
+constexpr std::chrono::seconds kStallTimeout{8};
+constexpr uint64_t kMaxResponseBytes = 4 * kGibibyte;
+
+}  // namespace
+
+PeerClient::PeerClient(const ReplicaOptions& options, const AppliedState& applied_state)
+    : options_(options), applied_state_(applied_state), http_({.tls = options.tls}) {}
+
+Membership PeerClient::get_membership() const {
+  Membership membership = replication::get_membership(*applied_state_.get());
+  if (membership.version == 0) {
+    membership.members = options_.initial_voters;
+  }
+  return membership;
+}
+
+std::vector<Member> PeerClient::list_other_voters() const {
+  std::vector<Member> voters = get_membership().list_voters();
+  for (const Member& voter : options_.initial_voters) {
+    if (std::ranges::count(voters, voter.url, &Member::url) == 0) {
+      voters.push_back(voter);
+    }
+  }
+  std::erase_if(voters, [&](const Member& voter) { return voter.name == options_.self.name; });
+  return voters;
+}
+
+std::vector<std::optional<VoterStatus>> PeerClient::read_statuses(
+    const std::vector<Member>& voters, const std::stop_token& stop_token) {
+  std::vector<std::optional<VoterStatus>> statuses(voters.size());
+  const Deadline deadline = get_deadline_after(kStatusTimeout);
+  run_on_threads(voters.size(), voters.size(), [&](size_t index) {
+    try {
+      VoterStatus status = call(voters[index], ReadVoterStatusCall{}, deadline, stop_token);
+      if (status.report.name == voters[index].name) {
+        statuses[index] = std::move(status);
+      }
+    } catch (const Error& error) {
+      spdlog::debug("voter {} gave no status: {}", voters[index].name, error.what());
+    }
+  });
+  return statuses;
+}
+
+State PeerClient::fetch_snapshot(const std::stop_token& stop_token) {
+  const std::vector<Member> voters = list_other_voters();
+  const std::vector<std::optional<VoterStatus>> statuses = read_statuses(voters, stop_token);
+  for (size_t index = 0; index < voters.size(); ++index) {
+    try {
+      if (statuses[index] && statuses[index]->report.has_quorum) {
+        return decode_snapshot(
+            call(voters[index], ReadSnapshotCall{}, Deadline::max(), stop_token));
+      }
+    } catch (const Error& error) {
+      spdlog::warn("voter {} gave no state snapshot: {}", voters[index].name, error.what());
+    }
+  }
+  throw Error(ErrorCode::unavailable, "no voter can supply a state snapshot");
+}
+
+Bytes PeerClient::post(const Member& peer, std::string_view path, ByteView payload,
+                       Deadline deadline, const std::stop_token& stop_token) {
+  const Bytes body = wrap_in_envelope(payload);
+  return http_
+      .send({.method = "POST",
+             .url = peer.url + std::string(path),
+             .headers = {{"Content-Type", net::kBinaryContentType}},
+             .body = body,
+             .stall_timeout = kStallTimeout,
+             .deadline = deadline,
+             .stop_token = stop_token,
+             .max_response_bytes = kMaxResponseBytes})
+      .body;
+}
+
+}  // namespace weir::replication

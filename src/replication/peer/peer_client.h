@@ -1,0 +1,45 @@
+#pragma once
+
+#include "replication/log/applied_state.h"
+#include "replication/peer/messages.h"
+
+namespace weir::replication {
+
+// Calls the other voters. Thread-safe.
+class PeerClient {
+ public:
+  // Both arguments must outlive the client.
+  PeerClient(const ReplicaOptions& options, const AppliedState& applied_state);
+
+  // The membership in the applied state, or the configured voters until there is one.
+  Membership get_membership() const;
+
+  // The voters of get_membership() except this node, then any other configured voters, which help
+  // a node whose state is older than every current voter.
+  std::vector<Member> list_other_voters() const;
+
+  // Throws the peer's Error, or unavailable.
+  template <typename Call>
+  typename Call::Response call(const Member& peer, const Call& call, Deadline deadline,
+                               const std::stop_token& stop_token) {
+    const Bytes response = post(peer, Call::kPath, serialize(call), deadline, stop_token);
+    return deserialize<typename Call::Response>(unwrap_envelope(response, "peer response"));
+  }
+
+  // Asks all `voters` at once. An element is nullopt if that voter did not answer in time.
+  std::vector<std::optional<VoterStatus>> read_statuses(const std::vector<Member>& voters,
+                                                        const std::stop_token& stop_token);
+
+  // Returns a current state from the first voter that has one. Throws unavailable.
+  State fetch_snapshot(const std::stop_token& stop_token);
+
+ private:
+  Bytes post(const Member& peer, std::string_view path, ByteView payload, Deadline deadline,
+             const std::stop_token& stop_token);
+
+  const ReplicaOptions& options_;
+  const AppliedState& applied_state_;
+  net::HttpClient http_;
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,69 @@
+#include "replication/peer/peer_endpoints.h"
+
+#include "replication/etcd/etcd_membership.h"
+#include "replication/state/snapshot.h"
+#include "replication/state/state_machine.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr uint64_t kMaxCallBytes = 2 * kMaxEntryDataBytes;
+
+// The caller repeats a failed call, possibly on another voter.
+constexpr std::chrono::seconds kCallTimeout{4};
+
+Empty answer_call(const PeerContext& context, const AppendCall& call) {
+  decode_entry(call.entry);  // An unreadable entry would stop every node.
+  context.etcd.append(call.entry, get_deadline_after(kCallTimeout), {});
+  return {};
+}
+
+LogPosition answer_call(const PeerContext& context, const ReadHeadCall& /*call*/) {
+  return context.replica.read_current_state(kCallTimeout)->get_position();
+}
+
+std::vector<Bytes> answer_call(const PeerContext& context, const ReadEntriesCall& call) {
+  const StatePtr state = context.applied_state.wait_for(call.position.sequence + 1,
+                                                        get_deadline_after(kEntryPollTimeout));
+  if (state->get_position().sequence <= call.position.sequence) {
+    // Only a current voter may say that there is nothing new, or that the caller has diverged.
+    context.replica.read_current_state(kEntryPollTimeout);
+  }
+  return context.applied_state.get_entries_after(call.position);
+}
+
+Bytes answer_call(const PeerContext& context, const ReadSnapshotCall& /*call*/) {
+  return encode_snapshot(*context.replica.read_current_state(kCallTimeout));
+}
+
+VoterStatus answer_call(const PeerContext& context, const ReadVoterStatusCall& /*call*/) {
+  return {.report = context.supervisor.get_report(),
+          .membership = context.replica.get_membership(),
+          .durable_sequence = context.replica.get_status().durable_sequence};
+}
+
+std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVoterCall& call) {
+  context.replica.read_current_state(kEntryPollTimeout);
+  return replace_etcd_member(context.etcd, context.replica.get_membership(), call.voter);
+}
+
+template <typename Call>
+PeerEndpoint make_endpoint(const PeerContext& context) {
+  return {"POST", std::string(Call::kPath),
+          [context](net::Request& request, net::Response& response) {
+            const Bytes body = request.read_body(kMaxCallBytes);
+            const typename Call::Response answer =
+                answer_call(context, deserialize<Call>(unwrap_envelope(body, "peer request")));
+            response.send(net::kBinaryContentType, wrap_in_envelope(serialize(answer)));
+          }};
+}
+
+}  // namespace
+
+std::vector<PeerEndpoint> make_peer_endpoints(const PeerContext& context) {
+  return {make_endpoint<AppendCall>(context),          make_endpoint<ReadHeadCall>(context),
+          make_endpoint<ReadEntriesCall>(context),     make_endpoint<ReadSnapshotCall>(context),
+          make_endpoint<ReadVoterStatusCall>(context), make_endpoint<ReplaceVoterCall>(context)};
+}
+
+}  // namespace weir::replication

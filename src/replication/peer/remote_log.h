@@ -1,0 +1,31 @@
+#pragma once
+
+#include "replication/peer/peer_client.h"
+
+namespace weir::replication {
+
+// An edge's view of the log. All calls go to one voter. When any call to it fails, the others are
+// cancelled and all move to the next voter, so the edge never keeps following a voter that its read
+// barriers have found to be cut off.
+class RemoteLog final : public Log {
+ public:
+  // `peers` must outlive the log.
+  explicit RemoteLog(PeerClient& peers);
+
+  void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
+  LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
+  void follow(const LogPosition& position, EntryVisitor visitor,
+              const std::stop_token& stop_token) override;
+
+ private:
+  template <typename Call>
+  typename Call::Response call_selected_voter(const Call& call, Deadline deadline,
+                                              const std::stop_token& stop_token);
+
+  PeerClient& peers_;
+  std::mutex mutex_;
+  uint64_t selection_;                // Modulo the voter count, the index of the selected voter.
+  std::stop_source selection_ended_;  // Stopped when `selection_` changes.
+};
+
+}  // namespace weir::replication

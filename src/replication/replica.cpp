@@ -1,0 +1,235 @@
+#include "replication/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replication/leader_duties.h"
+#include "replication/log/appender.h"
+#include "replication/log/log_follower.h"
+#include "replication/log/read_barrier.h"
+#include "replication/peer/peer_endpoints.h"
+#include "replication/peer/remote_log.h"
+#include "replication/state/state_store.h"
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr Milliseconds kSaveInterval{500};
+constexpr Milliseconds kRegistrationInterval{200};
+constexpr Milliseconds kTimeoutPerExtraPart{500};
+
+// A node that has not been current for this long takes a barrier before it submits. Its request id
+// is then within the request window, and a node with no quorum fails before anything is appended.
+constexpr std::chrono::seconds kMaxBarrierAge{2};
+
+// An edge's attempt includes a voter's attempt and a wide-area round trip.
+Milliseconds get_attempt_timeout(const ReplicaOptions& options) {
+  const Milliseconds timeout = options.etcd.election_timeout * 3 / 5;
+  return options.self.role == Role::voter ? timeout : 2 * timeout;
+}
+
+ReplicaOptions check_options(ReplicaOptions options) {
+  if (options.initial_voters.empty()) {
+    throw Error(ErrorCode::invalid_input, "node {} has no voters configured", options.self.name);
+  }
+  if (options.self.role == Role::edge &&
+      std::ranges::count(options.initial_voters, options.self.name, &Member::name) > 0) {
+    throw Error(ErrorCode::invalid_input, "edge {} has the name of a voter", options.self.name);
+  }
+  create_directories_durably(options.data_directory);
+  return options;
+}
+
+// A node with a full disk still starts, and rebuilds its state in memory.
+State load_state(StateStore& store) {
+  try {
+    return store.load();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::io_failure) {
+      throw;
+    }
+    spdlog::warn("starting without the stored replicated state: {}", error.what());
+    return {};
+  }
+}
+
+}  // namespace
+
+class Replica::Implementation {
+ public:
+  explicit Implementation(ReplicaOptions replica_options)
+      : options(check_options(std::move(replica_options))),
+        store(get_state_directory(options)),
+        applied_state(load_state(store), is_voter() ? options.retained_entry_count : 0),
+        peers(options, applied_state),
+        etcd(is_voter() ? std::make_unique<EtcdClient>(options) : nullptr),
+        remote_log(is_voter() ? nullptr : std::make_unique<RemoteLog>(peers)),
+        supervisor(is_voter()
+                       ? std::make_unique<EtcdSupervisor>(options, applied_state, *etcd, peers)
+                       : nullptr),
+        barrier(get_log(), applied_state, get_attempt_timeout(options)),
+        appender(get_log(), get_attempt_timeout(options)),
+        follower(get_log(), applied_state, make_follower_callbacks()) {}
+
+  bool is_voter() const { return options.self.role == Role::voter; }
+
+  Log& get_log() const { return is_voter() ? static_cast<Log&>(*etcd) : *remote_log; }
+
+  LogFollower::Callbacks make_follower_callbacks() {
+    return {.fetch_snapshot =
+                [this](const std::stop_token& token) { return peers.fetch_snapshot(token); },
+            .report_corruption =
+                [this] {
+                  if (supervisor) {
+                    supervisor->report_corruption();
+                  }
+                }};
+  }
+
+  void save_state() {
+    const StatePtr state = applied_state.get();
+    if (state->get_position().sequence != durable_sequence) {
+      store.save(*state);
+      durable_sequence = state->get_position().sequence;
+    }
+  }
+
+  std::string get_problem() const {
+    const std::string problem = supervisor ? supervisor->get_problem() : "";
+    return problem.empty() ? follower.get_problem() : problem;
+  }
+
+  const ReplicaOptions options;
+  StateStore store;
+  std::atomic<Sequence> durable_sequence = 0;
+  AppliedState applied_state;
+  PeerClient peers;
+  const std::unique_ptr<EtcdClient> etcd;            // Null on an edge.
+  const std::unique_ptr<RemoteLog> remote_log;       // Null on a voter.
+  const std::unique_ptr<EtcdSupervisor> supervisor;  // Null on an edge.
+  ReadBarrier barrier;
+  Appender appender;
+  LogFollower follower;
+
+  // These call the Replica, so it starts and stops them.
+  std::optional<PeriodicTask> save_task;
+  std::optional<LeaderDuties> leader_duties;
+  std::optional<PeriodicTask> registration_task;
+};
+
+Replica::Replica(ReplicaOptions options)
+    : implementation_(std::make_unique<Implementation>(std::move(options))) {
+  Implementation& parts = *implementation_;
+  parts.save_task.emplace("state save", kSaveInterval,
+                          [&parts](const std::stop_token& /*stop_token*/) { parts.save_state(); });
+  if (parts.is_voter()) {
+    parts.leader_duties.emplace(*this, *parts.etcd, parts.peers);
+    return;
+  }
+  // An edge lists itself once per start, so that clients and other edges can discover it.
+  parts.registration_task.emplace(
+      "edge registration", kRegistrationInterval,
+      [this, is_listed = false](const std::stop_token& /*stop_token*/) mutable {
+        if (!is_listed && get_membership().version > 0) {
+          submit(AddMember{get_options().self});
+          is_listed = true;
+        }
+      });
+}
+
+Replica::~Replica() {
+  stop();
+}
+
+void Replica::stop() {
+  Implementation& parts = *implementation_;
+  parts.applied_state.close();
+  parts.barrier.stop();
+  parts.registration_task.reset();
+  parts.leader_duties.reset();
+  parts.save_task.reset();
+  if (parts.supervisor) {
+    parts.supervisor->stop();
+  }
+  try {
+    parts.save_state();
+  } catch (const Error& error) {
+    spdlog::warn("cannot save the replicated state: {}", error.what());
+  }
+}
+
+std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
+  Implementation& parts = *implementation_;
+  if (!parts.is_voter()) {
+    return {};
+  }
+  return make_peer_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor});
+}
+
+StatePtr Replica::get_state() const {
+  return implementation_->applied_state.get();
+}
+
+StatePtr Replica::read_current_state(Milliseconds timeout) {
+  try {
+    return implementation_->barrier.read_current_state(get_deadline_after(timeout));
+  } catch (const Error&) {
+    if (const std::string problem = implementation_->get_problem(); !problem.empty()) {
+      throw Error(ErrorCode::unavailable, "node {} is not current: {}", get_options().self.name,
+                  problem);
+    }
+    throw;
+  }
+}
+
+StatePtr Replica::wait_for_change(Sequence sequence, Deadline deadline,
+                                  const std::stop_token& stop_token) const {
+  return implementation_->applied_state.wait_for(sequence + 1, deadline, stop_token);
+}
+
+Bytes Replica::submit_encoded(ByteView encoded_command, Milliseconds timeout) {
+  if (encoded_command.size() > kMaxCommandBytes) {
+    throw Error(ErrorCode::limit_exceeded, "the transaction has {}, and the limit is {}",
+                format_byte_count(encoded_command.size()), format_byte_count(kMaxCommandBytes));
+  }
+  Implementation& parts = *implementation_;
+  const bool is_recently_current =
+      Clock::now() - parts.barrier.get_last_success_time() < kMaxBarrierAge;
+  StatePtr state = is_recently_current ? get_state() : read_current_state(timeout);
+
+  const RequestId id{state->get_position().sequence, generate_nonce()};
+  const auto request =
+      std::make_shared<const Appender::Request>(split_request(id, encoded_command));
+  const Deadline deadline =
+      get_deadline_after(timeout + (request->size() - 1) * kTimeoutPerExtraPart);
+  parts.appender.enqueue(request);
+  while (Clock::now() < deadline && !parts.applied_state.is_closed()) {
+    state = wait_for_change(state->get_position().sequence, deadline);
+    if (const std::optional<Outcome> outcome = find_outcome(*state, id)) {
+      return outcome->get_result();
+    }
+  }
+  throw Error(ErrorCode::unavailable,
+              "no quorum confirmed the change within {}; it may or may not take effect",
+              format_duration(timeout));
+}
+
+Membership Replica::get_membership() const {
+  return implementation_->peers.get_membership();
+}
+
+ReplicaStatus Replica::get_status() const {
+  const Implementation& parts = *implementation_;
+  return {.applied_sequence = get_state()->get_position().sequence,
+          .durable_sequence = parts.durable_sequence,
+          .is_leader = parts.supervisor && parts.supervisor->is_leader(),
+          .problem = parts.get_problem()};
+}
+
+const ReplicaOptions& Replica::get_options() const {
+  return implementation_->options;
+}
+
+}  // namespace weir::replication

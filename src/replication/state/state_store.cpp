@@ -1,0 +1,119 @@
+#include "replication/state/state_store.h"
+
+#include <rocksdb/db.h>
+#include <rocksdb/write_batch.h>
+#include <spdlog/spdlog.h>
+
+namespace weir::replication {
+namespace {
+
+// Holds the format version and a checksum of all other pairs. The checksum catches what RocksDB's
+// own do not: a directory whose files were copied at different times.
+constexpr ByteView kChecksumKey = "\xff";
+
+void check_status(const rocksdb::Status& status, const Path& directory) {
+  if (status.ok()) {
+    return;
+  }
+  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() ||
+                          status.IsInvalidArgument() || status.IsNotSupported();
+  throw Error(is_damaged ? ErrorCode::corruption : ErrorCode::io_failure, "state database {}: {}",
+              directory.string(), status.ToString());
+}
+
+std::unique_ptr<rocksdb::DB> open_database(const Path& directory) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.allow_fallocate = false;
+  options.write_buffer_size = 16 * kMebibyte;
+  options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_file_opening_threads = 1;
+  rocksdb::DB* database = nullptr;
+  check_status(rocksdb::DB::Open(options, directory.string(), &database), directory);
+  return std::unique_ptr<rocksdb::DB>(database);
+}
+
+uint64_t compute_pair_checksum(ByteView key, ByteView value) {
+  return compute_checksum(value, compute_checksum(key));
+}
+
+}  // namespace
+
+StateStore::StateStore(Path directory) : directory_(std::move(directory)) {}
+
+StateStore::~StateStore() = default;
+
+State StateStore::load() {
+  database_.reset();
+  try {
+    open_and_read();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+    spdlog::warn("discarding the stored replicated state: {}", error.what());
+    std::filesystem::remove_all(directory_);
+    open_and_read();
+  }
+  return State(stored_map_);
+}
+
+void StateStore::open_and_read() {
+  std::unique_ptr<rocksdb::DB> database = open_database(directory_);
+  OrderedMap map;
+  uint64_t checksum = 0;
+  uint64_t expected_checksum = 0;
+  rocksdb::ReadOptions read_options;
+  read_options.fill_cache = false;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database->NewIterator(read_options));
+  for (iterator->SeekToFirst(); iterator->Valid(); iterator->Next()) {
+    const ByteView key = iterator->key().ToStringView();
+    const ByteView value = iterator->value().ToStringView();
+    if (key == kChecksumKey) {
+      expected_checksum = deserialize<uint64_t>(unwrap_envelope(value, "state database"));
+    } else {
+      checksum ^= compute_pair_checksum(key, value);
+      map.put(Bytes(key), Bytes(value));
+    }
+  }
+  check_status(iterator->status(), directory_);
+  if (checksum != expected_checksum) {
+    throw Error(ErrorCode::corruption, "state database {} does not match its checksum",
+                directory_.string());
+  }
+  database_ = std::move(database);
+  stored_map_ = std::move(map);
+  stored_checksum_ = checksum;
+}
+
+void StateStore::save(const State& state) {
+  if (!database_) {
+    load();
+  }
+  rocksdb::WriteBatch batch;
+  uint64_t checksum = stored_checksum_;
+  state.get_map().visit_changes_since(
+      stored_map_, [&](ByteView key, std::optional<ByteView> value) {
+        if (const std::optional<ByteView> stored_value = stored_map_.find(key)) {
+          checksum ^= compute_pair_checksum(key, *stored_value);
+        }
+        if (value) {
+          checksum ^= compute_pair_checksum(key, *value);
+        }
+        check_status(value ? batch.Put(key, *value) : batch.Delete(key), directory_);
+      });
+  check_status(batch.Put(kChecksumKey, wrap_in_envelope(serialize(checksum))), directory_);
+
+  rocksdb::WriteOptions write_options;
+  write_options.sync = true;
+  const rocksdb::Status status = database_->Write(write_options, &batch);
+  if (!status.ok()) {
+    database_.reset();  // The batch may or may not be stored, so the next save() reads again.
+    check_status(status, directory_);
+  }
+  stored_map_ = state.get_map();
+  stored_checksum_ = checksum;
+}
+
+}  // namespace weir::replication
