@@ -11,6 +11,7 @@
 #include "server/native/history_plan.h"
 #include "server/native/record_encoder.h"
 #include "server/native/ref_listing.h"
+#include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
 #include "util/text.h"
 #include "wire/protocol.h"
@@ -73,7 +74,16 @@ class NativeService {
     if (!query.filter.empty()) {
       selection.filter = git::ObjectFilter::parse(query.filter);
     }
-    const storage::ObjectReader reader = repository.open_reader(query.wants);
+    std::optional<Snapshot> snapshot;  // Only a sparse filter names a ref.
+    for (const std::string& expression : selection.filter.sparse_expressions) {
+      if (!snapshot) {
+        snapshot.emplace(repository.read_snapshot());
+      }
+      selection.sparse_blobs.push_back(
+          upload_pack::resolve_revision(*snapshot, repository.get_history(), expression));
+    }
+    const storage::ObjectReader reader =
+        snapshot ? snapshot->objects : repository.open_reader(query.wants);
     for (const git::ObjectId& id : query.wants) {
       selection.wants.push_back(reader.get_ordinal(id));
     }

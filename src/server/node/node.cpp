@@ -7,6 +7,7 @@
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
+#include "server/native/routes.h"
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
 #include "server/peer/segment_routes.h"
@@ -98,6 +99,7 @@ void Node::register_routes() {
   register_probe_routes(router_, services_);
   register_segment_routes(router_, services_);
   register_upload_pack_routes(router_, services_);
+  register_native_routes(router_, services_);
   register_receive_pack_routes(router_, services_);
   register_repository_routes(router_, services_);
   register_status_routes(router_, services_);
