@@ -1,0 +1,15 @@
+#pragma once
+
+#include "bench/generator/shape.h"
+#include "bench/measure/samples.h"
+#include "git/object_id.h"
+#include "util/file.h"
+
+namespace weir::bench {
+
+// Creates the bare repository `directory`, with one pack, and returns its counts and sizes. It
+// appears only when it is complete. Throws conflict if `directory` exists, and limit_exceeded if
+// the file system has too little free space.
+Json generate_repository(const Shape& shape, git::HashAlgorithm algorithm, const Path& directory);
+
+}  // namespace weir::bench

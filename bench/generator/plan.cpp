@@ -1,0 +1,189 @@
+#include "bench/generator/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <map>
+
+#include "bench/generator/file_planner.h"
+#include "bench/random.h"
+
+namespace weir::bench {
+namespace {
+
+constexpr double kStartTopicProbability = 0.1;
+// Above kStartTopicProbability, so that the number of open topics stays small.
+constexpr double kMergeTopicProbability = 0.12;
+constexpr double kRenameProbability = 0.01;
+constexpr double kReplaceProbability = 0.01;
+constexpr size_t kMaxTopicCommitCount = 5;
+// The topic's commit, a concurrent commit on main, and the merge.
+constexpr uint32_t kFinalMergeCommitCount = 3;
+constexpr uint32_t kAnnotatedTagInterval = 10;
+constexpr int kArtScalingPassCount = 20;
+
+struct TopicChange {
+  uint32_t fork_version = kNone;
+  uint32_t topic_version = kNone;
+};
+
+struct Topic {
+  uint32_t tip = kNone;
+  std::map<uint32_t, TopicChange> change_by_file;
+};
+
+// All branches share one working tree, which is that of main between steps. A topic's commits are
+// planned in one step at the fork and then undone, and its merge applies them again.
+class HistoryPlanner {
+ public:
+  HistoryPlanner(const Shape& shape, Plan& plan)
+      : shape_(shape), plan_(plan), random_(shape.seed), files_(shape, random_, plan) {}
+
+  void plan_commits() {
+    const bool has_final_merge = shape_.final_merge_fraction > 0;
+    // The last step is planned apart, so that it is always on main.
+    const size_t limit = shape_.commit_count - (has_final_merge ? kFinalMergeCommitCount : 1);
+    main_ = add_commit(kNone, kNone);
+    while (plan_.commits.size() < limit) {
+      plan_step(limit - plan_.commits.size());
+    }
+    add_refs();
+    if (has_final_merge) {
+      plan_final_merge();
+    } else {
+      edit_main();
+    }
+    plan_.refs.push_back({.name = "refs/heads/main", .commit = main_});
+  }
+
+ private:
+  void plan_step(size_t max_commit_count) {
+    if (random_.draw_bool(kStartTopicProbability)) {
+      std::vector<std::vector<uint32_t>> commits(
+          1 + random_.draw_index(std::min(kMaxTopicCommitCount, max_commit_count)));
+      std::ranges::generate(commits, [this] { return files_.draw_related_files(); });
+      open_topics_.push_back(plan_topic(commits));
+    } else if (!open_topics_.empty() && random_.draw_bool(kMergeTopicProbability)) {
+      merge_topic(open_topics_.front());
+      open_topics_.pop_front();
+    } else {
+      if (random_.draw_bool(kRenameProbability)) {
+        files_.rename_file();
+      } else if (random_.draw_bool(kReplaceProbability)) {
+        files_.replace_file();
+      }
+      edit_main();
+    }
+  }
+
+  void plan_final_merge() {
+    const auto file_count =
+        static_cast<size_t>(std::lround(shape_.final_merge_fraction * shape_.file_count));
+    const Topic topic = plan_topic({files_.draw_uniform_files(file_count)});
+    edit_main();
+    merge_topic(topic);
+  }
+
+  void edit_main() {
+    for (const uint32_t file : files_.draw_related_files()) {
+      files_.edit_file(file);
+    }
+    main_ = add_commit(main_, kNone);
+  }
+
+  Topic plan_topic(const std::vector<std::vector<uint32_t>>& files_by_commit) {
+    Topic topic{.tip = main_, .change_by_file = {}};
+    for (const std::vector<uint32_t>& files : files_by_commit) {
+      for (const uint32_t file : files) {
+        const TopicChange unchanged{.fork_version = files_.get_version(file)};
+        TopicChange& change = topic.change_by_file.try_emplace(file, unchanged).first->second;
+        files_.edit_file(file);
+        change.topic_version = files_.get_version(file);
+      }
+      topic.tip = add_commit(topic.tip, kNone);
+    }
+    for (const auto& [file, change] : topic.change_by_file) {
+      files_.set_version(file, change.fork_version);
+    }
+    return topic;
+  }
+
+  void merge_topic(const Topic& topic) {
+    for (const auto& [file, change] : topic.change_by_file) {
+      const uint32_t main_version = files_.get_version(file);
+      if (main_version == change.fork_version) {
+        files_.set_version(file, change.topic_version);
+      } else if (main_version != kNone) {
+        files_.edit_file(file);  // Changed on both sides: the result differs from both parents.
+      }
+    }
+    main_ = add_commit(main_, topic.tip);
+  }
+
+  uint32_t add_commit(uint32_t first_parent, uint32_t second_parent) {
+    plan_.commits.push_back({.root_version = files_.record_snapshot(),
+                             .first_parent = first_parent,
+                             .second_parent = second_parent});
+    return static_cast<uint32_t>(plan_.commits.size() - 1);
+  }
+
+  // Tags are spread evenly over the history, and branches are concentrated on recent commits.
+  void add_refs() {
+    const size_t commit_count = plan_.commits.size();
+    const uint32_t tag_count = shape_.ref_count / 2;
+    for (uint32_t number = 0; number < tag_count; ++number) {
+      plan_.refs.push_back({.name = fmt::format("refs/tags/build/{:06}", number),
+                            .commit = static_cast<uint32_t>(commit_count * number / tag_count),
+                            .is_annotated_tag = number % kAnnotatedTagInterval == 0});
+    }
+    for (uint32_t number = 0; number < shape_.ref_count - tag_count; ++number) {
+      const size_t age = random_.draw_skewed_index(commit_count, 3);
+      plan_.refs.push_back({.name = fmt::format("refs/heads/user/{:06}", number),
+                            .commit = static_cast<uint32_t>(commit_count - 1 - age)});
+    }
+    for (const Topic& topic : open_topics_) {
+      plan_.refs.push_back(
+          {.name = fmt::format("refs/heads/topic/{}", topic.tip), .commit = topic.tip});
+    }
+  }
+
+  const Shape& shape_;
+  Plan& plan_;
+  Random random_;
+  FilePlanner files_;
+  uint32_t main_ = kNone;
+  std::deque<Topic> open_topics_;
+};
+
+// Repeats the scaling because files that reach the size limit take less than their share.
+void scale_art_sizes(const Shape& shape, std::vector<PlannedFile>& files) {
+  for (int pass = 0; pass < kArtScalingPassCount; ++pass) {
+    double total_bytes = 0;
+    for (const PlannedFile& file : files) {
+      total_bytes += static_cast<double>(file.size_bytes * file.version_count);
+    }
+    const double factor = static_cast<double>(shape.blob_bytes) / total_bytes;
+    for (PlannedFile& file : files) {
+      if (file.kind == FileKind::art) {
+        const double scaled = std::ceil(static_cast<double>(file.size_bytes) * factor);
+        file.size_bytes = std::min(static_cast<uint64_t>(scaled), shape.art_sizes.max_bytes);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Plan plan_history(const Shape& shape) {
+  Plan plan;
+  plan.seed = shape.seed;
+  HistoryPlanner(shape, plan).plan_commits();
+  if (shape.blob_bytes > 0) {
+    scale_art_sizes(shape, plan.files);
+  }
+  return plan;
+}
+
+}  // namespace weir::bench

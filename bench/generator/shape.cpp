@@ -1,0 +1,63 @@
+#include "bench/generator/shape.h"
+
+#include "util/bytes.h"
+
+namespace weir::bench {
+namespace {
+
+constexpr SizeDistribution kSourceSizes{
+    .median_bytes = 4750, .sigma = 1.2, .max_bytes = 1 * kMebibyte};
+
+constexpr Shape kSmall{
+    .commit_count = 300,
+    .file_count = 600,
+    .ref_count = 40,
+    .text_sizes = {.median_bytes = 2000, .sigma = 1.0, .max_bytes = 64 * kKibibyte},
+    .art_sizes = {.median_bytes = 30'000, .sigma = 1.2, .max_bytes = 1 * kMebibyte},
+    .art_file_fraction = 0.03,
+    .art_commit_fraction = 0.03,
+    .final_merge_fraction = 0.4,
+};
+
+// 1/500 of a studio with 2 million commits, 2 million files, 200,000 refs and 40 TB of history.
+constexpr Shape kStandin{
+    .commit_count = 4000,
+    .file_count = 4000,
+    .ref_count = 400,
+    .text_sizes = kSourceSizes,
+    .art_sizes = {.median_bytes = 2'000'000, .sigma = 1.8, .max_bytes = 256 * kMebibyte},
+    .art_file_fraction = 0.3,
+    .art_commit_fraction = 0.5,
+    .final_merge_fraction = 0.02,
+    .blob_bytes = 80'000'000'000,
+};
+
+// 1.25 GB at the tip, a quarter of it incompressible.
+constexpr Shape kStorm{
+    .commit_count = 20'000,
+    .file_count = 100'000,
+    .ref_count = 2000,
+    .text_sizes = kSourceSizes,
+    .art_sizes = {.median_bytes = 60'000, .sigma = 1.4, .max_bytes = 8 * kMebibyte},
+    .art_file_fraction = 0.02,
+    .art_commit_fraction = 0.01,
+    .final_merge_fraction = 0.4,
+};
+
+constexpr Shape kDeep{
+    .commit_count = 2'000'000,
+    .file_count = 100'000,
+    .ref_count = 2000,
+    .text_sizes = {.median_bytes = 700, .sigma = 0.7, .max_bytes = 16 * kKibibyte},
+    .art_sizes = {},
+};
+
+}  // namespace
+
+const std::map<std::string, Shape>& get_presets() {
+  static const std::map<std::string, Shape> kPresets{
+      {"small", kSmall}, {"standin", kStandin}, {"storm", kStorm}, {"deep", kDeep}};
+  return kPresets;
+}
+
+}  // namespace weir::bench

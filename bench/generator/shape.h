@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace weir::bench {
+
+// A log-normal distribution of file sizes, cut at `max_bytes`.
+struct SizeDistribution {
+  double median_bytes = 0;
+  double sigma = 0;
+  uint64_t max_bytes = 0;
+};
+
+// The parameters of a generated repository. Equal shapes give equal repositories.
+struct Shape {
+  uint64_t seed = 1;
+  uint32_t commit_count = 0;
+  // Files in the first commit, without the profiles. Later additions and deletions balance.
+  uint32_t file_count = 0;
+  // Refs other than `main` and the unmerged topic branches.
+  uint32_t ref_count = 0;
+  SizeDistribution text_sizes;
+  SizeDistribution art_sizes;
+  double art_file_fraction = 0;
+  double art_commit_fraction = 0;
+  // If positive, the last commit is a merge that changes this fraction of `file_count`.
+  double final_merge_fraction = 0;
+  // If positive, art sizes are scaled so that all blob versions total about this many bytes.
+  uint64_t blob_bytes = 0;
+};
+
+// Returns the presets by name: small, standin, storm and deep.
+const std::map<std::string, Shape>& get_presets();
+
+}  // namespace weir::bench

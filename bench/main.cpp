@@ -1,0 +1,217 @@
+// weir-bench: generates repositories and runs benchmarks. Each subcommand prints one JSON result.
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "bench/clone.h"
+#include "bench/generator/generate.h"
+#include "bench/generator/plan.h"
+#include "bench/poll.h"
+#include "bench/push.h"
+#include "bench/storm/storm.h"
+#include "util/text.h"
+
+namespace weir::bench {
+namespace {
+
+constexpr size_t kMaxClientCount = 20'000;
+constexpr uint32_t kMaxCommitCount = 20'000'000;
+constexpr uint32_t kMaxFileCount = 20'000'000;
+constexpr uint32_t kMaxRefCount = 10'000'000;
+
+struct GenerateOptions {
+  Path directory;
+  std::string preset = "small";
+  std::string object_format = "sha1";
+  uint64_t seed = 1;
+  std::optional<uint32_t> commit_count;
+  std::optional<uint32_t> file_count;
+  std::optional<uint32_t> ref_count;
+  std::optional<std::string> size;
+};
+
+Json run_generate(const GenerateOptions& options) {
+  Shape shape = get_presets().at(options.preset);
+  shape.seed = options.seed;
+  shape.commit_count = options.commit_count.value_or(shape.commit_count);
+  shape.file_count = options.file_count.value_or(shape.file_count);
+  shape.ref_count = options.ref_count.value_or(shape.ref_count);
+  if (options.size) {
+    if (shape.art_file_fraction == 0) {
+      throw Error(ErrorCode::invalid_input, "--size scales art, and preset {} has none",
+                  options.preset);
+    }
+    shape.blob_bytes = parse_byte_count(*options.size);
+  }
+  return generate_repository(shape, git::parse_hash_algorithm(options.object_format),
+                             options.directory);
+}
+
+void add_generate_command(CLI::App& app, Json& result) {
+  auto options = std::make_shared<GenerateOptions>();
+  CLI::App& command = *app.add_subcommand("generate", "Write a seeded bare Git repository");
+  command.add_option("directory", options->directory, "The repository to create")->required();
+  command.add_option("--preset", options->preset)->check(CLI::IsMember(get_presets()));
+  command.add_option("--seed", options->seed);
+  command.add_option("--object-format", options->object_format, "sha1 or sha256");
+  command.add_option("--commits", options->commit_count)
+      ->check(CLI::Range(kMinCommitCount, kMaxCommitCount));
+  command.add_option("--files", options->file_count)
+      ->check(CLI::Range(kMinFileCount, kMaxFileCount));
+  command.add_option("--refs", options->ref_count)->check(CLI::Range(kMaxRefCount));
+  command.add_option("--size", options->size, "Total size of all blob versions, such as 5GiB");
+  command.callback([options, &result] { result = run_generate(*options); });
+}
+
+// Adds a subcommand that calls `run` with the servers that its options name.
+template <typename Options>
+std::pair<CLI::App&, Options&> add_benchmark(CLI::App& app, const std::string& name,
+                                             const std::string& description,
+                                             Json (*run)(const Deployment&, const Options&),
+                                             Json& result) {
+  auto servers = std::make_shared<DeploymentOptions>();
+  auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(name, description);
+  CLI::Option* cluster = command.add_option("--cluster", servers->cluster_file,
+                                            "cluster.json of a dev-cluster or of the Git peer");
+  command.add_option("--url", servers->node_urls, "A Weir node; repeat it for each")
+      ->excludes(cluster);
+  command.add_option("--repo", servers->repository, "The repository, created if it is absent");
+  command.callback([=, &result] { result = run(Deployment(*servers), *options); });
+  return {command, *options};
+}
+
+void add_duration_option(CLI::App& command, const std::string& name, Milliseconds& duration,
+                         const std::string& description) {
+  const auto assign = [&duration](const std::string& text) { duration = parse_duration(text); };
+  command.add_option_function<std::string>(name, assign, description)
+      ->default_str(format_duration(duration));
+}
+
+void add_count_option(CLI::App& command, const std::string& name, size_t& count) {
+  command.add_option(name, count)->check(CLI::Range(size_t{1}, kMaxClientCount));
+}
+
+template <typename Value>
+void add_client_option(CLI::App& command, Value& value, std::initializer_list<ClientKind> kinds) {
+  std::map<std::string, ClientKind> kind_by_name;
+  std::vector<std::string> names;
+  for (const ClientKind kind : kinds) {
+    kind_by_name.emplace(names.emplace_back(get_client_name(kind)), kind);
+  }
+  // Transforms run in the reverse order of their addition.
+  command.add_option("--client", value, fmt::format("One of {}", fmt::join(names, ", ")))
+      ->transform(CLI::Transformer(kind_by_name).description(""))
+      ->transform(CLI::IsMember(names).description(""))
+      ->delimiter(',')
+      ->type_name("KIND")
+      ->default_str(names.front());
+}
+
+template <typename Options>
+void add_workspace_options(CLI::App& command, Options& options) {
+  options.work_directory = std::filesystem::temp_directory_path();
+  options.programs.weir = std::filesystem::canonical("/proc/self/exe").replace_filename("weir");
+  const auto make_absolute = [](const std::string& program) {
+    return Path(program).has_parent_path() ? std::filesystem::absolute(program).native() : program;
+  };
+  command
+      .add_option("--source", options.source, "The bare repository to upload and verify against")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--work-dir", options.work_directory, "Where workspaces are made and removed")
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--weir", options.programs.weir, "The weir program")->transform(make_absolute);
+  command.add_option("--git", options.programs.git, "The Git program")->transform(make_absolute);
+  add_count_option(command, "--clients", options.client_count);
+}
+
+void add_storm_command(CLI::App& app, Json& result) {
+  auto [command, options] =
+      add_benchmark(app, "storm", "Sync many clients to one merge at once", run_storm, result);
+  add_workspace_options(command, options);
+  add_client_option(command, options.client_kinds,
+                    {ClientKind::weir, ClientKind::git, ClientKind::light, ClientKind::light_git});
+  command.add_option("--profiles", options.profile_prefix,
+                     "The prefix of the profiles' names; '' checks out the whole tree");
+  command.add_option("--old-tip", options.old_tip, "The newest base, as a revision of the source");
+  command.add_option("--target", options.target, "The revision that every client syncs to");
+  command.add_option("--seed", options.seed);
+  add_duration_option(command, "--read-interval", options.background_load.read_interval,
+                      "Between background reads; 0s turns them off");
+  add_duration_option(command, "--push-interval", options.background_load.push_interval,
+                      "Between background pushes; 0s turns them off");
+  add_duration_option(command, "--idle", options.idle_duration,
+                      "How long the background load is measured alone");
+}
+
+void add_clone_command(CLI::App& app, Json& result) {
+  auto [command, options] = add_benchmark(app, "clone", "Time cold clones", run_clone, result);
+  add_workspace_options(command, options);
+  add_client_option(command, options.client_kind, {ClientKind::weir, ClientKind::git});
+  command.add_option("--filter", options.filter, "A Git filter spec; '' clones every object");
+  command.add_option("--profile", options.profile, "A name in .weir/profiles");
+  command.add_flag("--verify-trees", options.verifies_trees, "Also walk every tree of the history");
+}
+
+void add_push_command(CLI::App& app, Json& result) {
+  auto [command, options] =
+      add_benchmark(app, "push", "Push small commits to distinct refs", run_push, result);
+  add_count_option(command, "--clients", options.client_count);
+  add_duration_option(command, "--duration", options.duration, "How long to push");
+  command.add_option("--start-ref", options.start_ref, "Where the new branches start");
+}
+
+void add_poll_command(CLI::App& app, Json& result) {
+  auto [command, options] =
+      add_benchmark(app, "poll", "Poll one ref on many open connections", run_poll, result);
+  add_count_option(command, "--connections", options.connection_count);
+  command.add_option("--refs", options.ref_count, "Refs are created up to this count")
+      ->check(CLI::Range(kMaxRefCount));
+  add_duration_option(command, "--interval", options.interval, "Between one connection's polls");
+  add_duration_option(command, "--duration", options.duration, "How long to poll");
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_main(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("weir-bench"));
+  spdlog::set_pattern("%T %v");
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  isolate_git_configuration();
+
+  CLI::App app("Generates repositories and benchmarks Weir or stock Git.", "weir-bench");
+  app.require_subcommand(1);
+  app.option_defaults()->always_capture_default();
+  Json result;
+  for (const auto add_command : {add_generate_command, add_storm_command, add_clone_command,
+                                 add_push_command, add_poll_command}) {
+    add_command(app, result);
+  }
+  CLI11_PARSE(app, argument_count, arguments);
+  fmt::print("{}\n", result.dump(2, ' ', false, Json::error_handler_t::replace));
+  return result.value("failure_count", 0) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace weir::bench
+
+int main(int argument_count, char** arguments) {
+  try {
+    return weir::bench::run_main(argument_count, arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "weir-bench: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,130 @@
+// Agents that make a real client's requests in process and hash every object, but store nothing.
+// The source repository stands in for their local objects.
+
+#include <absl/container/flat_hash_set.h>
+
+#include "bench/clients/smart_http.h"
+#include "bench/storm/agent.h"
+#include "client/fetch/blob_fetch.h"
+#include "client/fetch/history_fetch.h"
+#include "git/tree_diff.h"
+
+namespace weir::bench {
+namespace {
+
+// Thousands of agents share the machine, so each gets few threads.
+constexpr size_t kThreadsPerAgent = 2;
+constexpr Milliseconds kRetryTimeout = std::chrono::minutes(30);
+
+// Returns the distinct blobs of `profile` that differ between the trees.
+std::vector<client::WantedBlob> list_changed_blobs(const git::ObjectReader& objects,
+                                                   const git::ObjectId& base_tree,
+                                                   const git::ObjectId& target_tree,
+                                                   const git::SparseProfile& profile) {
+  std::vector<client::WantedBlob> blobs;
+  absl::flat_hash_set<git::ObjectId> listed_ids;
+  git::diff_trees(objects, base_tree, target_tree, [&](const git::TreeChange& change) {
+    if (change.is_tree()) {
+      return profile.get_coverage(change.path) != git::Coverage::none;
+    }
+    if (change.new_entry != nullptr && change.new_entry->is_blob() &&
+        profile.includes_file(change.path) && listed_ids.insert(change.new_entry->id).second) {
+      client::WantedBlob& blob = blobs.emplace_back(client::WantedBlob{.id = change.new_entry->id});
+      if (change.old_entry != nullptr && change.old_entry->is_blob()) {
+        blob.base_id = change.old_entry->id;
+      }
+    }
+    return false;
+  });
+  return blobs;
+}
+
+class LightAgent final : public Agent {
+ public:
+  LightAgent(const Scenario& scenario, Assignment assignment)
+      : scenario_(scenario), assignment_(std::move(assignment)) {}
+
+  void prepare_base() override {
+    const git::SparseProfile& profile = assignment_.profile.profile;
+    wire::CheckoutRequest checkout{.target_tree = scenario_.source.read_tree_id(scenario_.target),
+                                   .base_tree = scenario_.source.read_tree_id(assignment_.base)};
+    if (!profile.is_full()) {
+      checkout.cone_directories = profile.get_directories();
+    }
+    request_ = {.blobs = list_changed_blobs(scenario_.source.get_objects(), *checkout.base_tree,
+                                            checkout.target_tree, profile),
+                .checkout = checkout,
+                .thread_count = kThreadsPerAgent};
+  }
+
+  void sync_to_target() override {
+    if (assignment_.kind == ClientKind::light) {
+      sync_with_native_protocol();
+    } else {
+      sync_with_git_protocol();
+    }
+  }
+
+  void verify_result() override {
+    if (served_tip_ != scenario_.target) {
+      throw Error(ErrorCode::corruption, "{} served {} as {}, expected {}", assignment_.url,
+                  kStormRef, served_tip_, scenario_.target);
+    }
+    if (received_blob_count_ < request_.blobs.size()) {
+      throw Error(ErrorCode::corruption, "{} sent {} of {} blobs", assignment_.url,
+                  received_blob_count_, request_.blobs.size());
+    }
+  }
+
+ private:
+  void sync_with_native_protocol() {
+    client::Remote remote(assignment_.url, {.retry_timeout = kRetryTimeout,
+                                            .http = scenario_.deployment.get_http_options()});
+    const wire::RefList refs = remote.list_refs({.prefixes = {kStormRef}});
+    if (const wire::Ref* ref = refs.find(kStormRef)) {
+      served_tip_ = ref->id;
+    }
+    client::stream_history(
+        remote,
+        {.algorithm = refs.algorithm, .wants = {scenario_.target}, .haves = {scenario_.old_tip}},
+        kThreadsPerAgent);
+    const auto read_base = [this](const git::ObjectId& id, Bytes& buffer) {
+      buffer = scenario_.source.get_objects().read(id, git::ObjectType::blob);
+      return std::optional<ByteView>(buffer);
+    };
+    client::BlobConsumer discarding_consumer;
+    client::TransferProgress silent_progress;
+    const client::BlobFetchResult result =
+        client::stream_blobs(remote, read_base, request_, discarding_consumer, silent_progress);
+    client::throw_if_missing(result.missing);
+    received_blob_count_ = result.blob_count;
+  }
+
+  void sync_with_git_protocol() {
+    SmartHttpClient client(scenario_.deployment.get_http_client(), assignment_.url);
+    served_tip_ = client.list_refs(kStormRef)[kStormRef];
+    client.fetch_objects({.wants = {scenario_.target}, .haves = {scenario_.old_tip}},
+                         [](const git::ResolvedObject&) {});
+    FetchRequest lazy_fetch;
+    for (const client::WantedBlob& blob : request_.blobs) {
+      lazy_fetch.wants.push_back(blob.id);
+    }
+    if (!lazy_fetch.wants.empty()) {
+      client.fetch_objects(lazy_fetch, [&](const git::ResolvedObject&) { ++received_blob_count_; });
+    }
+  }
+
+  const Scenario& scenario_;
+  const Assignment assignment_;
+  client::BlobRequest request_;
+  git::ObjectId served_tip_;
+  uint64_t received_blob_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Agent> create_light_agent(const Scenario& scenario, Assignment assignment) {
+  return std::make_unique<LightAgent>(scenario, std::move(assignment));
+}
+
+}  // namespace weir::bench
