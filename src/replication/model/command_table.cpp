@@ -5,6 +5,7 @@
 #include "replication/model/members.h"
 #include "replication/model/pins.h"
 #include "replication/model/protection.h"
+#include "replication/model/repository_image.h"
 #include "replication/model/retention.h"
 #include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
@@ -40,6 +41,7 @@ const CommandTable& get_command_table() {
       make_row<RemoveMember>(),
       make_row<RemovePins>(),
       make_row<RenewPins>(),
+      make_row<RestoreRepository>(),
       make_row<RevokeToken>(),
       make_row<SetDefaultBranch>(),
       make_row<SetProtection>(),

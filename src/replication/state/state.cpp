@@ -43,9 +43,17 @@ void State::erase_range(ByteView first_key, ByteView end_key) {
 }
 
 uint64_t State::allocate_id() {
-  const uint64_t id = find(kLastId.make_key()).value_or(0) + 1;
+  const uint64_t id = get_last_id() + 1;
   put(kLastId.make_key(), id);
   return id;
+}
+
+uint64_t State::get_last_id() const {
+  return find(kLastId.make_key()).value_or(0);
+}
+
+void State::skip_ids_through(uint64_t id) {
+  put(kLastId.make_key(), std::max(id, get_last_id()));
 }
 
 LogPosition State::get_position() const {

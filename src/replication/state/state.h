@@ -79,12 +79,18 @@ class State {
   }
 
   size_t count_prefix(ByteView prefix) const;
+  // Stores an entry that was read from get_map() of another state.
+  void put_encoded(Bytes key, Bytes value) { map_.put(std::move(key), std::move(value)); }
+
   void erase_prefix(ByteView prefix);
   // Erases the keys from `first_key` up to, but excluding, `end_key`.
   void erase_range(ByteView first_key, ByteView end_key);
 
   // Returns a number greater than every number that it returned before. The first is 1.
   uint64_t allocate_id();
+  uint64_t get_last_id() const;
+  // Makes allocate_id() return only numbers above `id`.
+  void skip_ids_through(uint64_t id);
 
   // The last entry that was applied.
   LogPosition get_position() const;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/admin/ref_routes.h"
+#include "server/admin/backup_routes.h"
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
@@ -106,6 +107,7 @@ void Node::register_routes() {
   register_ref_routes(router_, services_);
   register_token_routes(router_, services_);
   register_promise_routes(router_, services_);
+  register_backup_routes(router_, services_);
 }
 
 void Node::handle_request(net::Request& request, net::Response& response) {

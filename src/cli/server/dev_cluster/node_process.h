@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/server/dev_cluster/cluster_layout.h"
+#include "util/child_process.h"
 
 namespace weir::cli {
 
@@ -9,21 +10,18 @@ namespace weir::cli {
 class NodeProcess {
  public:
   explicit NodeProcess(const LocalNode& node);
-  NodeProcess(NodeProcess&&) = delete;
   // Calls request_stop() and waits for the exit. A node that outlasts its drain timeout is killed.
   ~NodeProcess();
 
-  pid_t get_pid() const { return pid_; }
+  pid_t get_pid() const { return process_.get_pid(); }
 
-  // Reaps the child if it has exited.
-  bool is_running();
+  bool is_running() { return !process_.check_exit(); }
   // Sends SIGTERM, at most once.
   void request_stop();
 
  private:
   const Milliseconds drain_timeout_;
-  const pid_t pid_;
-  bool has_exited_ = false;
+  ChildProcess process_;
   bool is_stop_requested_ = false;
 };
 

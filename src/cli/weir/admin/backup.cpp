@@ -1,0 +1,183 @@
+#include <fcntl.h>
+#include <fmt/chrono.h>
+
+#include "cli/weir/admin/backup_directory.h"
+#include "cli/weir/admin/subcommands.h"
+#include "cli/weir/admin/table.h"
+#include "util/text.h"
+#include "util/threads.h"
+#include "wire/backup_stream.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr size_t kMaxParallelUploads = 4;
+constexpr std::chrono::minutes kBackupStallTimeout{10};
+
+struct BackupOptions {
+  std::string directory;
+  std::optional<size_t> kept_count;
+  std::optional<uint64_t> snapshot;
+  std::string repository;
+  std::string new_name;
+};
+
+void create_backup(AdminClient& client, Console& console, const BackupOptions& options) {
+  net::ClientRequest request = client.make_request("POST", "backup");
+  const BackupDirectory directory = BackupDirectory::open_for_writing(options.directory);
+  const std::string file_list = directory.list_files();
+  request.body = file_list;
+  request.stall_timeout = kBackupStallTimeout;
+  const std::unique_ptr<net::ResponseStream> response = client.get_http_client().open(request);
+
+  wire::BackupStreamReader stream(*response);
+  uint64_t copied_bytes = 0;
+  for (auto name = stream.read_file_name(); name != wire::kBackupManifestName;
+       name = stream.read_file_name()) {
+    copied_bytes += directory.add_file(name, [&](Sink& file) { stream.read_file_content(file); });
+  }
+  Bytes manifest;
+  MemorySink manifest_sink(manifest);
+  stream.read_file_content(manifest_sink);
+  const uint64_t snapshot = directory.add_snapshot(manifest);
+  if (options.kept_count) {
+    directory.prune_snapshots(*options.kept_count);
+  }
+  console.print_result(
+      {{"snapshot", snapshot}, {"copied_bytes", copied_bytes}},
+      fmt::format("Created snapshot {}; copied {}", snapshot, format_byte_count(copied_bytes)));
+}
+
+void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptions& options) {
+  const BackupDirectory directory(options.directory);
+  nlohmann::json snapshots = nlohmann::json::array();
+  std::vector<TableRow> rows = {{"SNAPSHOT", "TIME (UTC)", "REPOSITORIES", "SIZE"}};
+  for (const uint64_t snapshot : directory.list_snapshots()) {
+    const nlohmann::json manifest = directory.read_manifest(snapshot);
+    std::vector<std::string> names;
+    uint64_t size_bytes = 0;
+    for (const nlohmann::json& repository : manifest.at("repositories")) {
+      names.push_back(repository.at("name"));
+      for (const nlohmann::json& file : list_repository_files(repository)) {
+        size_bytes += file.at("size_bytes").get<uint64_t>();
+      }
+    }
+    const std::time_t time = manifest.at("unix_time");
+    snapshots.push_back({{"snapshot", snapshot},
+                         {"unix_time", time},
+                         {"repositories", names},
+                         {"size_bytes", size_bytes}});
+    rows.push_back({std::to_string(snapshot), fmt::format("{:%F %T}", fmt::gmtime(time)),
+                    std::to_string(names.size()), format_byte_count(size_bytes)});
+  }
+  console.print_result({{"snapshots", snapshots}}, format_table(rows));
+}
+
+// Returns the epoch of the empty repository `name`. One that exists is used only if it is empty,
+// which lets an interrupted restore run again.
+uint64_t prepare_repository(AdminClient& client, const std::string& name,
+                            const nlohmann::json& object_format) {
+  try {
+    return client.call("POST", "repositories", {{"name", name}, {"object_format", object_format}})
+        .at("epoch");
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::conflict) {
+      throw;
+    }
+  }
+  const nlohmann::json existing = client.call("GET", make_repository_path(name));
+  if (existing.at("segment_count") != 0) {
+    throw Error(ErrorCode::conflict,
+                "repository {} exists and is not empty; choose others with --repo, or use --as",
+                quote_text(name));
+  }
+  return existing.at("epoch");
+}
+
+void upload_file(AdminClient& client, const Path& path, const std::string& target) {
+  File file = File::open(path, O_RDONLY);
+  net::ClientRequest request = client.make_request("PUT", target);
+  request.body_source = &file;
+  try {
+    client.get_http_client().send(request);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "cannot restore {}: {}", quote_text(path.string()), error.what());
+  }
+}
+
+void restore_repository(AdminClient& client, const BackupDirectory& directory,
+                        const nlohmann::json& repository, const std::string& name, uint64_t epoch) {
+  const std::string prefix = "restores/" + net::encode_url_component(name);
+  const nlohmann::json& segments = repository.at("segments");
+  run_on_threads(segments.size(), kMaxParallelUploads, [&](size_t index) {
+    const Path path = directory.get_file_path(segments[index]);
+    upload_file(client, path,
+                fmt::format("{}/segments/{}?size={}", prefix, path.stem().string(),
+                            std::filesystem::file_size(path)));
+  });
+  upload_file(client, directory.get_file_path(repository.at("state")),
+              fmt::format("{}/state?epoch={}", prefix, epoch));
+}
+
+// Returns the repositories to restore, after checking that their files are present.
+std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory, uint64_t snapshot,
+                                                const BackupOptions& options) {
+  std::vector<nlohmann::json> repositories = directory.read_manifest(snapshot).at("repositories");
+  if (!options.repository.empty()) {
+    std::erase_if(repositories, [&](const auto& item) { return item["name"] != options.repository; });
+    if (repositories.empty()) {
+      throw Error(ErrorCode::not_found, "snapshot {} has no repository {}", snapshot,
+                  quote_text(options.repository));
+    }
+  }
+  for (const nlohmann::json& repository : repositories) {
+    for (const nlohmann::json& file : list_repository_files(repository)) {
+      directory.get_file_path(file);
+    }
+  }
+  return repositories;
+}
+
+void restore_backup(AdminClient& client, Console& console, const BackupOptions& options) {
+  const BackupDirectory directory(options.directory);
+  const std::vector<uint64_t> snapshots = directory.list_snapshots();
+  const uint64_t snapshot = options.snapshot.value_or(snapshots.empty() ? 1 : snapshots.back());
+  std::vector<std::string> names;
+  for (const nlohmann::json& repository : select_repositories(directory, snapshot, options)) {
+    const std::string name =
+        options.new_name.empty() ? repository.at("name").get<std::string>() : options.new_name;
+    const uint64_t epoch = prepare_repository(client, name, repository.at("object_format"));
+    restore_repository(client, directory, repository, name, epoch);
+    names.push_back(name);
+  }
+  console.print_result({{"snapshot", snapshot}, {"repositories", names}},
+                       escape_text(fmt::format("Restored from snapshot {}: {}", snapshot,
+                                               fmt::join(names, ", "))));
+}
+
+}  // namespace
+
+void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console) {
+  CLI::App* backup = admin.add_subcommand("backup", "Back up a running cluster, or restore one");
+  backup->require_subcommand(1);
+  const auto options = std::make_shared<BackupOptions>();
+  const auto add_action = [&](const char* name, const char* description, auto* action) {
+    CLI::App* command = backup->add_subcommand(name, description);
+    command->add_option("DIRECTORY", options->directory, "The backup")->required();
+    return command->callback(
+        [client, &console, options, action] { action(*client, console, *options); });
+  };
+
+  add_action("create", "Add a consistent snapshot, copying only new files", create_backup)
+      ->add_option("--keep", options->kept_count, "Then remove all but this many snapshots [all]")
+      ->check(CLI::PositiveNumber);
+  add_action("list", "List the snapshots", list_snapshots);
+
+  CLI::App* restore = add_action("restore", "Create repositories from a snapshot", restore_backup);
+  restore->add_option("--snapshot", options->snapshot, "The snapshot's number [the newest]");
+  CLI::Option* repository =
+      restore->add_option("--repo", options->repository, "Restore only this repository");
+  restore->add_option("--as", options->new_name, "Give it another name")->needs(repository);
+}
+
+}  // namespace weir::cli

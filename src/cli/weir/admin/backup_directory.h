@@ -1,0 +1,53 @@
+// A backup on disk. files/ holds immutable segment and state files, which snapshots share.
+// snapshots/N.json is the manifest of snapshot N. A manifest is written only after every file that
+// it names is durable, so an interrupted backup leaves the earlier snapshots whole.
+
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <nlohmann/json.hpp>
+
+#include "util/file.h"
+
+namespace weir::cli {
+
+class BackupDirectory {
+ public:
+  // Throws not_found unless `path` holds a backup.
+  explicit BackupDirectory(const Path& path);
+
+  // Creates the directory if needed, and locks it for as long as the result lives.
+  // Throws conflict if another process has the lock.
+  static BackupDirectory open_for_writing(const Path& path);
+
+  // In ascending order, which is the order of creation.
+  std::vector<uint64_t> list_snapshots() const;
+  // Throws not_found, or corruption for a manifest that cannot be read.
+  nlohmann::json read_manifest(uint64_t snapshot) const;
+
+  // Returns the path of a file that a manifest describes. Throws corruption if the file is absent
+  // or has another size.
+  Path get_file_path(const nlohmann::json& description) const;
+  // Returns a line "NAME SIZE" for each file.
+  std::string list_files() const;
+
+  // Returns the size of the file.
+  uint64_t add_file(const std::string& name, absl::FunctionRef<void(Sink&)> write_content) const;
+  // Returns the number of the new snapshot. Throws corruption if a file of `manifest` is absent.
+  uint64_t add_snapshot(std::string_view manifest) const;
+  // Removes all but the newest `kept_count` snapshots, and the files that none of those names.
+  void prune_snapshots(size_t kept_count) const;
+
+ private:
+  Path get_manifest_path(uint64_t snapshot) const;
+
+  Path files_directory_;
+  Path snapshots_directory_;
+  std::optional<File> lock_;
+};
+
+// Returns the descriptions of the files of one repository in a manifest.
+std::vector<nlohmann::json> list_repository_files(const nlohmann::json& repository);
+
+}  // namespace weir::cli

@@ -1,0 +1,97 @@
+#include "cli/weir/admin/repo.h"
+
+#include "cli/weir/admin/subcommands.h"
+#include "cli/weir/admin/table.h"
+#include "net/address.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+struct RepoOptions {
+  std::string name;
+  std::string object_format = "sha1";
+  std::string default_branch;
+  bool is_confirmed = false;
+};
+
+void create_repository(AdminClient& client, Console& console, const RepoOptions& options) {
+  nlohmann::json body = {{"name", options.name}, {"object_format", options.object_format}};
+  if (!options.default_branch.empty()) {
+    body["default_branch"] = options.default_branch;
+  }
+  const nlohmann::json result = client.call("POST", "repositories", body);
+  console.print_result(result, fmt::format("Created {}/{}.git",
+                                           net::Url::parse(client.url).get_origin(), options.name));
+}
+
+void list_repositories(AdminClient& client, Console& console, const RepoOptions& /*options*/) {
+  const nlohmann::json result = client.call("GET", "repositories");
+  console.print_result(result, format_repositories(result.at("repositories")));
+}
+
+void set_default_branch(AdminClient& client, Console& console, const RepoOptions& options) {
+  const nlohmann::json result =
+      client.call("PUT", make_repository_path(options.name) + "/default-branch",
+                  {{"default_branch", options.default_branch}});
+  console.print_result(result, format_repositories(nlohmann::json::array({result})));
+}
+
+void delete_repository(AdminClient& client, Console& console, const RepoOptions& options) {
+  if (!options.is_confirmed) {
+    throw Error(ErrorCode::invalid_input,
+                "this deletes repository {} from every node, with no retention period; add --yes",
+                quote_text(options.name));
+  }
+  const nlohmann::json result = client.call("DELETE", make_repository_path(options.name));
+  console.print_result(result, fmt::format("Deleted repository {}", options.name));
+}
+
+}  // namespace
+
+std::string format_repositories(const nlohmann::json& repositories) {
+  std::vector<TableRow> rows = {
+      {"REPOSITORY", "FORMAT", "DEFAULT BRANCH", "REFS", "SEGMENTS", "SIZE", "GC EPOCH"}};
+  for (const nlohmann::json& repository : repositories) {
+    rows.push_back(
+        {repository.at("name"), repository.at("object_format"), repository.at("default_branch"),
+         repository.at("ref_count").dump(), repository.at("segment_count").dump(),
+         format_byte_count(repository.at("size_bytes")),
+         repository.at("epoch").dump() + (repository.at("is_sweeping") ? " (sweeping)" : "")});
+  }
+  return format_table(std::move(rows));
+}
+
+void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console) {
+  CLI::App* repo = admin.add_subcommand("repo", "Create, list, change and delete repositories");
+  repo->require_subcommand(1);
+  const auto options = std::make_shared<RepoOptions>();
+  const auto add_action = [&](const char* name, const char* description, auto* action) {
+    return repo->add_subcommand(name, description)->callback([client, &console, options, action] {
+      action(*client, console, *options);
+    });
+  };
+  const auto add_name = [&](CLI::App* command) {
+    command->add_option("NAME", options->name, "The repository, without .git")->required();
+  };
+
+  CLI::App* create = add_action("create", "Create an empty repository", create_repository);
+  add_name(create);
+  create->add_option("--object-format", options->object_format, "The hash algorithm [sha1]")
+      ->check(CLI::IsMember({"sha1", "sha256"}));
+  create->add_option("--default-branch", options->default_branch,
+                     "The branch that HEAD names [the first of main and master to be pushed]");
+
+  add_action("list", "List the repositories", list_repositories);
+
+  CLI::App* set_branch =
+      add_action("set-default-branch", "Change the branch that HEAD names", set_default_branch);
+  add_name(set_branch);
+  set_branch->add_option("BRANCH", options->default_branch, "The branch")->required();
+
+  CLI::App* remove = add_action("delete", "Delete a repository and its files", delete_repository);
+  add_name(remove);
+  remove->add_flag("--yes", options->is_confirmed, "Confirm the deletion");
+}
+
+}  // namespace weir::cli

@@ -1,0 +1,56 @@
+#include "cli/weir/admin/repo.h"
+#include "cli/weir/admin/subcommands.h"
+#include "cli/weir/admin/table.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+std::string describe_role(const nlohmann::json& node) {
+  std::string role = node.at("role");
+  if (node.at("phase") != "active") {
+    role += fmt::format(" ({})", node.at("phase").get<std::string>());
+  }
+  return node.value("is_leader", false) ? role + " (leader)" : role;
+}
+
+TableRow make_node_row(const nlohmann::json& node) {
+  TableRow row = {node.at("name"), describe_role(node), node.at("url"), node.at("state")};
+  if (node.contains("lag_entries")) {
+    row.push_back(node.at("lag_entries").dump());
+    row.push_back(node.at("role") == "voter" ? format_byte_count(node.at("missing_bytes")) : "-");
+    row.push_back(fmt::format("{} of {}", format_byte_count(node.at("disk_available_bytes")),
+                              format_byte_count(node.at("disk_capacity_bytes"))));
+    row.push_back(node.at("version"));
+  }
+  return row;
+}
+
+std::string format_status(const nlohmann::json& status) {
+  std::vector<TableRow> rows = {
+      {"NODE", "ROLE", "URL", "STATE", "LAG", "MISSING", "DISK FREE", "VERSION"}};
+  std::string problems;
+  for (const nlohmann::json& node : status.at("nodes")) {
+    rows.push_back(make_node_row(node));
+    if (const std::string problem = node.at("problem"); !problem.empty()) {
+      problems += escape_text(fmt::format("{}: {}", rows.back().front(), problem)) + "\n";
+    }
+  }
+  return fmt::format("{}\n\n{}Under-replicated on reachable voters: {}\nRetention: {}\n\n{}",
+                     format_table(rows), problems,
+                     format_byte_count(status.at("under_replicated_bytes")),
+                     format_duration(Milliseconds(status.at("retention_ms").get<int64_t>())),
+                     format_repositories(status.at("repositories")));
+}
+
+}  // namespace
+
+void add_status_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console) {
+  admin.add_subcommand("status", "Show the members, their lag and disks, and the repositories")
+      ->callback([client, &console] {
+        const nlohmann::json status = client->call("GET", "status");
+        console.print_result(status, format_status(status));
+      });
+}
+
+}  // namespace weir::cli

@@ -1,0 +1,19 @@
+#include "cli/weir/admin/subcommands.h"
+
+namespace weir::cli {
+
+void add_admin_command(CLI::App& app, Console& console) {
+  CLI::App* admin = app.add_subcommand("admin", "Operate a cluster");
+  const auto client = std::make_shared<AdminClient>();
+  admin->add_option("--url", client->url, "Any node of the cluster, as SCHEME://HOST:PORT")
+      ->type_name("URL")
+      ->envname("WEIR_URL")
+      ->required();
+  admin->require_subcommand(1);
+  admin->footer("Example:\n  weir admin --url http://127.0.0.1:7400 repo create game");
+  add_repo_subcommand(*admin, client, console);
+  add_status_subcommand(*admin, client, console);
+  add_backup_subcommand(*admin, client, console);
+}
+
+}  // namespace weir::cli

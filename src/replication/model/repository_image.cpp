@@ -1,0 +1,85 @@
+#include "replication/model/repository_image.h"
+
+#include "replication/model/pins.h"
+#include "replication/model/refs.h"
+#include "replication/model/retention.h"
+
+namespace weir::replication {
+namespace {
+
+void put_entries(State& state, RepositoryId repository_id, const RepositoryImage& image) {
+  const Bytes prefix = make_repository_prefix(repository_id);
+  for (const RepositoryImage::Entry& entry : image.entries) {
+    state.put_encoded(prefix + entry.key, entry.value);
+  }
+}
+
+// The retention clocks of two clusters are unrelated.
+template <typename Record>
+void restart_retention(State& state, RepositoryId repository_id, TableId table_id,
+                       uint64_t Record::* clock_field) {
+  const RepositoryTable<Record> table{table_id};
+  const uint64_t clock_ms = get_retention_clock_ms(state);
+  const State previous_state = state;
+  previous_state.scan(table.make_key(repository_id), [&](ByteView key_suffix, Record record) {
+    record.*clock_field = clock_ms;
+    state.put(table.make_key(repository_id, key_suffix), record);
+  });
+}
+
+void check_restore_target(const Repository& target, const RepositoryImage& image) {
+  if (target.last_segment_index != 0) {
+    throw Error(ErrorCode::conflict, "repository {} is not empty", target.name);
+  }
+  if (target.hash_algorithm != image.record.hash_algorithm) {
+    throw Error(ErrorCode::invalid_input, "repository {} has object format {}, and the backup {}",
+                target.name, git::to_string(target.hash_algorithm),
+                git::to_string(image.record.hash_algorithm));
+  }
+}
+
+}  // namespace
+
+std::vector<Segment> RepositoryImage::list_segments() const {
+  State state;
+  put_entries(state, record.id, *this);
+  return replication::list_segments(state, record.id);
+}
+
+RepositoryImage make_repository_image(const State& state, RepositoryId repository_id) {
+  RepositoryImage image{get_repository(state, repository_id), state.get_last_id()};
+  const Bytes prefix = make_repository_prefix(repository_id);
+  state.get_map().scan(prefix, [&](ByteView key, ByteView value) {
+    if (!key.starts_with(prefix)) {
+      return false;
+    }
+    image.entries.push_back({Bytes(key.substr(prefix.size())), Bytes(value)});
+    return true;
+  });
+  return image;
+}
+
+Empty RestoreRepository::apply(State& state) const {
+  const Repository target = get_repository(state, repository_id);
+  target.check_epoch(epoch);
+  check_restore_target(target, image);
+
+  state.erase_prefix(make_repository_prefix(repository_id));
+  put_entries(state, repository_id, image);
+  state.skip_ids_through(image.last_id);
+  restart_retention(state, repository_id, TableId::ref_changes, &RefChange::retention_clock_ms);
+  restart_retention(state, repository_id, TableId::pins, &Pin::renewal_clock_ms);
+
+  Repository restored = image.record;
+  restored.id = target.id;
+  restored.name = target.name;
+  restored.epoch = std::max(target.epoch, restored.epoch) + 1;
+  restored.refs_version = std::max(target.refs_version, restored.refs_version) + 1;
+  restored.removed_segment_count = target.removed_segment_count;
+  restored.is_sweeping = false;
+  restored.staged_segment_ids.clear();
+  put_repository(state, restored);
+  return {};
+}
+
+}  // namespace weir::replication

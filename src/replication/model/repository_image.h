@@ -1,0 +1,48 @@
+// A copy of one repository's replicated state, for backup and restore.
+
+#pragma once
+
+#include "replication/model/segments.h"
+
+namespace weir::replication {
+
+struct RepositoryImage {
+  // One record of a RepositoryTable. `key` lacks the repository prefix.
+  struct Entry {
+    Bytes key;
+    Bytes value;
+
+    static auto get_fields(auto& self) { return std::tie(self.key, self.value); }
+  };
+
+  Repository record;
+  uint64_t last_id = 0;  // No id in the entries is greater.
+  std::vector<Entry> entries;
+
+  // The catalog.
+  std::vector<Segment> list_segments() const;
+
+  static auto get_fields(auto& self) { return std::tie(self.record, self.last_id, self.entries); }
+};
+
+// The image holds every RepositoryTable, so a new table needs no change here.
+RepositoryImage make_repository_image(const State& state, RepositoryId repository_id);
+
+// Fills an empty repository from an image, which may come from another cluster. The repository
+// keeps its id and name. The retention period of superseded values and pins starts again.
+//
+// The submitter has stored the image's segments on a majority of the voters, starting under
+// `epoch`. Throws conflict if the repository does not accept `epoch` or has ever had objects, and
+// invalid_input if its object format differs.
+struct RestoreRepository {
+  static constexpr std::string_view kName = "restore_repository";
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;
+  RepositoryImage image;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.epoch, self.image); }
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,166 @@
+#include "server/admin/backup_routes.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include "replication/model/repository_image.h"
+#include "server/admin/json_body.h"
+#include "util/text.h"
+#include "wire/backup_stream.h"
+
+namespace weir::server {
+namespace {
+
+using storage::SegmentPart;
+
+// Room for the names of about five million files.
+constexpr uint64_t kMaxFileListBytes = 256 * kMebibyte;
+constexpr int kMaxPinAttempts = 10;
+
+// The whole cluster at one log position. Its segments stay readable whatever is collected later.
+struct PinnedCluster {
+  struct PinnedRepository {
+    replication::Repository record;
+    std::vector<storage::SegmentPointer> segments;
+  };
+
+  replication::StatePtr state;
+  std::vector<PinnedRepository> repositories;
+};
+
+// Returns nullopt if a segment of the state has been replaced and deleted already.
+std::optional<PinnedCluster> try_pin_cluster(Services& services) {
+  PinnedCluster cluster{services.replica.read_current_state()};
+  for (const replication::Repository& record : list_repositories(*cluster.state)) {
+    const Snapshot snapshot =
+        services.repositories.get_repository(record.id)->catch_up({cluster.state, record});
+    cluster.repositories.push_back({record});
+    for (const replication::Segment& listed : list_segments(*cluster.state, record.id)) {
+      auto segment = snapshot.objects.find_segment(storage::SegmentId::from_bytes(listed.id));
+      if (!segment) {
+        return std::nullopt;
+      }
+      cluster.repositories.back().segments.push_back(std::move(segment));
+    }
+  }
+  return cluster;
+}
+
+PinnedCluster pin_cluster(Services& services) {
+  for (int attempt = 0; attempt < kMaxPinAttempts; ++attempt) {
+    if (std::optional<PinnedCluster> cluster = try_pin_cluster(services)) {
+      return std::move(*cluster);
+    }
+  }
+  throw Error(ErrorCode::unavailable, "compaction changed the catalog {} times during the start",
+              kMaxPinAttempts);
+}
+
+// Sends the files that the caller lacks, and returns their parts of the manifest.
+class BackupSender {
+ public:
+  // `file_list` has a line "NAME SIZE" for each file that the caller holds.
+  BackupSender(std::string_view file_list, Sink& output) : stream_(output) {
+    for (const std::string_view line : split_trimmed_lines(file_list)) {
+      held_files_.emplace(line);
+    }
+  }
+
+  nlohmann::json send_repository(const replication::State& state,
+                                 const PinnedCluster::PinnedRepository& repository) {
+    nlohmann::json segments = nlohmann::json::array();
+    for (const storage::SegmentPointer& segment : repository.segments) {
+      segments.push_back(
+          send_file(fmt::format("{}.segment", segment->get_id()), segment->get_info().size,
+                    [&](Sink& output) { segment->write_part(SegmentPart::whole, output); }));
+    }
+    const Bytes image = replication::wrap_in_envelope(
+        replication::serialize(make_repository_image(state, repository.record.id)));
+    return {{"name", repository.record.name},
+            {"object_format", git::to_string(repository.record.hash_algorithm)},
+            {"state", send_file(encode_hex(compute_sha256(image)) + ".state", image.size(),
+                                [&](Sink& output) { output.write(image); })},
+            {"segments", segments}};
+  }
+
+  void send_manifest(const nlohmann::json& manifest) {
+    stream_.write_file(wire::kBackupManifestName,
+                       [&](Sink& output) { output.write(manifest.dump(1) + "\n"); });
+  }
+
+ private:
+  nlohmann::json send_file(const std::string& name, uint64_t size_bytes,
+                           absl::FunctionRef<void(Sink&)> write_content) {
+    if (held_files_.insert(fmt::format("{} {}", name, size_bytes)).second) {
+      stream_.write_file(name, write_content);
+    }
+    return {{"file", name}, {"size_bytes", size_bytes}};
+  }
+
+  wire::BackupStreamWriter stream_;
+  absl::flat_hash_set<std::string> held_files_;
+};
+
+void send_backup(Services& services, net::Request& request, net::Response& response) {
+  const auto ticket = services.admission.admit(CostClass::bulk, {.deadline = Deadline::max()});
+  const Bytes file_list = request.read_body(kMaxFileListBytes);
+  const PinnedCluster cluster = pin_cluster(services);
+  nlohmann::json manifest = {{"version", wire::kBackupFormatVersion},
+                             {"sequence", cluster.state->get_position().sequence},
+                             {"unix_time", get_unix_time()},
+                             {"repositories", nlohmann::json::array()}};
+  BackupSender sender(file_list, response.start_stream(net::kBinaryContentType));
+  for (const PinnedCluster::PinnedRepository& repository : cluster.repositories) {
+    manifest["repositories"].push_back(sender.send_repository(*cluster.state, repository));
+  }
+  sender.send_manifest(manifest);
+}
+
+void restore_segment(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request.get_parameter("name"));
+  // A segment id would otherwise let a caller replace the bytes of a committed segment.
+  if (repository->read_refs().record.last_segment_index != 0) {
+    throw Error(ErrorCode::conflict, "repository {} is not empty", repository->get_name());
+  }
+  const auto id = storage::SegmentId::parse_hex(request.get_parameter("segment"));
+  services.disk.check_room(request.get_unsigned_parameter("size"));
+  const storage::SegmentPointer segment =
+      repository->get_segment_store().install(id, SegmentPart::whole, request.body);
+  services.replicator.replicate_segments(repository->get_id(), {&segment, 1});
+  send_json(response, {{"segment", id.to_hex()}});
+}
+
+void restore_state(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request.get_parameter("name"));
+  const Bytes body = request.read_body(replication::kMaxCommandBytes);
+  const replication::RestoreRepository command{
+      repository->get_id(), request.get_unsigned_parameter("epoch"),
+      replication::deserialize<replication::RepositoryImage>(
+          replication::unwrap_envelope(body, "repository state"))};
+  // A catalog that named a segment which no node has would make the repository unreadable.
+  storage::SegmentStore& store = repository->get_segment_store();
+  for (const replication::Segment& listed : command.image.list_segments()) {
+    const auto id = storage::SegmentId::from_bytes(listed.id);
+    if (!store.find_segment(id)) {
+      services.fetcher.fetch_segment(repository->get_id(), store, id, SegmentPart::tail);
+    }
+  }
+  services.replica.submit(command);
+  spdlog::info("{} restored repository {}", quote_text(request.identity), repository->get_name());
+  send_json(response, {{"name", repository->get_name()}});
+}
+
+}  // namespace
+
+void register_backup_routes(Router& router, Services& services) {
+  const auto bind = [&](auto* handler) { return std::bind_front(handler, std::ref(services)); };
+  router.add_route({"POST", "/admin/v1/backup", Access::admin, bind(send_backup)});
+  // The placeholder is not {repository}, so that these need administration of the whole cluster:
+  // a restore is checked for damage, but its objects are not verified as those of a push are.
+  router.add_route({"PUT", "/admin/v1/restores/{name}/segments/{segment}", Access::admin,
+                    services.forwarder.wrap_handler(bind(restore_segment))});
+  router.add_route({"PUT", "/admin/v1/restores/{name}/state", Access::admin,
+                    services.forwarder.wrap_handler(bind(restore_state))});
+}
+
+}  // namespace weir::server
