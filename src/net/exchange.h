@@ -48,6 +48,8 @@ class Response {
 
   int status = 200;
   Headers headers;
+  // Optional. Called with the size of each piece of the body, also after the handler has returned.
+  std::function<void(size_t)> on_body_sent;
 
   virtual void send(std::string_view content_type, ByteView body) = 0;
 

@@ -63,6 +63,10 @@ class Node:
                 total += float(value)
         return total
 
+    def list_segment_files(self, suffix: str = ".segment") -> list[Path]:
+        """Returns the whole segments of all repositories, or with ".tail" the partial ones."""
+        return sorted(self.data_dir.glob(f"repositories/*/segments/*{suffix}"))
+
     def is_ready(self) -> bool:
         try:
             response = self.send_request("GET", "/readyz", timeout_seconds=PROBE_TIMEOUT_SECONDS)

@@ -59,6 +59,9 @@ void ResponseWriter::write(ByteView data) {
                 *content_length_);
   }
   body_size_ += data.size();
+  if (on_body_sent) {
+    on_body_sent(data.size());
+  }
   Bytes prefix = std::exchange(is_header_sent_, true) ? Bytes() : format_header();
   const bool is_chunk = is_chunked_ && !data.empty();
   if (is_chunk) {

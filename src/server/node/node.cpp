@@ -63,7 +63,8 @@ Node::Node(NodeConfig config)
                                                      : std::make_unique<TokenAuthorizer>(replica_)),
       router_(authorizer_
                   ? Authorizer(std::bind_front(&TokenAuthorizer::authorize, authorizer_.get()))
-                  : authorize_everyone) {
+                  : authorize_everyone),
+      recorder_(router_, metrics_) {
   if (!peers_.is_edge()) {
     repair_.emplace(services_);
   }
@@ -71,7 +72,7 @@ Node::Node(NodeConfig config)
   observe_node(services_, *caches_);
   server_.emplace(
       net::HttpServerOptions{.address = config_.listen_address, .tls = config_.replica.tls},
-      std::bind_front(&Node::handle_request, this));
+      std::bind_front(&RequestRecorder::handle_request, &recorder_));
   observe_http_server(metrics_, *server_);
   spdlog::info("weir {} serves as {} on {}", WEIR_VERSION, to_string(config_.replica.self.role),
                config_.listen_address.to_string());
@@ -108,27 +109,6 @@ void Node::register_routes() {
   register_token_routes(router_, services_);
   register_promise_routes(router_, services_);
   register_backup_routes(router_, services_);
-}
-
-void Node::handle_request(net::Request& request, net::Response& response) {
-  const Clock::time_point start = Clock::now();
-  try {
-    router_.dispatch(request, response);
-    spdlog::debug("{} {} by {}: {} in {:.3f} s", request.method, quote_text(request.path),
-                  quote_text(request.identity), response.status, get_seconds_since(start));
-  } catch (const std::exception& exception) {
-    const ErrorCode code = to_error(exception).get_code();
-    metrics_
-        .add_counter("weir_http_errors_total", "Requests that ended in an error",
-                     {{"code", std::string(to_string(code))}})
-        .Increment();
-    const bool is_node_fault = code == ErrorCode::internal || code == ErrorCode::io_failure ||
-                               code == ErrorCode::corruption;
-    spdlog::log(is_node_fault ? spdlog::level::err : spdlog::level::debug, "{} {} by {}: {}",
-                request.method, quote_text(request.path), quote_text(request.identity),
-                exception.what());
-    throw;
-  }
 }
 
 }  // namespace weir::server

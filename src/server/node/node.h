@@ -2,6 +2,7 @@
 
 #include "net/http_server.h"
 #include "server/auth/token_authorizer.h"
+#include "server/node/request_recorder.h"
 #include "server/node/services.h"
 #include "server/repository/scrubber.h"
 #include "server/repository/segment_cleaner.h"
@@ -23,7 +24,6 @@ class Node {
 
  private:
   void register_routes();
-  void handle_request(net::Request& request, net::Response& response);
 
   const NodeConfig config_;
   const File directory_lock_;
@@ -47,6 +47,7 @@ class Node {
 
   const std::unique_ptr<TokenAuthorizer> authorizer_;  // Null with no_auth.
   Router router_;
+  RequestRecorder recorder_;
   std::optional<net::HttpServer> server_;  // Started once the routes are complete.
 };
 

@@ -1,0 +1,57 @@
+#include "server/node/request_recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "util/clock.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+// Without the query, which may be long, and without headers, which hold credentials.
+std::string describe_request(const net::Request& request) {
+  return fmt::format("{} {} by {}", request.method, quote_text(request.path),
+                     quote_text(request.identity));
+}
+
+}  // namespace
+
+RequestRecorder::RequestRecorder(const Router& router, Metrics& metrics)
+    : router_(router),
+      metrics_(metrics),
+      repository_request_count_(metrics.add_counter("weir_repository_requests_total",
+                                                    "Requests for paths under NAME.git/")),
+      repository_sent_bytes_(metrics.add_counter("weir_repository_sent_bytes_total",
+                                                 "Response body bytes of those requests")) {}
+
+void RequestRecorder::handle_request(net::Request& request, net::Response& response) {
+  const Clock::time_point start = Clock::now();
+  if (request.path.find(".git/") != std::string::npos) {
+    repository_request_count_.Increment();
+    response.on_body_sent = [this](size_t size) { repository_sent_bytes_.Increment(size); };
+  }
+  try {
+    router_.dispatch(request, response);
+  } catch (const std::exception& exception) {
+    record_error(request, to_error(exception));
+    throw;
+  }
+  if (spdlog::should_log(spdlog::level::debug)) {
+    spdlog::debug("{}: {} in {:.3f} s", describe_request(request), response.status,
+                  get_seconds_since(start));
+  }
+}
+
+void RequestRecorder::record_error(const net::Request& request, const Error& error) {
+  const ErrorCode code = error.get_code();
+  metrics_
+      .add_counter("weir_http_errors_total", "Requests that ended in an error",
+                   {{"code", std::string(to_string(code))}})
+      .Increment();
+  const bool is_node_fault =
+      code == ErrorCode::internal || code == ErrorCode::io_failure || code == ErrorCode::corruption;
+  spdlog::log(is_node_fault ? spdlog::level::err : spdlog::level::debug, "{}: {}",
+              describe_request(request), error.what());
+}
+
+}  // namespace weir::server

@@ -1,0 +1,132 @@
+"""`weir admin backup`: consistent under load, incremental, and restorable into another cluster."""
+
+import json
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support import run_weir, wait_until
+from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
+
+MAIN = "refs/heads/main"
+
+
+def run_backup(node, *arguments, **options):
+    return run_weir("admin", "--url", node.url, "--json", "backup", *arguments, **options)
+
+
+def create_backup(node, directory, *arguments):
+    return json.loads(run_backup(node, "create", directory, *arguments).stdout)
+
+
+@pytest.fixture
+def source(start_cluster):
+    return start_cluster(voters=1)
+
+
+def test_backup_during_pushes_and_gc_restores_to_a_new_cluster(start_cluster, git, tmp_path):
+    source = start_cluster(retention="1s")
+    name = source.create_repository()
+    url = source.get_url(name)
+    history = [push_change(url, MAIN, random.Random(1).randbytes(6 << 20))[0].id]
+    is_done = threading.Event()
+
+    def push_until_done():
+        """Moves main and twin together, and leaves garbage on a force-pushed branch."""
+        twin = scratch = ZERO_ID
+        while not is_done.is_set():
+            change = make_change(b"change %d" % len(history), history[-1])
+            garbage = make_change(b"garbage %d" % len(history))
+            updates = [
+                (history[-1], change[0].id, MAIN),
+                (twin, change[0].id, "refs/heads/twin"),
+                (scratch, garbage[0].id, "refs/heads/scratch"),
+            ]
+            report = send_push(url, updates, encode_pack(change + garbage), "report-status atomic")
+            assert report[1] == f"ok {MAIN}"
+            twin, scratch = change[0].id, garbage[0].id
+            history.append(twin)
+
+    def collect_until_done():
+        while not is_done.is_set():
+            source.nodes[1].call_admin("POST", f"repositories/{name}/gc")
+
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(push_until_done), pool.submit(collect_until_done)]
+        try:
+            wait_until(lambda: source.nodes[2].get_metric("weir_removed_segments_total"), "GC")
+            minimum_lengths = []
+            for _ in range(3):
+                minimum_lengths.append(len(history))
+                create_backup(source.nodes[2], tmp_path / "backup")
+        finally:
+            is_done.set()
+    for worker in workers:
+        worker.result()
+    source.stop()
+
+    target = start_cluster()
+    for snapshot, minimum_length in enumerate(minimum_lengths, 1):
+        restored = f"snapshot-{snapshot}"
+        arguments = ["--snapshot", str(snapshot), "--repo", name, "--as", restored]
+        run_backup(target.nodes[0], "restore", tmp_path / "backup", *arguments)
+        clone = git.clone(target.get_url(restored, 1), tmp_path / restored)
+        clone.run("fsck", "--full")
+        tip = clone.resolve_revision()
+        assert tip == clone.resolve_revision("origin/twin")
+        assert history.index(tip) + 1 >= minimum_length
+        push_change(target.get_url(restored, 2), MAIN, b"after the restore", tip)
+        target.nodes[0].call_admin("POST", f"repositories/{restored}/gc")
+        git.clone(target.get_url(restored), tmp_path / f"{restored}-after-gc").run("fsck", "--full")
+
+
+def test_backup_copies_only_new_files_and_prunes(source, git, tmp_path):
+    node = source.nodes[0]
+    name = source.create_repository()
+    empty_name = source.create_repository(object_format="sha256")
+    directory = tmp_path / "backup"
+    tip = push_change(source.get_url(name), MAIN, random.Random(1).randbytes(1 << 20))[0].id
+    assert create_backup(node, directory)["copied_bytes"] > 1 << 20
+    tip = push_change(source.get_url(name), MAIN, b"small change", tip)[0].id
+    assert 0 < create_backup(node, directory)["copied_bytes"] < 10_000
+    create_backup(node, directory, "--keep", "1")
+    snapshots = json.loads(run_backup(node, "list", directory).stdout)["snapshots"]
+    assert [snapshot["snapshot"] for snapshot in snapshots] == [3]
+    assert len(list(directory.glob("files/*.state"))) == 2
+
+    for deleted in (name, empty_name):
+        node.call_admin("DELETE", f"repositories/{deleted}")
+    run_backup(node, "restore", directory)
+    assert git.list_remote_refs(source.get_url(name)) == {MAIN: tip}
+    assert node.call_admin("GET", f"repositories/{empty_name}")["object_format"] == "sha256"
+
+
+def test_restore_refuses_damage_and_existing_data(source, git, tmp_path):
+    node = source.nodes[0]
+    name = source.create_repository()
+    directory = tmp_path / "backup"
+    tip = push_change(source.get_url(name), MAIN, b"content")[0].id
+    create_backup(node, directory)
+    assert "is not empty" in run_backup(node, "restore", directory, check=False).stderr
+
+    [segment] = directory.glob("files/*.segment")
+    intact = segment.read_bytes()
+    segment.write_bytes(bytes([intact[0] ^ 1]) + intact[1:])
+    arguments = ["restore", directory, "--repo", name, "--as", "copy"]
+    result = run_backup(node, *arguments, check=False)
+    assert result.returncode != 0
+    assert segment.name in result.stderr
+    assert git.list_remote_refs(source.get_url("copy")) == {}
+
+    segment.write_bytes(intact)
+    run_backup(node, *arguments)
+    assert git.list_remote_refs(source.get_url("copy")) == {MAIN: tip}
+
+
+def test_backup_does_not_adopt_a_directory_with_other_content(cluster, tmp_path):
+    (tmp_path / "notes.txt").write_text("mine")
+    result = run_backup(cluster.nodes[0], "create", tmp_path, check=False)
+    assert "neither empty nor a backup" in result.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]

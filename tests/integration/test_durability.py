@@ -1,0 +1,182 @@
+"""Segments stay on a majority, and return to every voter, when voters and disks fail."""
+
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support import wait_until
+from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
+
+MAIN = "refs/heads/main"
+# Large enough that a voter that missed it first fetches only the tail.
+LARGE_CONTENT = random.Random(1).randbytes(3 << 20)
+
+
+def read_segments(node):
+    return {path.name: path.read_bytes() for path in node.list_segment_files()}
+
+
+def wait_until_replicated(cluster):
+    first, *others = cluster.voters
+    wait_until(
+        lambda: all(read_segments(node) == read_segments(first) for node in others),
+        "every voter has the same segment files",
+    )
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset, 0 if offset >= 0 else 2)
+        byte = file.read(1)[0]
+        file.seek(-1, 1)
+        file.write(bytes([byte ^ 1]))
+
+
+def simulate_full_disk(node):
+    """Restarts the node with a reserve that no disk can meet."""
+    node.kill()
+    node.config.write_text("storage.reserved_space = '1000000GiB'\n" + node.config.read_text())
+    node.start()
+
+
+def clone_file(git, url, path):
+    clone = git.clone(url, path)
+    clone.run("fsck", "--full")
+    return (clone.path / "file").read_bytes()
+
+
+@pytest.mark.parametrize("victim_index", range(3))
+def test_killing_a_voter_during_pushes_loses_nothing(start_cluster, git, tmp_path, victim_index):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    victim = cluster.nodes[victim_index]
+    acknowledged = {}
+    is_done = threading.Event()
+
+    def push_until_done(node):
+        count = 0
+        while not is_done.is_set():
+            count += 1
+            ref = f"refs/heads/{node.name}-{count}"
+            try:
+                acknowledged[ref] = push_change(node.get_repository_url(name), ref, ref.encode())
+            except (OSError, AssertionError):
+                if node is not victim:
+                    raise
+                return
+
+    with ThreadPoolExecutor() as pool:
+        pushers = [pool.submit(push_until_done, node) for node in cluster.nodes]
+        try:
+            wait_until(lambda: len(acknowledged) > 20, "pushes succeed")
+            victim.kill()
+            count_at_kill = len(acknowledged)
+            wait_until(lambda: len(acknowledged) > count_at_kill + 20, "pushes continue")
+        finally:
+            is_done.set()
+    for pusher in pushers:
+        pusher.result()
+
+    victim.start()
+    clone = git.clone(victim.get_repository_url(name), tmp_path / "clone", "--mirror")
+    clone.run("fsck", "--full")
+    expected_refs = {ref: objects[0].id for ref, objects in acknowledged.items()}
+    assert git.list_remote_refs(clone.path).items() >= expected_refs.items()
+
+
+def test_restarted_voter_serves_at_once_and_then_holds_everything(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    late = cluster.nodes[2]
+    late.kill()
+    push_change(cluster.get_url(name), MAIN, LARGE_CONTENT)
+    late.start()
+    assert clone_file(git, late.get_repository_url(name), tmp_path / "clone") == LARGE_CONTENT
+    wait_until_replicated(cluster)
+    wait_until(lambda: not late.list_segment_files(".tail"), "the tail file is gone")
+    assert late.call_admin("GET", "status")["under_replicated_bytes"] == 0
+
+
+def test_paused_voter_stops_neither_pushes_nor_reads(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    cluster.nodes[0].pause()
+    tip = push_change(cluster.get_url(name, 1), MAIN, b"first")[0].id
+    push_change(cluster.get_url(name, 2), MAIN, LARGE_CONTENT, tip)
+    assert clone_file(git, cluster.get_url(name, 1), tmp_path / "clone") == LARGE_CONTENT
+    cluster.nodes[0].resume()
+    wait_until_replicated(cluster)
+
+
+def test_stored_objects_are_served_without_a_quorum(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    url = cluster.get_url(name)
+    blob = push_change(url, MAIN, b"promised")[2]
+    clone = git.clone(url, tmp_path / "clone", "--filter=blob:none", "--no-checkout")
+    cluster.nodes[1].kill()
+    cluster.nodes[2].kill()
+    assert clone.get_output("cat-file", "blob", blob.id) == "promised"
+    assert not cluster.nodes[0].is_ready()
+
+
+def test_read_of_a_damaged_blob_repairs_it(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    push_change(cluster.get_url(name), MAIN, LARGE_CONTENT)
+    wait_until_replicated(cluster)
+    for node in cluster.nodes[:2]:
+        flip_bit(node.list_segment_files()[0], 1000)
+    assert clone_file(git, cluster.get_url(name), tmp_path / "clone") == LARGE_CONTENT
+    assert read_segments(cluster.nodes[0]) == read_segments(cluster.nodes[2])
+    assert cluster.nodes[0].get_metric("weir_repaired_ranges_total") >= 1
+
+
+def test_scrubber_repairs_entries_tables_and_deleted_files(start_cluster):
+    cluster = start_cluster(settings=["storage.scrub_interval=200ms"])
+    name = cluster.create_repository()
+    for index in range(3):
+        push_change(cluster.get_url(name), f"refs/heads/{index}", b"content %d" % index)
+    wait_until_replicated(cluster)
+    node = cluster.nodes[1]
+    expected = read_segments(node)
+    wait_until(lambda: node.get_metric("weir_missing_segment_bytes") == 0, "the catalog is applied")
+    first, second, third = node.list_segment_files()
+    flip_bit(first, 5)
+    flip_bit(second, -100)
+    third.unlink()
+    wait_until(lambda: read_segments(node) == expected, "the scrubber restores the files")
+
+
+def test_damage_found_at_start_is_repaired(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"small")[0].id
+    push_change(cluster.get_url(name), MAIN, LARGE_CONTENT, tip)
+    wait_until_replicated(cluster)
+    node = cluster.nodes[0]
+    node.kill()
+    for path in node.list_segment_files():
+        flip_bit(path, -20)
+    node.start()
+    assert clone_file(git, cluster.get_url(name), tmp_path / "clone") == LARGE_CONTENT
+    wait_until_replicated(cluster)
+
+
+def test_full_disks_never_count_toward_the_majority(start_cluster, git):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    simulate_full_disk(cluster.nodes[0])
+    # The node with the full disk forwards this push.
+    tip = push_change(cluster.get_url(name, 0), MAIN, LARGE_CONTENT)[0].id
+    assert [len(node.list_segment_files()) for node in cluster.nodes] == [0, 1, 1]
+
+    simulate_full_disk(cluster.nodes[1])
+    objects = make_change(b"needs two disks")
+    updates = [(ZERO_ID, objects[0].id, "refs/heads/topic")]
+    report = send_push(cluster.get_url(name, 2), updates, encode_pack(objects))
+    assert "1 of 3 voters stored the objects" in report[0]
+    assert "the disk is full" in report[0]
+    assert git.list_remote_refs(cluster.get_url(name, 0)) == {MAIN: tip}

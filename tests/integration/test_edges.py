@@ -1,0 +1,112 @@
+"""Edges: tails only, a bounded cache, fills from each other, and forwarded pushes."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support import wait_until
+from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
+
+MAIN = "refs/heads/main"
+MEBIBYTE = 1 << 20
+CONTENT = random.Random(1).randbytes(12 * MEBIBYTE)
+
+
+def start_with_content(start_cluster, **options):
+    """Returns the cluster, once every node knows every edge, and a repository with CONTENT."""
+    cluster = start_cluster(**options)
+    name = cluster.create_repository()
+    push_change(cluster.get_url(name), MAIN, CONTENT)
+    for edge in cluster.edges:
+        wait_until(
+            lambda: len(edge.call_admin("GET", "status")["nodes"]) == len(cluster.nodes),
+            "the edges have joined the membership",
+        )
+    return cluster, name
+
+
+def clone_file(git, node, name, path):
+    return (git.clone(node.get_repository_url(name), path).path / "file").read_bytes()
+
+
+def list_cache_files(edge):
+    return list((edge.data_dir / "cache").iterdir())
+
+
+def test_voters_send_each_block_once_for_all_edges(start_cluster, git, tmp_path):
+    cluster, name = start_with_content(start_cluster, voters=1, edges=4)
+    with ThreadPoolExecutor() as pool:
+        clones = [
+            pool.submit(clone_file, git, edge, name, tmp_path / f"{edge.name}-{index}")
+            for edge in cluster.edges
+            for index in range(2)
+        ]
+    assert all(clone.result() == CONTENT for clone in clones)
+    assert not any(edge.list_segment_files() for edge in cluster.edges)
+    bytes_from_voters = sum(
+        edge.get_metric("weir_edge_cache_filled_bytes_total", source="voter")
+        for edge in cluster.edges
+    )
+    # A fill that times out on a loaded machine goes to the voter again.
+    assert len(CONTENT) <= bytes_from_voters < 2 * len(CONTENT)
+
+
+def test_cache_stays_within_its_bound(start_cluster, git, tmp_path):
+    cluster, name = start_with_content(
+        start_cluster, voters=1, edges=1, settings=["cache.edge_disk=4MiB"]
+    )
+    edge = cluster.edges[0]
+    for index in range(2):
+        assert clone_file(git, edge, name, tmp_path / str(index)) == CONTENT
+        assert 0 < sum(path.stat().st_size for path in list_cache_files(edge)) <= 4 * MEBIBYTE
+
+
+def test_damaged_cache_gives_right_bytes(start_cluster, git, tmp_path):
+    cluster, name = start_with_content(start_cluster, voters=1, edges=2)
+    assert clone_file(git, cluster.edges[0], name, tmp_path / "before") == CONTENT
+    for edge in cluster.edges:
+        for index, path in enumerate(list_cache_files(edge)):
+            path.write_bytes(bytes(path.stat().st_size // (1 + index % 2)))
+    for edge in cluster.edges:
+        assert clone_file(git, edge, name, tmp_path / edge.name) == CONTENT
+
+
+def test_cached_blob_survives_a_restart_and_needs_no_voter(start_cluster, git, tmp_path):
+    cluster, name = start_with_content(start_cluster, voters=1, edges=1)
+    edge = cluster.edges[0]
+    assert clone_file(git, edge, name, tmp_path / "warm") == CONTENT
+    edge.restart()
+    url = edge.get_repository_url(name)
+    clone = git.clone(url, tmp_path / "clone", "--filter=blob:none", "--no-checkout")
+    cluster.voters[0].kill()
+    assert clone.run("cat-file", "blob", "HEAD:file", binary=True).stdout == CONTENT
+    assert not edge.is_ready()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_edge_reads_and_pushes_while_peers_fail(start_cluster, git, tmp_path, fault):
+    cluster, name = start_with_content(start_cluster, edges=2)
+    edge, other_edge = cluster.edges
+    getattr(other_edge, fault)()
+    getattr(cluster.voters[0], fault)()
+    edge.wait_until_ready()
+    clone = git.clone(edge.get_repository_url(name), tmp_path / "clone")
+    assert (clone.path / "file").read_bytes() == CONTENT
+    commit = clone.commit_files({"art.bin": random.Random(2).randbytes(3 * MEBIBYTE)})
+    clone.run("push", "origin", "main")
+    for node in (edge, cluster.voters[1]):
+        assert git.list_remote_refs(node.get_repository_url(name)) == {MAIN: commit}
+
+
+def test_edge_relays_rejections_and_never_serves_an_old_ref(start_cluster, git):
+    cluster = start_cluster(voters=1, edges=1)
+    name = cluster.create_repository()
+    edge_url = cluster.edges[0].get_repository_url(name)
+    tip = ZERO_ID
+    for index in range(10):
+        tip = push_change(cluster.get_url(name), MAIN, b"%d" % index, tip)[0].id
+        assert git.list_remote_refs(edge_url) == {MAIN: tip}
+    objects = make_change(b"late", tip)
+    report = send_push(edge_url, [(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects))
+    assert report[1].startswith(f"ng {MAIN} stale info")

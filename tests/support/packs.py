@@ -1,0 +1,104 @@
+"""Builds packs and receive-pack requests by hand, so that a test can send what Git would not."""
+
+import hashlib
+import struct
+import zlib
+from dataclasses import dataclass
+from typing import Mapping, Optional, Sequence
+
+from support.http import Response, send_request
+
+ZERO_ID = "0" * 40
+_TYPE_NUMBERS = {"commit": 1, "tree": 2, "blob": 3, "tag": 4}
+
+
+@dataclass(frozen=True)
+class GitObject:
+    """An object of a SHA-1 repository. Its content need not be well formed."""
+
+    type: str
+    content: bytes
+
+    @property
+    def id(self) -> str:
+        return hashlib.sha1(f"{self.type} {len(self.content)}\0".encode() + self.content).hexdigest()
+
+
+def make_tree(files: Mapping[str, GitObject]) -> GitObject:
+    entries = (f"100644 {name}\0".encode() + bytes.fromhex(files[name].id) for name in sorted(files))
+    return GitObject("tree", b"".join(entries))
+
+
+def make_commit(tree: GitObject, parent_id: Optional[str] = None) -> GitObject:
+    parent = f"parent {parent_id}\n" if parent_id else ""
+    identity = "Test <test@example.com> 1700000000 +0000"
+    text = f"tree {tree.id}\n{parent}author {identity}\ncommitter {identity}\n\nChange a file\n"
+    return GitObject("commit", text.encode())
+
+
+def make_change(content: bytes, parent_id: Optional[str] = None) -> list[GitObject]:
+    """Returns a commit, its tree and the tree's only file, `file`, which holds `content`."""
+    blob = GitObject("blob", content)
+    tree = make_tree({"file": blob})
+    return [make_commit(tree, parent_id), tree, blob]
+
+
+def encode_pack(objects: Sequence[GitObject]) -> bytes:
+    pack = bytearray(b"PACK" + struct.pack(">II", 2, len(objects)))
+    for item in objects:
+        size = len(item.content)
+        pack.append(_TYPE_NUMBERS[item.type] << 4 | size & 0xF)
+        size >>= 4
+        while size:
+            pack[-1] |= 0x80
+            pack.append(size & 0x7F)
+            size >>= 7
+        pack += zlib.compress(item.content, 1)
+    return bytes(pack) + hashlib.sha1(pack).digest()
+
+
+def encode_packet(payload: bytes) -> bytes:
+    return b"%04x" % (len(payload) + 4) + payload
+
+
+def decode_packets(data: bytes) -> list[bytes]:
+    """Returns the payloads up to the first flush packet."""
+    payloads = []
+    while data and (length := int(data[:4], 16)):
+        payloads.append(data[4:length])
+        data = data[length:]
+    return payloads
+
+
+def encode_push(
+    updates: Sequence[tuple[str, str, str]], pack: bytes, capabilities: str = "report-status"
+) -> bytes:
+    """`updates` holds (old id, new id, ref name)."""
+    lines = [" ".join(update) for update in updates]
+    lines[0] += "\0" + capabilities
+    return b"".join(encode_packet(line.encode()) for line in lines) + b"0000" + pack
+
+
+def post_push(url: str, body: bytes, headers: Optional[Mapping[str, str]] = None) -> Response:
+    content_type = {"Content-Type": "application/x-git-receive-pack-request"}
+    return send_request("POST", f"{url}/git-receive-pack", body, {**content_type, **(headers or {})})
+
+
+def send_push(
+    url: str,
+    updates: Sequence[tuple[str, str, str]],
+    pack: bytes,
+    capabilities: str = "report-status",
+) -> list[str]:
+    """Returns the lines of the status report."""
+    response = post_push(url, encode_push(updates, pack, capabilities))
+    assert response.status == 200, response.text
+    return [line.decode().rstrip("\n") for line in decode_packets(response.body)]
+
+
+def push_change(url: str, ref: str, content: bytes, old_id: str = ZERO_ID) -> list[GitObject]:
+    """Moves `ref` to a child of `old_id` and returns the objects of `make_change`."""
+    objects = make_change(content, None if old_id == ZERO_ID else old_id)
+    report = send_push(url, [(old_id, objects[0].id, ref)], encode_pack(objects))
+    assert report == ["unpack ok", f"ok {ref}"], report
+    return objects
