@@ -42,7 +42,9 @@ struct RestoreRepository {
   RepositoryImage image;
 
   Empty apply(State& state) const;
-  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.epoch, self.image); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.image);
+  }
 };
 
 }  // namespace weir::replication

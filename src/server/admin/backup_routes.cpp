@@ -117,7 +117,8 @@ void send_backup(Services& services, net::Request& request, net::Response& respo
 }
 
 void restore_segment(Services& services, net::Request& request, net::Response& response) {
-  const RepositoryPointer repository = services.repositories.get_repository(request.get_parameter("name"));
+  const RepositoryPointer repository =
+      services.repositories.get_repository(request.get_parameter("name"));
   // A segment id would otherwise let a caller replace the bytes of a committed segment.
   if (repository->read_refs().record.last_segment_index != 0) {
     throw Error(ErrorCode::conflict, "repository {} is not empty", repository->get_name());
@@ -131,7 +132,8 @@ void restore_segment(Services& services, net::Request& request, net::Response& r
 }
 
 void restore_state(Services& services, net::Request& request, net::Response& response) {
-  const RepositoryPointer repository = services.repositories.get_repository(request.get_parameter("name"));
+  const RepositoryPointer repository =
+      services.repositories.get_repository(request.get_parameter("name"));
   const Bytes body = request.read_body(replication::kMaxCommandBytes);
   const replication::RestoreRepository command{
       repository->get_id(), request.get_unsigned_parameter("epoch"),

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "server/admin/ref_routes.h"
 #include "server/admin/backup_routes.h"
+#include "server/admin/ref_routes.h"
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"

@@ -124,7 +124,8 @@ std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory
                                                 const BackupOptions& options) {
   std::vector<nlohmann::json> repositories = directory.read_manifest(snapshot).at("repositories");
   if (!options.repository.empty()) {
-    std::erase_if(repositories, [&](const auto& item) { return item["name"] != options.repository; });
+    std::erase_if(repositories,
+                  [&](const auto& item) { return item["name"] != options.repository; });
     if (repositories.empty()) {
       throw Error(ErrorCode::not_found, "snapshot {} has no repository {}", snapshot,
                   quote_text(options.repository));
@@ -150,9 +151,9 @@ void restore_backup(AdminClient& client, Console& console, const BackupOptions& 
     restore_repository(client, directory, repository, name, epoch);
     names.push_back(name);
   }
-  console.print_result({{"snapshot", snapshot}, {"repositories", names}},
-                       escape_text(fmt::format("Restored from snapshot {}: {}", snapshot,
-                                               fmt::join(names, ", "))));
+  console.print_result(
+      {{"snapshot", snapshot}, {"repositories", names}},
+      escape_text(fmt::format("Restored from snapshot {}: {}", snapshot, fmt::join(names, ", "))));
 }
 
 }  // namespace

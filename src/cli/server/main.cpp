@@ -1,0 +1,98 @@
+#include <sys/resource.h>
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <csignal>
+
+#include "cli/server/dev_cluster/dev_cluster.h"
+#include "cli/server/stop_signal.h"
+#include "server/node/node.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+// Each connection takes a descriptor, and the usual soft limit is 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+void run_node(const Path& config_path) {
+  server::NodeConfig config = server::load_node_config(config_path);
+  server::configure_logging(config.log, config.replica.self.name);
+  raise_descriptor_limit();
+  catch_stop_signals();
+  server::Node node(std::move(config));
+  while (!wait_for_stop_signal(std::chrono::hours(1))) {
+  }
+  node.drain_requests();
+}
+
+void add_run_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("run", "Run one node until SIGTERM");
+  auto config_path = std::make_shared<std::string>();
+  command->add_option("--config", *config_path, "The node's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  command->callback([config_path] { run_node(*config_path); });
+}
+
+void add_dev_cluster_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand(
+      "dev-cluster", "Run a cluster on this machine, one process per node, until Ctrl-C");
+  auto options = std::make_shared<DevClusterOptions>();
+  command->add_option("--dir", options->directory, "Data, configs and logs; reopened if it exists")
+      ->type_name("DIRECTORY")
+      ->required();
+  command->add_option("--voters", options->voter_count, "Number of voters [3]")
+      ->check(CLI::Range(size_t{1}, kMaxDevVoterCount));
+  command->add_option("--edges", options->edge_count, "Number of edges [0]")
+      ->check(CLI::Range(size_t{0}, kMaxDevEdgeCount));
+  command->add_option("--repo", options->repository_names, "Create this repository if it is absent")
+      ->type_name("NAME");
+  command
+      ->add_option("--base-port", options->base_port,
+                   "The first of 100 ports to use; the first node serves on it [any free range]")
+      ->check(CLI::Range(1, UINT16_MAX - kPortsPerCluster));
+  command->add_option("--retention", options->retention, "How long old ref values are kept [14d]")
+      ->type_name("DURATION");
+  command->add_flag("--no-auth", options->is_authentication_disabled,
+                    "Serve plain HTTP and let every local user do everything");
+  command->add_option("--set", options->settings, "Set a configuration key on every node")
+      ->type_name("KEY=VALUE");
+  command->footer("Example:\n  weir-server dev-cluster --dir /tmp/weir --repo game --no-auth");
+  command->callback([options] { run_dev_cluster(*options); });
+}
+
+int run(int argument_count, char** arguments) {
+  CLI::App app("Weir: a replicated Git server", "weir-server");
+  try {
+    app.set_version_flag("--version", "weir-server " WEIR_VERSION);
+    add_run_command(app);
+    add_dev_cluster_command(app);
+    app.require_subcommand(1);
+    app.parse(argument_count, arguments);
+    return EXIT_SUCCESS;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitCode;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "weir-server: {}\n", error.what());
+    return to_error(error).get_code() == ErrorCode::invalid_input ? kUsageExitCode : EXIT_FAILURE;
+  }
+}
+
+}  // namespace
+}  // namespace weir::cli
+
+int main(int argument_count, char** arguments) {
+  // A closed socket or a file size limit then fails the write, and does not kill the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  return weir::cli::run(argument_count, arguments);
+}
