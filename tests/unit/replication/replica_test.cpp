@@ -1,0 +1,173 @@
+#include "replication/etcd/etcd_client.h"
+#include "replication/test_cluster.h"
+#include "replication/test_values.h"
+#include "util/threads.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr const char* kTopic = "refs/heads/topic";
+
+Repository create_repository(TestCluster& cluster) {
+  return cluster.get_replica(0).submit(CreateRepository{"game"}, kTestTimeout);
+}
+
+// Moves kTopic from `first` to `last`, one log entry at a time.
+void advance_topic(Replica& replica, const Repository& repository, uint64_t first, uint64_t last) {
+  for (uint64_t number = first; number < last; ++number) {
+    const UpdateRefs push = make_push(repository, {make_update(kTopic, number, number + 1)});
+    ASSERT_TRUE(replica.submit(push, kTestTimeout).rejections.empty());
+  }
+}
+
+// The log must have an entry after `position`.
+bool is_trimmed(const ReplicaOptions& voter, const LogPosition& position) {
+  std::stop_source stop;
+  try {
+    EtcdClient(voter).follow(
+        position, [&](std::span<const Bytes> /*entries*/) { stop.request_stop(); },
+        stop.get_token());
+  } catch (const Error& error) {
+    return error.get_code() == ErrorCode::expired;
+  }
+  return false;
+}
+
+TEST(Replica, ShowsEachAcknowledgedPushOnEveryNodeOverTls) {
+  TestCluster cluster({.edge_count = 1, .has_tls = true});
+  const Repository repository = create_repository(cluster);
+  for (uint64_t number = 0; number < 20; ++number) {
+    advance_topic(cluster.get_replica(number % 4), repository, number, number + 1);
+    for (size_t index = 0; index < 4; ++index) {
+      EXPECT_EQ(get_ref_number(*cluster.read_state(index), repository, kTopic), number + 1);
+    }
+  }
+  EXPECT_THAT([&] { cluster.get_replica(3).submit(CreateRepository{"game"}, kTestTimeout); },
+              ThrowsError(ErrorCode::conflict, "already exists"));
+}
+
+TEST(Replica, LetsExactlyOneOfFiftyRacersWinWhileTheLeaderStops) {
+  TestCluster cluster({.edge_count = 1});
+  const Repository repository = create_repository(cluster);
+  const size_t leader = cluster.wait_for_leader();
+  std::atomic<size_t> winner_count = 0;
+  run_on_threads(51, 51, [&](size_t racer) {
+    if (racer == 0) {
+      cluster.stop_node(leader);
+      return;
+    }
+    Replica& replica = cluster.get_replica((leader + 1 + racer % 3) % 4);
+    const UpdateRefs push = make_push(repository, {make_update(kTopic, 0, racer)});
+    winner_count += replica.submit(push, kTestTimeout).rejections.empty() ? 1 : 0;
+  });
+  EXPECT_EQ(winner_count, 1);
+}
+
+TEST(Replica, AppliesAnAtomicPushOfTwoHundredThousandRefs) {
+  TestCluster cluster({.edge_count = 1});
+  const Repository repository = create_repository(cluster);
+  UpdateRefs push = make_push(repository, {});
+  push.is_atomic = true;
+  for (uint64_t number = 1; number <= 200'000; ++number) {
+    push.updates.push_back(make_update(fmt::format("refs/changes/{}/head", number), 0, number));
+  }
+  EXPECT_TRUE(cluster.get_replica(3).submit(push, kTestTimeout).rejections.empty());
+
+  size_t ref_count = 0;
+  visit_refs(*cluster.read_state(1), repository.id, "refs/changes/",
+             [&](std::string_view /*name*/, const Ref& /*ref*/) { ++ref_count; });
+  EXPECT_EQ(ref_count, 200'000);
+}
+
+TEST(Replica, InstallsASnapshotWhenTheLogHasBeenTrimmed) {
+  TestCluster cluster({.edge_count = 1, .retained_entry_count = 8});
+  const Repository repository = create_repository(cluster);
+  const LogPosition old_position = cluster.read_state(2)->get_position();
+  cluster.stop_node(2);
+  cluster.stop_node(3);
+  advance_topic(cluster.get_replica(0), repository, 0, 40);
+  wait_until([&] { return is_trimmed(cluster.get_options(0), old_position); },
+             "the log is trimmed");
+
+  for (const size_t index : {2, 3}) {
+    std::filesystem::remove_all(get_state_directory(cluster.get_options(index)));
+    cluster.start_node(index);
+    EXPECT_EQ(get_ref_number(*cluster.read_state(index), repository, kTopic), 40);
+  }
+  advance_topic(cluster.get_replica(2), repository, 40, 41);
+  EXPECT_EQ(get_ref_number(*cluster.read_state(3), repository, kTopic), 41);
+}
+
+TEST(Replica, RefusesReadsAndWritesWithoutAQuorum) {
+  TestCluster cluster({.edge_count = 1});
+  const Repository repository = create_repository(cluster);
+  cluster.stop_node(1);
+  cluster.stop_node(2);
+  for (const size_t index : {0, 3}) {
+    Replica& replica = cluster.get_replica(index);
+    const UpdateRefs push = make_push(repository, {make_update(kTopic, 0, 1)});
+    EXPECT_THAT([&] { replica.read_current_state(Milliseconds(500)); },
+                ThrowsError(ErrorCode::unavailable));
+    EXPECT_THAT([&] { replica.submit(push, Milliseconds(500)); },
+                ThrowsError(ErrorCode::unavailable));
+  }
+}
+
+// Both the rejoin rules and the marker are defeated here, as they would be if a virtual machine
+// were restored with its memory. The edge still knows a later position.
+TEST(Replica, DetectsALogThatWasRolledBackAndThenGrewAgain) {
+  TestCluster cluster({.voter_count = 1, .edge_count = 1});
+  const Repository repository = create_repository(cluster);
+  const ReplicaOptions& voter = cluster.get_options(0);
+  const Path old_copy = voter.data_directory.string() + "-old";
+  cluster.stop_node(0);
+  std::filesystem::copy(voter.data_directory, old_copy, std::filesystem::copy_options::recursive);
+  cluster.start_node(0);
+  advance_topic(cluster.get_replica(1), repository, 0, 3);
+  cluster.stop_node(1);
+  cluster.stop_node(0);
+  std::filesystem::remove_all(voter.runtime_directory);
+  std::filesystem::remove_all(voter.data_directory);
+  std::filesystem::rename(old_copy, voter.data_directory);
+  cluster.start_node(0);
+  cluster.read_state(0);
+  cluster.start_node(1);
+
+  Replica& edge = cluster.get_replica(1);
+  wait_until([&] { return !edge.get_status().problem.empty(); }, "the edge sees the rollback");
+  advance_topic(cluster.get_replica(0), repository, 0, 20);
+  EXPECT_THAT([&] { edge.read_current_state(std::chrono::seconds(1)); },
+              ThrowsError(ErrorCode::unavailable, "rolled back or has forked"));
+  EXPECT_EQ(get_ref_number(*edge.get_state(), repository, kTopic), 3);
+}
+
+TEST(Replica, GrowsToFiveVotersAndRemovesTheFounders) {
+  TestCluster cluster({.edge_count = 1});
+  const Repository repository = create_repository(cluster);
+  Replica& edge = cluster.get_replica(3);
+  const auto wait_for_voters = [&](size_t count) {
+    wait_until(
+        [&] {
+          const Membership membership = edge.get_membership();
+          return membership.list_voters().size() == count &&
+                 membership.list_active_voters().size() == count;
+        },
+        "the membership change is complete");
+  };
+  for (const size_t count : {4, 5}) {
+    const size_t index = cluster.add_node(Role::voter);
+    edge.submit(AddMember{cluster.get_options(index).self}, kTestTimeout);
+    cluster.start_node(index);
+    wait_for_voters(count);
+  }
+  for (const size_t index : {0, 1, 2}) {
+    edge.submit(RemoveMember{cluster.get_options(index).self.name}, kTestTimeout);
+    wait_for_voters(4 - index);
+    cluster.stop_node(index);
+  }
+  advance_topic(edge, repository, 0, 1);
+  EXPECT_EQ(get_ref_number(*cluster.read_state(5), repository, kTopic), 1);
+}
+
+}  // namespace
+}  // namespace weir::replication
