@@ -14,6 +14,7 @@ namespace {
 constexpr int kMaxCompression = 9;
 constexpr uint64_t kMaxInflationRatio = 1032;  // The limit of the deflate format.
 constexpr size_t kStreamBufferBytes = 256 * kKibibyte;
+constexpr size_t kMaxOneShotBytes = 4 * kMebibyte;
 constexpr size_t kMaxZlibPieceBytes = kGibibyte;  // zlib counts bytes in 32 bits.
 
 struct LibdeflateDeleter {
@@ -89,7 +90,7 @@ Bytes inflate_bytes(ByteView input, uint64_t inflated_size, size_t* stream_size)
 }
 
 size_t inflate_to_sink(ByteView input, uint64_t inflated_size, Sink& output) {
-  if (inflated_size <= kStreamBufferBytes) {
+  if (inflated_size <= kMaxOneShotBytes) {
     size_t stream_size = 0;
     output.write(inflate_bytes(input, inflated_size, &stream_size));
     return stream_size;
