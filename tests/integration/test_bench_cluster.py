@@ -1,0 +1,82 @@
+"""A small run of each benchmark against a Weir cluster, and of the comparison with the peer."""
+
+import json
+import sys
+
+import pytest
+
+from support.programs import PROJECT_ROOT, find_program, get_binary_directory, run_command
+
+
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("bench") / "source.git"
+    run_command([find_program("weir-bench"), "generate", directory])
+    return directory
+
+
+def run_benchmark(cluster, repository, *arguments):
+    command = [find_program("weir-bench"), *arguments, "--repo", repository]
+    result = json.loads(run_command([*command, f"--cluster={cluster.directory}/cluster.json"]).stdout)
+    assert (result["server"], result["node_count"], result["failures"]) == ("weir", 3, [])
+    return result
+
+
+@pytest.mark.parametrize("object_format, profiles", [("sha1", "team-"), ("sha256", "")])
+def test_storm_verifies_every_kind_of_client(cluster, tmp_path, object_format, profiles):
+    source = tmp_path / "source.git"
+    run_command([find_program("weir-bench"), "generate", source, "--object-format", object_format])
+    options = ["--client=weir,git,light,light-git", "--clients=8", "--profiles", profiles]
+
+    result = run_benchmark(
+        cluster, f"storm-{object_format}", "storm", "--source", source, "--idle=0s", *options
+    )
+
+    assert result["verified_count"] == 8
+    assert [kind["count"] for kind in result["checkout_by_kind"].values()] == [2, 2, 2, 2]
+    assert result["per_checkout"]["server_cpu_seconds"] > 0
+    assert result["per_checkout"]["bytes"] > 10_000
+    assert result["per_checkout"]["requests"] >= 3
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        ["--client=weir", "--profile=team-01", "--verify-trees"],
+        ["--client=weir", "--filter=blob:limit=4k"],
+        ["--client=git", "--filter", ""],
+    ],
+    ids=" ".join,
+)
+def test_clone_measures_bytes_and_cpu(cluster, repository, source, options):
+    result = run_benchmark(cluster, repository, "clone", "--source", source, "--clients=2", *options)
+
+    assert result["clone"]["count"] == 2
+    assert result["per_clone"]["bytes"] > 200_000
+    assert result["per_clone"]["client_cpu_seconds"] > 0
+
+
+def test_push_counts_the_commits_that_the_cluster_holds(cluster, repository, git, tmp_path):
+    result = run_benchmark(cluster, repository, "push", "--clients=4", "--duration=300ms")
+
+    mirror = git.clone(cluster.get_url(repository), tmp_path / "mirror.git", "--mirror")
+    expected_count = result["push"]["count"] + result["push_to_visible"]["count"]
+    assert int(mirror.get_output("rev-list", "--all", "--count")) == expected_count
+
+
+def test_poll_creates_the_refs_and_polls_on_every_connection(cluster, repository):
+    options = ["--connections=30", "--refs=2500", "--interval=200ms", "--duration=400ms"]
+    result = run_benchmark(cluster, repository, "poll", *options)
+
+    assert (result["ref_count"], result["poll"]["count"]) == (2500, 60)
+
+
+def test_compare_runs_both_sides_over_tls(source, tmp_path):
+    command = [sys.executable, PROJECT_ROOT / "bench" / "compare.py", "storm", "--source", source]
+    command += ["--git=git", "--bin", get_binary_directory(), "--server-dir", tmp_path]
+    result = run_command([*command, "--runs=1", "--tls", "--clients=2", "--idle=0s"])
+
+    (weir,), (peer,) = json.loads(result.stdout).values()
+    assert (weir["client_kinds"], weir["uses_tls"], weir["verified_count"]) == (["weir"], True, 2)
+    assert (peer["client_kinds"], peer["uses_tls"], peer["verified_count"]) == (["git"], True, 2)
+    assert "| checkout.p99_seconds |" in result.stderr
