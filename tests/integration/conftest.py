@@ -10,6 +10,7 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from support import Cluster, Git  # noqa: E402
+from support.workspaces import Origin  # noqa: E402
 
 
 @pytest.fixture(scope="session")
@@ -30,6 +31,12 @@ def cluster(tmp_path_factory):
 def repository(cluster):
     """The name of a new, empty SHA-1 repository in the shared cluster."""
     return cluster.create_repository()
+
+
+@pytest.fixture
+def origin(git, cluster, repository, tmp_path):
+    """Commits to `repository`, and clones it with `weir`."""
+    return Origin(git, tmp_path, cluster.get_url(repository))
 
 
 @pytest.fixture

@@ -3,12 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include "client/auth/http_settings.h"
-#include "client/commands/fetch.h"
-#include "client/workspace/history/revision.h"
-#include "client/workspace/history/tracking.h"
-#include "client/workspace/workspace_lock.h"
-#include "git/filter.h"
+#include <algorithm>
+
+#include "client/commands/clone_builder.h"
+#include "client/store/staged_file.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -17,52 +15,35 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingName = ".weir-clone";
-// In the Git directory until the clone is complete. It holds the URL.
-constexpr std::string_view kUnfinishedMarker = "weir-unfinished-clone";
+constexpr uint64_t kMinResumedBytes = 16 * kMebibyte;
 
-void remove_entries(const Path& directory) {
+void remove_tree(const Path& path) {
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
-    fs::remove_all(entry.path(), ignored);
-  }
+  fs::remove_all(path, ignored);
 }
 
-// An empty directory that no other clone uses. Unless it was renamed, the destructor removes it.
-class StagingDirectory {
- public:
-  explicit StagingDirectory(Path path) : path_(std::move(path)), lock_(create_and_lock(path_)) {
-    remove_entries(path_);
-  }
-  StagingDirectory(StagingDirectory&&) = delete;
-  ~StagingDirectory() {
-    std::error_code ignored;
-    if (!is_renamed_) {
-      fs::remove_all(path_, ignored);
-    }
-  }
+void remove_entries(const Path& directory) {
+  std::ranges::for_each(list_directory(directory), remove_tree);
+}
 
-  const Path& get_path() const { return path_; }
-
-  void rename_to(const Path& destination) {
-    rename_file(path_, destination);
-    is_renamed_ = true;
-    sync_directory(destination.parent_path());
+// Creates the directory if needed. Closing the result releases the lock.
+File lock_staging_directory(const Path& path) {
+  create_directories_durably(path);
+  File lock = File::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (!lock.try_lock()) {
+    throw Error(ErrorCode::conflict, "another clone is using {}", quote_text(path.native()));
   }
+  return lock;
+}
 
- private:
-  static File create_and_lock(const Path& path) {
-    create_directories_durably(path);
-    File lock = File::open(path, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-    if (!lock.try_lock()) {
-      throw Error(ErrorCode::conflict, "another clone is using {}", quote_text(path.native()));
-    }
-    return lock;
+uint64_t measure_directory(const Path& directory) {
+  uint64_t total_bytes = 0;
+  std::error_code ignored;
+  for (const auto& entry : fs::recursive_directory_iterator(directory, ignored)) {
+    total_bytes += entry.is_regular_file(ignored) ? entry.file_size(ignored) : 0;
   }
-
-  const Path path_;
-  const File lock_;
-  bool is_renamed_ = false;
-};
+  return total_bytes;
+}
 
 bool is_unused_directory(const Path& path) {
   return fs::is_directory(path) &&
@@ -71,122 +52,62 @@ bool is_unused_directory(const Path& path) {
          });
 }
 
-class Clone {
- public:
-  Clone(const CloneOptions& options, Progress& progress)
-      : options_(options), progress_(progress), filter_(options.filter) {
-    if (!filter_.empty() &&
-        !git::ObjectFilter::parse(filter_).keeps_type(git::ObjectType::commit)) {
-      throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",
-                  quote_text(filter_));
+// Runs `step` on the unfinished clone at `work_tree`. If it throws, `discard` runs, unless the
+// network failed and much has been downloaded.
+void run_or_discard(const Path& work_tree, Progress& progress, absl::FunctionRef<void()> step,
+                    absl::FunctionRef<void()> discard) {
+  absl::Cleanup discard_on_failure = [&] { discard(); };
+  try {
+    step();
+  } catch (const Error& error) {
+    const bool is_transient =
+        error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::overloaded;
+    if (is_transient && measure_directory(work_tree / ".git" / "objects") >= kMinResumedBytes) {
+      std::move(discard_on_failure).Cancel();
+      progress.warn(fmt::format("keeping {}, so that the same command can resume",
+                                quote_text(work_tree.native())));
     }
-    Remote remote(options.url, {.http = load_http_settings(options.url, Config::load_global())});
-    listing_time_ = get_unix_time();
-    listing_ =
-        remote.list_refs({.prefixes = {std::string(kBranchPrefix), std::string(kTagPrefix)}});
-    result_.statistics = remote.get_statistics();
-    choose_target();
+    throw;
   }
-
-  void create_repository(const Path& work_tree) const {
-    const GitDirectory directory =
-        GitDirectory::create(work_tree, listing_.algorithm, branch_.value_or(listing_.head_target));
-    const auto get_key = [](std::string_view name) {
-      return fmt::format("remote.{}.{}", kDefaultRemoteName, name);
-    };
-    std::vector<ConfigChange> settings = {
-        {get_key("url"), {options_.url}},
-        {get_key("fetch"), {fmt::format("+refs/heads/*:refs/remotes/{}/*", kDefaultRemoteName)}},
-        {get_key("promisor"), {"true"}},
-    };
-    if (!filter_.empty()) {
-      settings.push_back({get_key("partialclonefilter"), {filter_}});
-    }
-    update_config(directory, settings);
-    write_file_atomically(directory.git_dir / kUnfinishedMarker, options_.url);
-  }
-
-  // Fetches into the repository at `work_tree` and checks out. It may be repeated after a crash.
-  void populate(const Path& work_tree) {
-    Workspace workspace(GitDirectory::open(work_tree), progress_);
-    const WorkspaceLock lock(workspace);
-    fetch_listed_refs(workspace, {.commit = options_.revision ? target_ : std::nullopt}, listing_,
-                      listing_time_);
-    if (listing_.find(listing_.head_target) != nullptr) {
-      workspace.get_refs().set_symbolic(
-          fmt::format("refs/remotes/{}/HEAD", kDefaultRemoteName),
-          *find_tracking_ref(read_refspecs(workspace), listing_.head_target), "weir clone");
-    }
-    if (branch_) {
-      set_upstream(workspace, *branch_);
-    }
-    if (target_ && !workspace.read_head().commit) {
-      result_.checkout = check_out(workspace, {{branch_, peel_to_commit(workspace, *target_)}},
-                                   options_.selection);
-    } else {
-      result_.checkout.new_head = workspace.read_head();
-    }
-    const RemoteStatistics statistics = workspace.get_remote_statistics();
-    result_.statistics.request_count += statistics.request_count;
-    result_.statistics.retry_count += statistics.retry_count;
-    result_.statistics.sent_bytes += statistics.sent_bytes;
-    result_.statistics.received_bytes += statistics.received_bytes;
-  }
-
-  const CloneResult& get_result() const { return result_; }
-
- private:
-  void choose_target() {
-    if (options_.revision) {
-      target_ = git::ObjectId::parse_hex(listing_.algorithm, *options_.revision);
-      return;
-    }
-    const std::string name = options_.branch.value_or("");
-    branch_ = options_.branch ? std::string(kBranchPrefix) + name : listing_.head_target;
-    const wire::Ref* ref = listing_.find(*branch_);
-    if (ref == nullptr && options_.branch) {
-      branch_.reset();
-      ref = listing_.find(std::string(kTagPrefix) + name);
-    }
-    if (ref != nullptr) {
-      target_ = ref->id;
-    } else if (options_.branch || options_.selection != Selection()) {
-      throw Error(ErrorCode::not_found, "the remote has no branch or tag {}",
-                  quote_text(branch_.value_or(name)));
-    } else {
-      progress_.warn(fmt::format("nothing is checked out, because the remote has no {} yet",
-                                 quote_text(*branch_)));
-    }
-  }
-
-  const CloneOptions& options_;
-  Progress& progress_;
-  const std::string filter_;
-  wire::RefList listing_;
-  int64_t listing_time_ = 0;
-  std::optional<std::string> branch_;    // Unset if HEAD is to be detached.
-  std::optional<git::ObjectId> target_;  // Unset if the branch is unborn.
-  CloneResult result_;
-};
-
-void clone_beside(Clone& clone, const Path& destination) {
-  const std::string name = encode_hex(compute_sha256(destination.filename().native()).substr(0, 8));
-  StagingDirectory staging(destination.parent_path() / fmt::format("{}-{}", kStagingName, name));
-  clone.create_repository(staging.get_path());
-  clone.populate(staging.get_path());
-  staging.rename_to(destination);
+  std::move(discard_on_failure).Cancel();
 }
 
-void clone_inside(Clone& clone, const Path& destination) {
-  {
-    const StagingDirectory staging(destination / kStagingName);
-    clone.create_repository(staging.get_path());
-    rename_file(staging.get_path() / ".git", destination / ".git");
-  }
-  absl::Cleanup restore_empty_directory = [&] { remove_entries(destination); };
-  sync_directory(destination);
-  clone.populate(destination);
-  std::move(restore_empty_directory).Cancel();
+void clone_beside(CloneBuilder& builder, const Path& destination, const CloneOptions& options,
+                  Progress& progress) {
+  const std::string name = encode_hex(compute_sha256(destination.filename().native()).substr(0, 8));
+  const Path staging = destination.parent_path() / fmt::format("{}-{}", kStagingName, name);
+  const File lock = lock_staging_directory(staging);
+  const auto build = [&] {
+    if (!holds_unfinished_clone(staging, options)) {
+      remove_entries(staging);
+      builder.create_repository(staging);
+    }
+    builder.populate(staging);
+    rename_file(staging, destination);
+  };
+  run_or_discard(staging, progress, build, [&] { remove_tree(staging); });
+  sync_directory(destination.parent_path());
+}
+
+void clone_inside(CloneBuilder& builder, const Path& destination, Progress& progress) {
+  const Path staging = destination / kStagingName;
+  const File lock = lock_staging_directory(staging);
+  const auto build = [&] {
+    remove_entries(staging);
+    builder.create_repository(staging);
+    rename_file(staging / ".git", destination / ".git");
+    remove_tree(staging);
+    sync_directory(destination);
+    builder.populate(destination);
+  };
+  // The user may have put files here meanwhile, so only the repository is discarded, and only while
+  // nothing is checked out.
+  run_or_discard(destination, progress, build, [&] {
+    remove_tree(staging);
+    if (list_directory(destination) == std::vector{destination / ".git"}) {
+      remove_tree(destination / ".git");
+    }
+  });
 }
 
 }  // namespace
@@ -196,25 +117,23 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   if (!destination.has_filename()) {
     destination = destination.parent_path();
   }
-  const Path marker = destination / ".git" / kUnfinishedMarker;
-  const bool is_unfinished = read_file_if_exists(marker) == options.url;
+  const bool is_unfinished = holds_unfinished_clone(destination, options);
   const bool exists = fs::exists(fs::symlink_status(destination));
   if (exists && !is_unfinished && !is_unused_directory(destination)) {
     throw Error(ErrorCode::conflict, "{} already exists and is not an empty directory",
                 quote_text(options.destination.native()));
   }
-  Clone clone(options, progress);
+  CloneBuilder builder(options, progress);
   if (is_unfinished) {
-    std::error_code absent;
-    fs::remove(destination / kStagingName, absent);
-    clone.populate(destination);
+    remove_tree(destination / kStagingName);
+    builder.populate(destination);
   } else if (exists) {
-    clone_inside(clone, destination);
+    clone_inside(builder, destination, progress);
   } else {
-    clone_beside(clone, destination);
+    clone_beside(builder, destination, options, progress);
   }
-  fs::remove(marker);
-  return clone.get_result();
+  mark_clone_finished(destination);
+  return builder.get_result();
 }
 
 }  // namespace weir::client

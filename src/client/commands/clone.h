@@ -22,7 +22,8 @@ struct CloneResult {
 // Builds the workspace in a hidden directory beside the destination and renames it when it is
 // complete, so a failure leaves nothing. An existing empty directory may be a mount point or some
 // process's current directory, so it is not replaced: the repository is built inside it and the
-// files are checked out in place. Either way, repeating a killed clone finishes it.
+// files are checked out in place. Either way, repeating a killed clone, or a large one that lost
+// its connection, resumes it.
 CloneResult clone(const CloneOptions& options, Progress& progress);
 
 }  // namespace weir::client

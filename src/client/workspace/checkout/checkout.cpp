@@ -47,7 +47,7 @@ class Checkout {
         directory_(workspace.get_directory()),
         intent_(std::move(intent)),
         old_cone_(std::move(old_cone)),
-        tree_(WorkingTree::open(directory_, workspace.get_config())),
+        tree_(WorkingTree::open(directory_, workspace.get_config(), workspace.get_objects())),
         index_lock_(directory_) {}
 
   CheckoutResult run() {
@@ -123,7 +123,7 @@ class Checkout {
 
   CheckoutContext create_context() const {
     const ObjectStore& objects = workspace_.get_objects();
-    return {tree_, objects, Attributes(tree_.attribute_settings, old_index_, objects),
+    return {tree_, Attributes(tree_.attribute_settings, old_index_, objects),
             Attributes(tree_.attribute_settings, plan_.index, objects)};
   }
 

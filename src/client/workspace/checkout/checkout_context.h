@@ -6,9 +6,8 @@ namespace weir::client {
 
 // What the inspection and the update of the working tree share. Thread-safe.
 struct CheckoutContext {
-  const WorkingTree& tree;
-  const ObjectStore& objects;  // Holds every blob that is to be written.
-  Attributes old_attributes;   // Describe the files that are checked out now.
+  const WorkingTree& tree;    // Its store holds every blob that is to be written.
+  Attributes old_attributes;  // Describe the files that are checked out now.
   Attributes new_attributes;
 };
 

@@ -136,14 +136,14 @@ class FileWriter {
       return std::nullopt;
     }
     if (mode == git::kModeSymlink && context_.tree.supports_links) {
-      directory.create_link(name, context_.objects.read(id, git::ObjectType::blob));
+      directory.create_link(name, context_.tree.objects.read(id, git::ObjectType::blob));
       return times_.apply(directory.get_descriptor(), name);
     }
     File file = directory.create_file(name, mode == git::kModeExecutable ? 0777 : 0666);
     const Conversion conversion = mode == git::kModeSymlink
                                       ? Conversion()
                                       : context_.new_attributes.get_conversion(change.path);
-    write_converted_blob(context_.objects, id, conversion, file);
+    write_converted_blob(context_.tree.objects, id, conversion, file);
     const std::optional<struct stat> status = times_.apply(file.get_descriptor(), nullptr);
     if (syncs_separately_) {
       file.sync();

@@ -29,7 +29,7 @@ bool is_partial_write(const CheckoutContext& context, const DiskEntry& entry,
                                                   return byte == expected_byte || byte == '\0';
                                                 });
   });
-  write_converted_blob(context.objects, id, context.new_attributes.get_conversion(entry.path),
+  write_converted_blob(context.tree.objects, id, context.new_attributes.get_conversion(entry.path),
                        comparison);
   return is_consistent && remaining.empty();
 }
@@ -72,7 +72,7 @@ class Inspector {
       const git::ObjectId& id = change.new_version->id;
       const bool is_mode_edit = change.old_version && change.old_version->id == id &&
                                 !context_.tree.matches_mode(change.new_version->mode, entry.status);
-      if ((!is_mode_edit && has_content(entry, id, context_.new_attributes)) ||
+      if ((!is_mode_edit && has_content(context_.tree, entry, id, context_.new_attributes)) ||
           (is_recovery_ && is_partial_write(context_, entry, id))) {
         return DiskState::replaceable;
       }

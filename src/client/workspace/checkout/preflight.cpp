@@ -83,9 +83,9 @@ void check_writable(const CheckoutContext& context, const Config& config,
       removed_bytes += change.old_stat.size;
       return;
     }
-    const uint64_t size = get_blob_size(context.objects, change);
+    const uint64_t size = get_blob_size(context.tree.objects, change);
     if (change.new_version->mode == git::kModeSymlink) {
-      check_link_target(context.objects, change, size);
+      check_link_target(context.tree.objects, change, size);
     } else {
       const Conversion conversion = context.new_attributes.get_conversion(change.path);
       drivers.add(conversion.filter_driver, change.path);

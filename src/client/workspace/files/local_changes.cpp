@@ -65,7 +65,8 @@ bool is_checked_out(const IndexEntry& entry) {
 }  // namespace
 
 LocalChanges find_local_changes(Workspace& workspace, const Index& index, FileCheck check) {
-  const WorkingTree tree = WorkingTree::open(workspace.get_directory(), workspace.get_config());
+  const WorkingTree tree =
+      WorkingTree::open(workspace.get_directory(), workspace.get_config(), workspace.get_objects());
   const Attributes attributes(tree.attribute_settings, index, workspace.get_objects());
   PathList modified;
   PathList deleted;

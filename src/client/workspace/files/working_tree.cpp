@@ -13,12 +13,22 @@ bool is_blob_with_id(ByteView content, const git::ObjectId& id) {
   return git::hash_object(id.get_algorithm(), git::ObjectType::blob, content) == id;
 }
 
-bool is_checkout_of(ByteView file, const git::ObjectId& id, const Conversion& conversion) {
+bool is_checkout_of(const ObjectStore& objects, ByteView file, const git::ObjectId& id,
+                    const Conversion& conversion) {
   if (is_blob_with_id(file, id)) {
     return true;
   }
   const std::optional<Bytes> blob = convert_to_blob(conversion, file);
-  return blob && is_blob_with_id(*blob, id);
+  if (blob && is_blob_with_id(*blob, id)) {
+    return true;
+  }
+  if (!conversion.may_change_blob() || !objects.contains(id)) {
+    return false;
+  }
+  // A conversion may not be reversible, as for a blob with mixed line endings.
+  git::Hasher hasher(id.get_algorithm());
+  write_converted_blob(objects, id, conversion, hasher);
+  return hasher.finish() == git::hash_bytes(id.get_algorithm(), file);
 }
 
 void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion,
@@ -29,8 +39,10 @@ void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& c
 
 }  // namespace
 
-WorkingTree WorkingTree::open(const GitDirectory& directory, const Config& config) {
+WorkingTree WorkingTree::open(const GitDirectory& directory, const Config& config,
+                              const ObjectStore& objects) {
   return {.root = Directory::open_root(directory.work_tree),
+          .objects = objects,
           .attribute_settings = AttributeSettings::load(directory, config),
           .trusts_executable_bit = config.get_bool("core.filemode").value_or(true),
           .supports_links = config.get_bool("core.symlinks").value_or(true)};
@@ -48,7 +60,8 @@ bool WorkingTree::matches_mode(uint32_t mode, const struct stat& status) const {
          (!trusts_executable_bit || is_executable == (mode == git::kModeExecutable));
 }
 
-bool has_content(const DiskEntry& entry, const git::ObjectId& id, const Attributes& attributes) {
+bool has_content(const WorkingTree& tree, const DiskEntry& entry, const git::ObjectId& id,
+                 const Attributes& attributes) {
   if (S_ISLNK(entry.status.st_mode)) {
     return is_blob_with_id(entry.directory.read_link(entry.name), id);
   }
@@ -61,18 +74,18 @@ bool has_content(const DiskEntry& entry, const git::ObjectId& id, const Attribut
   const Conversion conversion = attributes.get_conversion(entry.path);
   const auto size = static_cast<uint64_t>(entry.status.st_size);
   if (size > kMaxBufferedBytes) {
-    return is_checkout_of(MappedFile(*file).get_data(), id, conversion);
+    return is_checkout_of(tree.objects, MappedFile(*file).get_data(), id, conversion);
   }
   Bytes content(size, '\0');
   content.resize(read_fully(*file, content));
-  return is_checkout_of(content, id, conversion);
+  return is_checkout_of(tree.objects, content, id, conversion);
 }
 
 bool is_unmodified(const WorkingTree& tree, const DiskEntry& entry, const git::PathEntry& version,
                    const StatData& stat, const Attributes& attributes) {
   return tree.matches_mode(version.mode, entry.status) &&
          (version.mode == git::kModeGitlink || stat.matches(entry.status) ||
-          has_content(entry, version.id, attributes));
+          has_content(tree, entry, version.id, attributes));
 }
 
 void write_converted_blob(const ObjectStore& objects, const git::ObjectId& id,

@@ -7,14 +7,16 @@
 
 namespace weir::client {
 
-// The root of the working tree, with the configuration that decides how blobs map to files.
+// The root of the working tree, with its blobs and the configuration that maps them to files.
 struct WorkingTree {
   Directory root;
+  const ObjectStore& objects;
   AttributeSettings attribute_settings;
   bool trusts_executable_bit = true;  // core.fileMode
   bool supports_links = true;         // core.symlinks. Without it a link is a plain file.
 
-  static WorkingTree open(const GitDirectory& directory, const Config& config);
+  static WorkingTree open(const GitDirectory& directory, const Config& config,
+                          const ObjectStore& objects);
 
   // Whether a file with `status` has the type and permissions of the tree entry mode `mode`.
   bool matches_mode(uint32_t mode, const struct stat& status) const;
@@ -28,8 +30,10 @@ struct DiskEntry {
   struct stat status;
 };
 
-// Whether `git add` of the file or link `entry` would store blob `id`. It reads the whole file.
-bool has_content(const DiskEntry& entry, const git::ObjectId& id, const Attributes& attributes);
+// Whether the file or link `entry` is a checkout of blob `id`, or `git add` would store it as that
+// blob. It reads the whole file.
+bool has_content(const WorkingTree& tree, const DiskEntry& entry, const git::ObjectId& id,
+                 const Attributes& attributes);
 
 // Whether `entry` is an unedited checkout of `version`. It reads the file unless `stat` matches.
 bool is_unmodified(const WorkingTree& tree, const DiskEntry& entry, const git::PathEntry& version,

@@ -1,0 +1,120 @@
+#include "client/commands/clone_builder.h"
+
+#include "client/auth/http_settings.h"
+#include "client/commands/fetch.h"
+#include "client/commands/sync.h"
+#include "client/store/staged_file.h"
+#include "client/workspace/history/revision.h"
+#include "client/workspace/history/tracking.h"
+#include "client/workspace/workspace_lock.h"
+#include "git/filter.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+// In the Git directory until the clone is complete. It holds describe_clone().
+constexpr std::string_view kUnfinishedMarker = "weir-unfinished-clone";
+
+// Two clones with the same description produce the same workspace, so one can finish the other.
+std::string describe_clone(const CloneOptions& options) {
+  return fmt::format(
+      "weir clone 1\n{}\n{}\n{}\n{}\n{}", options.url, options.filter, options.branch.value_or(""),
+      options.revision.value_or(""),
+      SparseState{options.selection, options.selection.directories}.to_sparse_checkout());
+}
+
+}  // namespace
+
+CloneBuilder::CloneBuilder(const CloneOptions& options, Progress& progress)
+    : options_(options), progress_(progress) {
+  if (!options_.filter.empty() &&
+      !git::ObjectFilter::parse(options_.filter).keeps_type(git::ObjectType::commit)) {
+    throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",
+                quote_text(options_.filter));
+  }
+  Remote remote(options.url, {.http = load_http_settings(options.url, Config::load_global())});
+  listing_time_ = get_unix_time();
+  listing_ = remote.list_refs({.prefixes = {std::string(kBranchPrefix), std::string(kTagPrefix)}});
+  result_.statistics = remote.get_statistics();
+  choose_target();
+}
+
+void CloneBuilder::create_repository(const Path& work_tree) const {
+  const GitDirectory directory =
+      GitDirectory::create(work_tree, listing_.algorithm, branch_.value_or(listing_.head_target));
+  const auto get_key = [](std::string_view name) {
+    return fmt::format("remote.{}.{}", kDefaultRemoteName, name);
+  };
+  std::vector<ConfigChange> settings = {
+      {get_key("url"), {options_.url}},
+      {get_key("fetch"), {fmt::format("+refs/heads/*:refs/remotes/{}/*", kDefaultRemoteName)}},
+      {get_key("promisor"), {"true"}},
+  };
+  if (!options_.filter.empty()) {
+    settings.push_back({get_key("partialclonefilter"), {options_.filter}});
+  }
+  update_config(directory, settings);
+  write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
+}
+
+void CloneBuilder::populate(const Path& work_tree) {
+  Workspace workspace(GitDirectory::open(work_tree), progress_);
+  const WorkspaceLock lock(workspace);
+  fetch_listed_refs(workspace, {.commit = options_.revision ? target_ : std::nullopt}, listing_,
+                    listing_time_);
+  if (listing_.find(listing_.head_target) != nullptr) {
+    workspace.get_refs().set_symbolic(
+        fmt::format("refs/remotes/{}/HEAD", kDefaultRemoteName),
+        *find_tracking_ref(read_refspecs(workspace), listing_.head_target), "weir clone");
+  }
+  if (branch_) {
+    set_upstream(workspace, *branch_);
+  }
+  if (target_ && !workspace.read_head().commit) {
+    result_.checkout =
+        check_out(workspace, {{branch_, peel_to_commit(workspace, *target_)}}, options_.selection);
+  } else if (target_ && branch_) {
+    result_.checkout = sync(workspace, {.fetches_refs = false});  // The branch may have moved.
+  } else {
+    result_.checkout.new_head = workspace.read_head();
+  }
+  const RemoteStatistics statistics = workspace.get_remote_statistics();
+  result_.statistics.request_count += statistics.request_count;
+  result_.statistics.retry_count += statistics.retry_count;
+  result_.statistics.sent_bytes += statistics.sent_bytes;
+  result_.statistics.received_bytes += statistics.received_bytes;
+}
+
+void CloneBuilder::choose_target() {
+  if (options_.revision) {
+    target_ = git::ObjectId::parse_hex(listing_.algorithm, *options_.revision);
+    return;
+  }
+  const std::string name = options_.branch.value_or("");
+  branch_ = options_.branch ? std::string(kBranchPrefix) + name : listing_.head_target;
+  const wire::Ref* ref = listing_.find(*branch_);
+  if (ref == nullptr && options_.branch) {
+    branch_.reset();
+    ref = listing_.find(std::string(kTagPrefix) + name);
+  }
+  if (ref != nullptr) {
+    target_ = ref->id;
+  } else if (options_.branch || options_.selection != Selection()) {
+    throw Error(ErrorCode::not_found, "the remote has no branch or tag {}",
+                quote_text(branch_.value_or(name)));
+  } else {
+    progress_.warn(fmt::format("nothing is checked out, because the remote has no {} yet",
+                               quote_text(*branch_)));
+  }
+}
+
+bool holds_unfinished_clone(const Path& work_tree, const CloneOptions& options) {
+  return read_file_if_exists(work_tree / ".git" / kUnfinishedMarker) == describe_clone(options);
+}
+
+void mark_clone_finished(const Path& work_tree) {
+  remove_file(work_tree / ".git" / kUnfinishedMarker);
+}
+
+}  // namespace weir::client

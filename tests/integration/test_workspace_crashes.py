@@ -1,0 +1,276 @@
+"""clone, fetch and sync survive SIGKILL and a full disk at any call that changes the file system.
+
+Each test tries a seeded sample of the calls. WEIR_FAULT_POINTS sets its size; 1000 covers them all.
+"""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from support import find_program, run_weir
+from support.programs import get_binary_directory, make_environment
+from support.workspaces import Workspace, make_executable, make_link, read_working_tree
+
+POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
+EXIT_CODES = {"WEIR_KILL_AT": {-signal.SIGKILL}, "WEIR_DISK_FULL_AT": {9}}
+
+OLD_FILES = {
+    **{f"src/{index % 3}/{index}": f"old {index}\n" * (50 + index) for index in range(9)},
+    ".gitattributes": "src/1/* eol=crlf\n",
+    "edited": "unchanged upstream",
+    "src/becomes-tree": "file",
+    "src/becomes-file/inner": "inner",
+    "src/link": make_link("old"),
+    "docs/manual": "leaves the profile",
+    "art/model": "enters the profile",
+}
+NEW_FILES = {
+    **{f"src/{index % 3}/{index}": f"new {index}\n" * (70 - 5 * index) for index in range(3, 12)},
+    "src/0/0": None,
+    "src/becomes-tree": None,
+    "src/becomes-tree/inner": make_executable("inner"),
+    "src/becomes-file/inner": None,
+    "src/becomes-file": "file",
+    "src/link": make_link("new"),
+}
+
+
+def inject(**variables):
+    library = get_binary_directory().parent / "tests" / "libfault_injection.so"
+    return {"LD_PRELOAD": str(library), **{name: str(value) for name, value in variables.items()}}
+
+
+def record_calls(arguments, directory):
+    """Runs `weir` and returns the (name, path) of its calls that change the file system."""
+    log = directory.parent / f"{directory.name}.log"
+    run_weir(*arguments, cwd=directory, env=inject(WEIR_FAULT_LOG=log))
+    lines = (line.split(" ", 1) for line in log.read_text().splitlines())
+    return [(name, Path(os.path.normpath(path))) for name, path in lines]
+
+
+def try_fault_points(template, arguments, fault, check):
+    """For sampled points, runs `weir` with `fault` in a copy of `template`, then calls `check`."""
+
+    def copy_template(name):
+        return Path(shutil.copytree(template, template.parent / name, symlinks=True))
+
+    def try_point(point):
+        directory = copy_template(f"point-{point}")
+        result = run_weir(*arguments, cwd=directory, env=inject(**{fault: point}), check=False)
+        # The last calls only clean up, and their number varies with the order of threads.
+        assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
+        check(directory, point)
+        shutil.rmtree(directory)
+        return result.returncode != 0
+
+    calls = record_calls(arguments, copy_template("recorded"))
+    call_count = sum(name != "rename-from" for name, _ in calls)
+    points = random.Random(1).sample(range(call_count), min(POINT_COUNT, call_count))
+    with ThreadPoolExecutor(4) as pool:
+        interrupted_count = sum(pool.map(try_point, points))
+    print(f"{fault}: interrupted at {interrupted_count} of {call_count} calls")
+    assert interrupted_count > len(points) / 2
+
+
+def list_leftovers(workspace):
+    patterns = ["*.lock", "tmp_*", "weir-checkout", "weir-unfinished-clone"]
+    return [path for pattern in patterns for path in (workspace.path / ".git").rglob(pattern)]
+
+
+class SyncScenario:
+    """A workspace with a local edit, and a sync that changes both its commit and its profile."""
+
+    def __init__(self, origin):
+        self.origin = origin
+        self.old_commit = origin.commit(OLD_FILES)
+        self.workspace = origin.clone("--sparse-file", origin.write_sparse_file("src", "docs"))
+        (self.workspace.path / "edited").write_text("mine")
+        self.new_commit = origin.commit(NEW_FILES)
+        self.arguments = ["sync", "--sparse-file", origin.write_sparse_file("src", "art")]
+        new_files = origin.read_git_checkout("main", ["src", "art"]) | {"edited": ("file", b"mine")}
+        self.states = {self.old_commit: read_working_tree(self.workspace.path), self.new_commit: new_files}
+
+    def check_state(self, workspace, commits):
+        commit = workspace.resolve_revision()
+        assert commit in commits
+        assert read_working_tree(workspace.path) == self.states[commit]
+        assert workspace.get_git_status() == [" M edited"]
+
+
+@pytest.mark.parametrize("fault", EXIT_CODES)
+def test_interrupted_sync(origin, fault):
+    scenario = SyncScenario(origin)
+
+    def check(directory, point):
+        workspace = Workspace(origin.git, directory)
+        workspace.run("fsck", "--no-dangling")
+        if point % 2 == 0:
+            workspace.run_weir("verify")
+            scenario.check_state(workspace, [scenario.old_commit, scenario.new_commit])
+        workspace.run_weir(*scenario.arguments)
+        scenario.check_state(workspace, [scenario.new_commit])
+        workspace.check_integrity()
+        assert list_leftovers(workspace) == []
+
+    try_fault_points(scenario.workspace.path, scenario.arguments, fault, check)
+
+
+@pytest.mark.parametrize("fault", EXIT_CODES)
+def test_interrupted_fetch(origin, fault):
+    scenario = SyncScenario(origin)
+    origin.push("main:refs/heads/topic", "main:refs/tags/v1")
+
+    def check(directory, point):
+        workspace = Workspace(origin.git, directory)
+        workspace.check_integrity()
+        assert workspace.resolve_revision("origin/main") in scenario.states
+        workspace.run_weir("fetch")
+        for name in ["origin/main", "origin/topic", "v1"]:
+            assert workspace.resolve_revision(name) == scenario.new_commit
+        scenario.check_state(workspace, [scenario.old_commit])
+        workspace.check_integrity()
+        assert list_leftovers(workspace) == []
+
+    try_fault_points(scenario.workspace.path, ["fetch"], fault, check)
+
+
+@pytest.mark.parametrize("fault", EXIT_CODES)
+@pytest.mark.parametrize("destination", ["clone", "."])
+def test_interrupted_clone(origin, tmp_path, fault, destination):
+    origin.commit(OLD_FILES)
+    expected = origin.read_git_checkout("main")
+    arguments = ["clone", origin.url, destination]
+    (tmp_path / "empty").mkdir()
+
+    def check(directory, point):
+        workspace = Workspace(origin.git, directory / destination)
+        if (workspace.path / ".git").exists():
+            workspace.run("fsck", "--no-dangling")
+            assert destination == "." or read_working_tree(workspace.path) == expected
+        if not (workspace.path / ".git").exists() or list_leftovers(workspace):
+            run_weir(*arguments, cwd=directory)
+        assert read_working_tree(workspace.path) == expected
+        assert workspace.get_git_status() == []
+        workspace.check_integrity()
+        assert not list(directory.glob(".weir-clone*"))
+
+    try_fault_points(tmp_path / "empty", arguments, fault, check)
+
+
+def kill_before_index_is_replaced(scenario):
+    copy = shutil.copytree(scenario.workspace.path, scenario.origin.directory / "copy", symlinks=True)
+    calls = [call for call in record_calls(scenario.arguments, Path(copy)) if call[0] != "rename-from"]
+    point = calls.index(("rename", Path(copy, ".git/index")))
+    result = scenario.workspace.run_weir(*scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False)
+    assert result.returncode == -signal.SIGKILL
+    assert (scenario.workspace.path / ".git/weir-checkout").exists()
+
+
+def test_recovery_repairs_lost_writes_and_keeps_later_edits(origin):
+    scenario = SyncScenario(origin)
+    workspace = scenario.workspace
+    kill_before_index_is_replaced(scenario)
+    # A power loss leaves empty, zero-filled and missing files.
+    (workspace.path / "src/0/3").write_bytes(b"")
+    (workspace.path / "src/1/4").write_bytes(bytes(100))
+    (workspace.path / "src/0/9").unlink()
+    (workspace.path / "src/2/5").write_text("edited after the crash")
+    assert "src/2/5 (local edit)" in workspace.run_weir("verify").stderr
+    expected = scenario.states[scenario.new_commit] | {"src/2/5": ("file", b"edited after the crash")}
+    assert read_working_tree(workspace.path) == expected
+    assert workspace.get_git_status() == [" M edited", " M src/2/5"]
+
+
+def test_recovery_yields_to_a_later_git_commit(origin):
+    scenario = SyncScenario(origin)
+    workspace = scenario.workspace
+    kill_before_index_is_replaced(scenario)
+    (workspace.path / ".git/index.lock").unlink()
+    workspace.run("commit", "-q", "-m", "Mine", "edited")
+    commit = workspace.resolve_revision()
+    assert "abandoning the interrupted checkout" in workspace.run_weir("verify").stderr
+    assert workspace.resolve_revision() == commit
+
+
+class VolatileDisk:
+    """Tracks the file contents and directory entries that a power loss could undo."""
+
+    def __init__(self):
+        self.contents = set()
+        self.entries = set()
+        self.rename_source = None
+
+    def apply_call(self, name, path):
+        if name == "syncfs":
+            self.contents, self.entries = set(), set()
+        elif name == "sync":
+            self.contents.discard(path)
+            self.entries = {entry for entry in self.entries if entry.parent != path}
+        elif name in ("write", "truncate"):
+            self.contents.add(path)
+        elif name == "rename-from":
+            self.rename_source = path
+        else:
+            self.entries.add(path)
+            if name == "rename" and self.rename_source in self.contents:
+                self.contents.add(path)
+
+    def list_paths(self):
+        """Leaves out the entries of removed directories."""
+        return [path for path in self.contents | self.entries if path.parent.is_dir()]
+
+
+@pytest.mark.parametrize("extra_file_count", [0, 300])
+def test_each_step_is_durable_before_the_next(origin, extra_file_count):
+    scenario = SyncScenario(origin)
+    origin.commit({f"src/many/{index}": str(index) for index in range(extra_file_count)})
+    root = scenario.workspace.path
+    git_directory = root / ".git"
+    calls = record_calls(scenario.arguments, root)
+
+    def is_essential(path):
+        is_pack = path.parent.name == "pack" and path.suffix in (".pack", ".idx", ".promisor")
+        return git_directory not in [path, *path.parents] or is_pack or ("rename", path) in steps
+
+    steps = [
+        ("rename", git_directory / "refs/remotes/origin/main"),
+        ("rename", git_directory / "weir-checkout"),
+        next(call for call in calls if git_directory not in [call[1], *call[1].parents]),
+        ("rename", git_directory / "info/sparse-checkout"),
+        ("rename", git_directory / "index"),
+        ("rename", git_directory / "refs/heads/main"),
+        ("remove", git_directory / "weir-checkout"),
+    ]
+    positions = [calls.index(step) for step in steps]
+    assert positions == sorted(positions)
+    disk = VolatileDisk()
+    for position, call in enumerate(calls):
+        if position in positions:
+            assert list(filter(is_essential, disk.list_paths())) == [], call
+        disk.apply_call(*call)
+
+
+def test_commands_at_once_take_turns(origin):
+    scenario = SyncScenario(origin)
+    commands = [["sync", scenario.old_commit], ["sync", "main"], ["fetch"], ["verify"], ["evict"]]
+    commands += [["hydrate", "--history", "."], ["cat", "HEAD:art/model"], scenario.arguments + ["HEAD"]]
+    processes = [
+        subprocess.Popen(
+            [find_program("weir"), *command],
+            cwd=scenario.workspace.path,
+            env=make_environment(),
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+        )
+        for command in commands * 2
+    ]
+    results = [(process.communicate()[1], process.returncode) for process in processes]
+    assert [result for result in results if result[1] != 0] == []
+    scenario.workspace.run_weir("sync", "main")
+    scenario.check_state(scenario.workspace, [scenario.new_commit])
+    scenario.workspace.check_integrity()

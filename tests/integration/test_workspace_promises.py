@@ -1,0 +1,162 @@
+"""hydrate, evict, pin, the promises in `weir status`, and work without a server."""
+
+import random
+
+import pytest
+from support import wait_until
+from support.workspaces import Origin
+
+UNREACHABLE_URL = "http://127.0.0.1:1/absent.git"
+
+
+def disconnect(workspace):
+    workspace.run("remote", "set-url", "origin", UNREACHABLE_URL)
+    (workspace.path / ".git/weir/nodes").unlink(missing_ok=True)
+
+
+def list_missing_objects(workspace):
+    lines = workspace.get_output("rev-list", "--objects", "--all", "--missing=print").splitlines()
+    return {line[1:] for line in lines if line.startswith("?")}
+
+
+@pytest.fixture
+def commits(origin):
+    """Four commits. Commit N has src/file with 10 * N bytes and art/file with 1000 * N bytes."""
+    return [
+        origin.commit({"src/file": "s" * 10 * n, "art/file": random.Random(n).randbytes(1000 * n)})
+        for n in range(1, 5)
+    ]
+
+
+@pytest.fixture
+def workspace(origin, commits):
+    return origin.clone("--sparse-file", origin.write_sparse_file("src"))
+
+
+def get_totals(result):
+    return result["blobs"], result["bytes"]
+
+
+def test_status_counts_present_and_promised_blobs(workspace):
+    status = workspace.get_json("status")
+    assert get_totals(status["present"]) == (1, 40)
+    assert get_totals(status["promised"]) == (7, 10060)
+    assert status["present"]["objects"] == len(workspace.list_objects())
+    assert (status["ahead"], status["behind"], status["expiring"]) == (0, 0, [])
+    assert "Promised:  7 blobs" in workspace.run_weir("status").stdout
+
+
+@pytest.mark.parametrize(
+    "arguments, expected",
+    [
+        ([], (0, 0)),
+        (["art"], (1, 4000)),
+        (["HEAD~3"], (1, 10)),
+        (["HEAD~2..HEAD", "art/file"], (3, 9000)),
+        (["--history"], (3, 60)),
+        (["--history", "."], (7, 10060)),
+        (["--history", ".", "--max-size", "2k"], (5, 3060)),
+    ],
+)
+def test_hydrate_fetches_what_its_dry_run_prints(workspace, arguments, expected):
+    assert get_totals(workspace.get_json("hydrate", "--dry-run", *arguments)) == expected
+    assert len(list_missing_objects(workspace)) == 7
+    assert get_totals(workspace.get_json("hydrate", *arguments)) == expected
+    assert len(list_missing_objects(workspace)) == 7 - expected[0]
+    assert get_totals(workspace.get_json("hydrate", *arguments)) == (0, 0)
+
+
+def test_hydrate_names_a_misspelt_path(workspace):
+    result = workspace.run_weir("hydrate", "src", "arts", check=False)
+    assert result.returncode == 4 and "'arts'" in result.stderr
+
+
+def test_hydrate_with_a_tree_filter(origin, commits):
+    workspace = origin.clone("--filter", "tree:0")
+    assert get_totals(workspace.get_json("hydrate", "--history")) == (6, 6060)
+    assert list_missing_objects(workspace) == set()
+
+
+def test_hydrated_work_proceeds_offline(origin, workspace, commits):
+    newer = origin.commit({"src/file": "newer"})
+    workspace.run_weir("fetch")
+    workspace.run_weir("hydrate")
+    workspace.run_weir("hydrate", commits[1])
+    disconnect(workspace)
+    workspace.run_weir("sync", "--no-fetch")
+    assert workspace.resolve_revision() == newer
+    workspace.run_weir("sync", commits[1])
+    assert workspace.get_json("status")["promised"] is None
+    for arguments in [["sync", commits[0]], ["cat", "HEAD:art/file"], ["fetch"]]:
+        result = workspace.run_weir(*arguments, check=False)
+        assert result.returncode == 6 and "127.0.0.1:1" in result.stderr
+    origin.check_workspace(workspace, commits[1], ["src"])
+
+
+@pytest.mark.parametrize("runs_gc", [False, True])
+def test_evict_keeps_local_and_expiring_blobs(origin, workspace, commits, runs_gc):
+    origin.commit({"src/file": "only on a deleted branch"}, branch="topic", parent=commits[0])
+    workspace.run_weir("fetch")
+    workspace.run_weir("hydrate", "--history", "HEAD", "origin/topic", ".")
+    workspace.run("branch", "--no-track", "kept", "origin/topic")
+    origin.push(":topic")
+    workspace.commit_files({"src/local": "first version"})
+    workspace.commit_files({"src/local": "second version"})
+    if runs_gc:
+        workspace.run("gc", "-q")
+    before = workspace.list_objects()
+
+    assert get_totals(workspace.get_json("evict", "--dry-run")) == (7, 10060)
+    assert workspace.list_objects() == before
+    assert workspace.get_json("evict", "--min-size", "1000")["freed_bytes"] >= 9000
+    assert get_totals(workspace.get_json("evict")) == (3, 60)
+    assert get_totals(workspace.get_json("evict", "--checked-out")) == (1, 40)
+    paths = [f"{commit}:{name}/file" for commit in commits for name in ("src", "art")]
+    assert before - workspace.list_objects() == set(map(origin.source.resolve_revision, paths))
+    assert workspace.get_git_status() == []
+    workspace.check_integrity()
+    workspace.run_weir("sync", commits[0])
+    origin.check_workspace(workspace, commits[0], ["src"])
+
+
+def test_pack_count_stays_bounded(origin):
+    origin.commit({f"art/{index}": str(index) for index in range(80)})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file())
+    for index in range(80):
+        assert workspace.run_weir("cat", f"HEAD:art/{index}").stdout == str(index)
+    assert len(list((workspace.path / ".git/objects/pack").glob("*.pack"))) < 30
+    workspace.check_integrity()
+
+
+@pytest.mark.parametrize("command", ["fetch", "sync"])
+def test_git_gc_keeps_a_pushed_commit_whose_child_was_fetched(origin, workspace, command):
+    mine = workspace.commit_files({"src/mine": "my work"})
+    workspace.run("push", "-q")
+    origin.source.run("fetch", "-q", origin.url, "+main:main")
+    origin.commit({"src/mine": "their work"})
+    workspace.run_weir(command)
+    disconnect(workspace)
+    workspace.run("reflog", "expire", "--expire=now", "--all")
+    workspace.run("gc", "-q", "--prune=now")
+    assert workspace.get_output("show", f"{mine}:src/mine") == "my work"
+    workspace.check_integrity()
+
+
+def test_status_warns_of_a_force_pushed_base(origin, workspace, commits):
+    base = origin.commit({"art/file": "dropped"}, branch="topic", parent=commits[-1])
+    workspace.run_weir("sync", "topic")
+    workspace.commit_files({"src/file": "my work"})
+    assert workspace.get_json("pin")["pinned"] == []
+    origin.commit({"art/file": "rewritten"}, branch="topic", parent=commits[-1])
+    workspace.run("fetch", "-q")
+
+    [expiring] = workspace.get_json("status")["expiring"]
+    assert (expiring["commit"], expiring["refs"]) == (base, ["refs/heads/topic"])
+    assert not expiring["pinned"]
+    assert f"warning: refs/heads/topic rests on commit {base}" in workspace.run_weir("status").stdout
+    assert workspace.get_json("pin")["pinned"] == [base]
+    assert workspace.get_json("status")["expiring"][0]["pinned"]
+    workspace.run_weir("pin", "--remove", base)
+    assert not workspace.get_json("status")["expiring"][0]["pinned"]
+    result = workspace.run_weir("pin", "HEAD", check=False)
+    assert result.returncode == 4 and "never pushed" in result.stderr
