@@ -8,6 +8,7 @@
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
+#include "server/maintenance/routes.h"
 #include "server/native/routes.h"
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
@@ -59,6 +60,7 @@ Node::Node(NodeConfig config)
                 edge_cache_.get(), fetcher_, repositories_, replicator_, pushes_,  forwarder_},
       cleaner_(services_),
       scrubber_(services_),
+      maintainer_(services_),
       authorizer_(config_.is_authentication_disabled ? nullptr
                                                      : std::make_unique<TokenAuthorizer>(replica_)),
       router_(authorizer_
@@ -80,6 +82,7 @@ Node::Node(NodeConfig config)
 
 Node::~Node() {
   // Requests and background tasks that wait for the cluster fail at once after this.
+  maintainer_.stop();
   peers_.stop();
   replica_.stop();
   server_->stop(Clock::now());
@@ -105,6 +108,7 @@ void Node::register_routes() {
   register_receive_pack_routes(router_, services_);
   register_repository_routes(router_, services_);
   register_status_routes(router_, services_);
+  register_maintenance_routes(router_, services_, maintainer_);
   register_ref_routes(router_, services_);
   register_token_routes(router_, services_);
   register_promise_routes(router_, services_);

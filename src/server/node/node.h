@@ -2,6 +2,7 @@
 
 #include "net/http_server.h"
 #include "server/auth/token_authorizer.h"
+#include "server/maintenance/maintainer.h"
 #include "server/node/request_recorder.h"
 #include "server/node/services.h"
 #include "server/repository/scrubber.h"
@@ -43,6 +44,7 @@ class Node {
 
   SegmentCleaner cleaner_;
   Scrubber scrubber_;
+  Maintainer maintainer_;
   std::optional<SegmentRepair> repair_;  // Empty on an edge.
 
   const std::unique_ptr<TokenAuthorizer> authorizer_;  // Null with no_auth.

@@ -11,6 +11,7 @@ namespace weir::cli {
 using AdminClientPointer = std::shared_ptr<AdminClient>;
 
 void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_gc_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_status_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 

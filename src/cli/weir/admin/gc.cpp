@@ -1,0 +1,47 @@
+#include <fmt/ranges.h>
+
+#include "cli/weir/admin/subcommands.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+std::vector<std::string> list_repository_names(AdminClient& client) {
+  const nlohmann::json listing = client.call("GET", "repositories");
+  std::vector<std::string> names;
+  for (const nlohmann::json& repository : listing.at("repositories")) {
+    names.push_back(repository.at("name"));
+  }
+  return names;
+}
+
+void collect_garbage(AdminClient& client, Console& console, const std::vector<std::string>& names) {
+  nlohmann::json results = nlohmann::json::array();
+  std::vector<std::string> lines;
+  for (const std::string& name : names.empty() ? list_repository_names(client) : names) {
+    const nlohmann::json result = client.call("POST", make_repository_path(name) + "/gc");
+    lines.push_back(fmt::format("{}: deleted {} objects, freed {}, kept {} objects",
+                                escape_text(name), result.at("deleted_object_count").dump(),
+                                format_byte_count(result.at("freed_bytes")),
+                                result.at("live_object_count").dump()));
+    results.push_back(result);
+  }
+  console.print_result({{"repositories", results}}, lines.empty()
+                                                        ? "The cluster has no repository"
+                                                        : fmt::to_string(fmt::join(lines, "\n")));
+}
+
+}  // namespace
+
+void add_gc_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console) {
+  CLI::App* gc = admin.add_subcommand(
+      "gc", "Delete the objects whose retention period has ended, and wait until that is done");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  gc->add_option("repository", *names, "Default: every repository");
+  gc->footer(
+      "The cluster also does this by itself.\n\n"
+      "Example:\n  weir admin --url http://127.0.0.1:7400 gc game");
+  gc->callback([client, &console, names] { collect_garbage(*client, console, *names); });
+}
+
+}  // namespace weir::cli
