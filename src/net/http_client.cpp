@@ -12,6 +12,17 @@ class HttpClient::Pool {
  public:
   explicit Pool(HttpClientOptions options) : options_(std::move(options)) {}
 
+  std::unique_ptr<Transfer> open(const ClientRequest& request) {
+    std::unique_ptr<Transfer> transfer = start_authenticated_transfer(request);
+    if (!request.is_error_status_accepted) {
+      transfer->check_status();
+    }
+    return transfer;
+  }
+
+ private:
+  static constexpr size_t kMaxIdleSessionsPerOrigin = 64;
+
   std::unique_ptr<Transfer> start_authenticated_transfer(const ClientRequest& request) {
     Authenticator* authenticator = options_.authenticator.get();
     if (authenticator == nullptr || request.headers.find("Authorization")) {
@@ -21,21 +32,16 @@ class HttpClient::Pool {
       const std::string authorization = authenticator->get_authorization();
       ClientRequest authenticated_request = request;
       authenticated_request.headers.set("Authorization", authorization);
-      try {
-        std::unique_ptr<Transfer> transfer = start_transfer(authenticated_request);
+      std::unique_ptr<Transfer> transfer = start_transfer(authenticated_request);
+      if (transfer->get_status() != get_http_status(ErrorCode::unauthenticated)) {
         authenticator->handle_acceptance();
         return transfer;
-      } catch (const Error& error) {
-        if (error.get_code() != ErrorCode::unauthenticated || request.body_source != nullptr ||
-            !authenticator->handle_refusal(authorization)) {
-          throw;
-        }
+      }
+      if (request.body_source != nullptr || !authenticator->handle_refusal(authorization)) {
+        return transfer;
       }
     }
   }
-
- private:
-  static constexpr size_t kMaxIdleSessionsPerOrigin = 64;
 
   std::unique_ptr<Transfer> start_transfer(const ClientRequest& request) {
     std::string origin = request.url.substr(0, request.url.find('/', sizeof("https://") - 1));
@@ -80,14 +86,14 @@ HttpClient::HttpClient(HttpClientOptions options)
 HttpClient::~HttpClient() = default;
 
 ClientResponse HttpClient::send(const ClientRequest& request) {
-  const std::unique_ptr<Transfer> transfer = pool_->start_authenticated_transfer(request);
+  const std::unique_ptr<Transfer> transfer = pool_->open(request);
   return {.status = transfer->get_status(),
           .headers = transfer->get_headers(),
           .body = transfer->read_remaining_body(request.max_response_bytes)};
 }
 
 std::unique_ptr<ResponseStream> HttpClient::open(const ClientRequest& request) {
-  return pool_->start_authenticated_transfer(request);
+  return pool_->open(request);
 }
 
 }  // namespace weir::net

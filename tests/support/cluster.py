@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import ssl
 import subprocess
 from pathlib import Path
 from typing import Any, Optional, Sequence
@@ -30,7 +31,7 @@ def is_process_group_running(group_id: int) -> bool:
 class Node:
     """One entry of cluster.json. Signals go to the process group, which includes etcd."""
 
-    def __init__(self, entry: dict[str, Any]) -> None:
+    def __init__(self, entry: dict[str, Any], tls_directory: Optional[Path] = None) -> None:
         self.name: str = entry["name"]
         self.role: str = entry["role"]
         self.url: str = entry["url"]
@@ -39,11 +40,19 @@ class Node:
         self.config = Path(entry["config"])
         self.log = self.config.with_suffix(".log")
         self._process: Optional[subprocess.Popen] = None
+        self._tls_context: Optional[ssl.SSLContext] = None
+        if tls_directory is not None:
+            self._tls_context = ssl.create_default_context(cafile=tls_directory / "ca.pem")
+            self._tls_context.load_cert_chain(
+                tls_directory / "node.pem", tls_directory / "node-key.pem"
+            )
 
     def get_repository_url(self, name: str) -> str:
         return f"{self.url}/{name}.git"
 
     def send_request(self, method: str, path: str, **options) -> Response:
+        """With TLS, it presents a node's certificate unless `tls_context` is given."""
+        options.setdefault("tls_context", self._tls_context)
         return send_request(method, self.url + path, **options)
 
     def call_admin(self, method: str, path: str, body: Any = None) -> Any:
@@ -142,10 +151,13 @@ class Cluster:
         edges: int = 0,
         retention: Optional[str] = None,
         settings: Sequence[str] = (),
+        has_authentication: bool = False,
     ) -> None:
         self.directory = directory
         self.nodes: list[Node] = []
-        self._arguments = ["--dir", str(directory), "--no-auth"]
+        self.tls_directory = directory / "tls" if has_authentication else None
+        self._arguments = ["--dir", str(directory)]
+        self._arguments += [] if has_authentication else ["--no-auth"]
         self._arguments += ["--voters", str(voters), "--edges", str(edges)]
         self._arguments += ["--retention", retention] if retention else []
         self._arguments += [f"--set={setting}" for setting in settings]
@@ -186,7 +198,8 @@ class Cluster:
         except BaseException:
             self.stop()
             raise
-        self.nodes = [Node(entry) for entry in json.loads(manifest.read_text())["nodes"]]
+        entries = json.loads(manifest.read_text())["nodes"]
+        self.nodes = [Node(entry, self.tls_directory) for entry in entries]
 
     def stop(self) -> None:
         """Kills every node and ends `dev-cluster`. The data stays."""

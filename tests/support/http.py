@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 from dataclasses import dataclass
 from typing import Any, Mapping, Optional
 from urllib.parse import urlsplit
@@ -29,11 +30,16 @@ def send_request(
     body: Optional[bytes] = None,
     headers: Optional[Mapping[str, str]] = None,
     timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    tls_context: Optional[ssl.SSLContext] = None,
 ) -> Response:
     """Sends one request on a new connection. Raises OSError if the server is unreachable."""
     parts = urlsplit(url)
     target = f"{parts.path}?{parts.query}" if parts.query else parts.path
-    connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
+    connection = (
+        http.client.HTTPSConnection(parts.netloc, timeout=timeout_seconds, context=tls_context)
+        if parts.scheme == "https"
+        else http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
+    )
     try:
         connection.request(method, target, body, dict(headers or {}))
         response = connection.getresponse()

@@ -1,11 +1,11 @@
-#include <sys/resource.h>
-
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <csignal>
 
+#include "cli/server/administrator_token.h"
 #include "cli/server/dev_cluster/dev_cluster.h"
+#include "cli/server/init_cluster.h"
 #include "cli/server/stop_signal.h"
 #include "server/node/node.h"
 
@@ -14,19 +14,9 @@ namespace {
 
 constexpr int kUsageExitCode = 2;
 
-// Each connection takes a descriptor, and the usual soft limit is 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
 void run_node(const Path& config_path) {
   server::NodeConfig config = server::load_node_config(config_path);
   server::configure_logging(config.log, config.replica.self.name);
-  raise_descriptor_limit();
   catch_stop_signals();
   server::Node node(std::move(config));
   while (!wait_for_stop_signal(std::chrono::hours(1))) {
@@ -70,12 +60,53 @@ void add_dev_cluster_command(CLI::App& app) {
   command->callback([options] { run_dev_cluster(*options); });
 }
 
+void add_init_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand(
+      "init", "Create the certificates and configurations of a cluster, or of more nodes for it");
+  auto options = std::make_shared<InitOptions>();
+  command
+      ->add_option("--dir", options->directory, "Holds the authority, and one directory per node")
+      ->type_name("DIRECTORY")
+      ->required();
+  command->add_option("--voter", options->voters, "A voter; it also uses the next two ports [7443]")
+      ->type_name("NAME=HOST[:PORT]");
+  command->add_option("--edge", options->edges, "An edge")->type_name("NAME=HOST[:PORT]");
+  command->add_option("--data-directory", options->data_directory, "On each node [/var/lib/weir]")
+      ->type_name("DIRECTORY");
+  command->footer(
+      "Example:\n  weir-server init --dir cluster --voter a=a.example.com b=b.example.com "
+      "c=c.example.com");
+  command->callback([options] { init_cluster(*options); });
+}
+
+void add_token_command(CLI::App& app) {
+  CLI::App* command =
+      app.add_subcommand("token", "Print a new administrator token, using a running node's key");
+  struct Options {
+    std::string config_path;
+    std::string identity;
+    std::string lifetime = "90d";
+  };
+  auto options = std::make_shared<Options>();
+  command->add_option("IDENTITY", options->identity, "Who uses the token")->required();
+  command->add_option("--config", options->config_path, "The node's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  command->add_option("--lifetime", options->lifetime, "The time until it expires [90d]");
+  command->callback([options] {
+    fmt::print("{}\n", create_administrator_token(server::load_node_config(options->config_path),
+                                                  options->identity, options->lifetime));
+  });
+}
+
 int run(int argument_count, char** arguments) {
   CLI::App app("Weir: a replicated Git server", "weir-server");
   try {
     app.set_version_flag("--version", "weir-server " WEIR_VERSION);
     add_run_command(app);
     add_dev_cluster_command(app);
+    add_init_command(app);
+    add_token_command(app);
     app.require_subcommand(1);
     app.parse(argument_count, arguments);
     return EXIT_SUCCESS;

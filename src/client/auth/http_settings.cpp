@@ -1,5 +1,7 @@
 #include "client/auth/http_settings.h"
 
+#include <map>
+
 #include "client/auth/git_authenticator.h"
 
 namespace weir::client {
@@ -48,6 +50,18 @@ Path expand_home_directory(const std::string& path) {
   return path.starts_with("~/") && home != nullptr ? home + path.substr(1) : path;
 }
 
+// One per URL for the whole process, so that a command asks for credentials at most once.
+std::shared_ptr<GitAuthenticator> get_authenticator(std::string_view url) {
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<GitAuthenticator>> authenticators;
+  const std::scoped_lock lock(mutex);
+  std::shared_ptr<GitAuthenticator>& authenticator = authenticators[std::string(url)];
+  if (!authenticator) {
+    authenticator = std::make_shared<GitAuthenticator>(net::Url::parse(url));
+  }
+  return authenticator;
+}
+
 }  // namespace
 
 net::HttpClientOptions load_http_settings(std::string_view url, const Config& config) {
@@ -56,7 +70,7 @@ net::HttpClientOptions load_http_settings(std::string_view url, const Config& co
   const std::string ca_file =
       ca_variable != nullptr ? ca_variable : find_setting(config, "sslcainfo", parsed).value_or("");
   return {.tls = {.ca_file = expand_home_directory(ca_file)},
-          .authenticator = std::make_shared<GitAuthenticator>(parsed),
+          .authenticator = get_authenticator(url),
           .proxy = find_setting(config, "proxy", parsed)};
 }
 

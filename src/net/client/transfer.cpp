@@ -101,7 +101,10 @@ void Transfer::wait_for_header() {
        (field = curl_easy_nextheader(session_.easy.get(), CURLH_HEADER, -1, field)) != nullptr;) {
     headers_.set(field->name, field->value);
   }
-  if (status_ / 100 != 2 && !request_.is_error_status_accepted) {
+}
+
+void Transfer::check_status() {
+  if (status_ / 100 != 2) {
     run_until([&] { return overflow_.size() > kMaxErrorBodyBytes; });
     throw make_response_error(status_, headers_, overflow_);
   }

@@ -26,8 +26,9 @@ class Transfer final : public ResponseStream {
   Transfer(Transfer&&) = delete;
   ~Transfer() override;
 
-  // Throws the server's error for a status outside 2xx, unless the request accepts it.
   void wait_for_header();
+  // Throws the server's error for a status outside 2xx.
+  void check_status();
   Bytes read_remaining_body(uint64_t limit_bytes);
 
   size_t read(MutableByteView buffer) override;

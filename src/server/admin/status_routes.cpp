@@ -76,9 +76,22 @@ void send_cluster_status(Services& services, net::Request& /*request*/, net::Res
                        {"repositories", describe_repositories(*services.replica.get_state())}});
 }
 
+void send_routes(const Router& router, net::Request& /*request*/, net::Response& response) {
+  nlohmann::json routes = nlohmann::json::array();
+  for (const Route& route : router.get_routes()) {
+    routes.push_back({{"method", route.method},
+                      {"pattern", route.pattern},
+                      {"service", route.service},
+                      {"access", to_string(route.access)}});
+  }
+  send_json(response, {{"routes", routes}});
+}
+
 }  // namespace
 
 void register_status_routes(Router& router, Services& services) {
+  router.add_route(
+      {"GET", "/admin/v1/routes", Access::admin, std::bind_front(send_routes, std::cref(router))});
   router.add_route({"GET", "/admin/v1/status", Access::admin,
                     std::bind_front(send_cluster_status, std::ref(services))});
   router.add_route({"GET", std::string(kNodeStatusPath), Access::peer,

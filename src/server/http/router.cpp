@@ -1,5 +1,7 @@
 #include "server/http/router.h"
 
+#include <array>
+
 #include "server/http/credentials.h"
 #include "util/text.h"
 
@@ -44,6 +46,11 @@ bool has_service(const net::Request& request, std::string_view service) {
 }
 
 }  // namespace
+
+std::string_view to_string(Access access) {
+  constexpr std::array kNames = {"anyone", "user", "read", "write", "admin", "peer"};
+  return kNames.at(static_cast<size_t>(access));
+}
 
 void Router::add_route(Route route) {
   routes_.push_back(std::move(route));

@@ -18,6 +18,8 @@ enum class Access {
   peer,    // Another node of this cluster.
 };
 
+std::string_view to_string(Access access);
+
 struct Route {
   std::string method;
   // Segments are literal, or a {placeholder} with an optional literal suffix, as in

@@ -66,11 +66,7 @@ void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Cons
   CLI::App* repo = admin.add_subcommand("repo", "Create, list, change and delete repositories");
   repo->require_subcommand(1);
   const auto options = std::make_shared<RepoOptions>();
-  const auto add_action = [&](const char* name, const char* description, auto* action) {
-    return repo->add_subcommand(name, description)->callback([client, &console, options, action] {
-      action(*client, console, *options);
-    });
-  };
+  const auto add_action = make_action_adder(*repo, client, console, options);
   const auto add_name = [&](CLI::App* command) {
     command->add_option("NAME", options->name, "The repository, without .git")->required();
   };

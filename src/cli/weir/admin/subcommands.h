@@ -10,9 +10,24 @@ namespace weir::cli {
 
 using AdminClientPointer = std::shared_ptr<AdminClient>;
 
+// Returns a function (name, description, action) that adds a subcommand to `parent` and returns it.
+// The subcommand calls `action(client, console, options)`.
+template <typename Options>
+auto make_action_adder(CLI::App& parent, const AdminClientPointer& client, Console& console,
+                       const std::shared_ptr<Options>& options) {
+  return [&parent, client, &console, options](const char* name, const char* description,
+                                              auto action) {
+    return parent.add_subcommand(name, description)->callback([client, &console, options, action] {
+      action(*client, console, *options);
+    });
+  };
+}
+
 void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_gc_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_ref_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_status_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_token_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 
 }  // namespace weir::cli

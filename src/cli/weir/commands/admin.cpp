@@ -12,6 +12,8 @@ void add_admin_command(CLI::App& app, Console& console) {
   admin->require_subcommand(1);
   admin->footer("Example:\n  weir admin --url http://127.0.0.1:7400 repo create game");
   add_repo_subcommand(*admin, client, console);
+  add_ref_subcommand(*admin, client, console);
+  add_token_subcommand(*admin, client, console);
   add_status_subcommand(*admin, client, console);
   add_gc_subcommand(*admin, client, console);
   add_backup_subcommand(*admin, client, console);

@@ -1,0 +1,99 @@
+#include "cli/weir/admin/subcommands.h"
+#include "cli/weir/admin/table.h"
+#include "cli/weir/reports.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+struct RefOptions {
+  std::string repository;
+  std::string name;
+  uint64_t limit = 50;
+  std::optional<uint64_t> change_id;
+
+  std::string make_path(std::string_view suffix) const {
+    return fmt::format("{}/{}", make_repository_path(repository), suffix);
+  }
+
+  // A short name is a branch.
+  std::string get_full_name() const {
+    return name.empty() || name == "HEAD" || name.starts_with("refs/") ? name
+                                                                       : "refs/heads/" + name;
+  }
+};
+
+void call_protections(const std::string& method, AdminClient& client, Console& console,
+                      const RefOptions& options) {
+  const nlohmann::json body = {{"pattern", options.get_full_name()}};
+  const nlohmann::json result =
+      client.call(method, options.make_path("protections"), method == "GET" ? nullptr : body);
+  std::vector<TableRow> rows = {{"PROTECTED REFS"}};
+  for (const nlohmann::json& pattern : result.at("patterns")) {
+    rows.push_back({pattern});
+  }
+  console.print_result(result, format_table(rows));
+}
+
+void list_changes(AdminClient& client, Console& console, const RefOptions& options) {
+  const nlohmann::json result = client.call(
+      "GET", options.make_path(fmt::format("ref-changes?limit={}&ref={}", options.limit,
+                                           net::encode_url_component(options.get_full_name()))));
+  std::vector<TableRow> rows = {{"CHANGE", "TIME", "IDENTITY", "REF", "OLD", "NEW"}};
+  constexpr size_t kShortIdLength = 12;
+  for (const nlohmann::json& change : result.at("changes")) {
+    rows.push_back({change.at("id").dump(), format_time(change.at("unix_time")),
+                    change.at("identity"), change.at("ref"),
+                    change.at("old_value").get<std::string>().substr(0, kShortIdLength),
+                    change.at("new_value").get<std::string>().substr(0, kShortIdLength)});
+  }
+  console.print_result(result, format_table(rows));
+}
+
+void restore_ref(AdminClient& client, Console& console, const RefOptions& options) {
+  std::string target = "restore-ref?ref=" + net::encode_url_component(options.get_full_name());
+  if (options.change_id) {
+    target += fmt::format("&change={}", *options.change_id);
+  }
+  const nlohmann::json result = client.call("POST", options.make_path(target));
+  console.print_result(result, escape_text(fmt::format("Restored {} to {}", options.get_full_name(),
+                                                       result.at("new_value").get<std::string>())));
+}
+
+}  // namespace
+
+void add_ref_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console) {
+  CLI::App* ref = admin.add_subcommand("ref", "Protect refs, audit their updates and restore them");
+  ref->require_subcommand(1);
+  const auto options = std::make_shared<RefOptions>();
+  const auto add_action = [&](const char* name, const char* description, auto action) {
+    CLI::App* command =
+        make_action_adder(*ref, client, console, options)(name, description, action);
+    command->add_option("REPOSITORY", options->repository, "The repository")->required();
+    return command;
+  };
+  constexpr const char* kPatternHelp =
+      "A branch, a glob such as 'release/*', or HEAD for the default branch";
+
+  add_action("protect", "Refuse force-pushes and deletions",
+             std::bind_front(call_protections, "PUT"))
+      ->add_option("PATTERN", options->name, kPatternHelp)
+      ->required();
+  add_action("unprotect", "Remove a protection pattern",
+             std::bind_front(call_protections, "DELETE"))
+      ->add_option("PATTERN", options->name, kPatternHelp)
+      ->required();
+  add_action("protections", "List the protection patterns",
+             std::bind_front(call_protections, "GET"));
+
+  CLI::App* log = add_action("log", "List ref updates of the retention period", list_changes);
+  log->add_option("REF", options->name, "Only this branch or ref");
+  log->add_option("-n,--limit", options->limit, "The number of newest updates [50]");
+
+  CLI::App* restore = add_action("restore", "Undo a force-push or a deletion", restore_ref);
+  restore->add_option("REF", options->name, "The branch or ref")->required();
+  restore->add_option("--change", options->change_id,
+                      "Go back to the value before this change of 'ref log' [the newest]");
+}
+
+}  // namespace weir::cli

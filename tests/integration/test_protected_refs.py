@@ -1,0 +1,61 @@
+"""Protected refs, the audit log, and restoring a ref from it."""
+
+import json
+
+import pytest
+from support import run_weir
+
+
+@pytest.fixture
+def run_ref(cluster, repository):
+    def run(action, *arguments, **options):
+        prefix = ["--json", "admin", "--url", cluster.nodes[1].url, "ref", action, repository]
+        return json.loads(run_weir(*prefix, *arguments, **options).stdout)
+
+    return run
+
+
+@pytest.fixture
+def source(git, cluster, repository, tmp_path):
+    """A repository with two commits, pushed to main, release/1 and topic."""
+    local = git.init(tmp_path / "source")
+    local.run("remote", "add", "origin", cluster.get_url(repository))
+    for content in "12":
+        local.commit_files({"file": content})
+        local.run("push", "origin", "main", "main:refs/heads/release/1", "main:refs/heads/topic")
+    return local
+
+
+def test_default_branch_is_protected_until_an_administrator_changes_that(source, run_ref):
+    forced = source.run("push", "--force", "origin", "main~:main", check=False)
+    assert "protected against force-pushes" in forced.stderr
+    assert "protected against deletion" in source.run("push", "origin", ":main", check=False).stderr
+    assert source.get_output("ls-remote", "origin", "main").startswith(source.resolve_revision())
+    assert run_ref("unprotect", "HEAD") == {"patterns": []}
+    source.run("push", "--force", "origin", "main~:main")
+
+
+def test_pattern_protects_matching_refs_and_fails_an_atomic_push(source, run_ref):
+    run_ref("protect", "release/*")
+    assert run_ref("protections") == {"patterns": ["HEAD", "refs/heads/release/*"]}
+    before = source.get_output("ls-remote", "origin")
+    result = source.run("push", "--atomic", "origin", ":topic", ":release/1", check=False)
+    assert result.returncode != 0
+    assert source.get_output("ls-remote", "origin") == before
+    source.run("push", "origin", ":topic")
+
+
+@pytest.mark.parametrize("refspec", [":topic", "+main~:topic"])
+def test_restore_undoes_a_deletion_or_a_force_push(source, run_ref, refspec):
+    source.run("push", "origin", refspec)
+    assert run_ref("restore", "topic")["new_value"] == source.resolve_revision()
+    assert source.get_output("ls-remote", "origin", "topic").startswith(source.resolve_revision())
+    assert len(run_ref("log", "topic")["changes"]) == 4
+
+
+def test_restore_to_a_named_change_overrides_protection(source, run_ref):
+    creation, update = run_ref("log", "main")["changes"]
+    refused = run_ref("restore", "main", "--change", str(creation["id"]), check=False)
+    assert "no earlier value" in json.dumps(refused)
+    restored = run_ref("restore", "main", "--change", str(update["id"]))
+    assert restored["new_value"] == source.resolve_revision("main~")

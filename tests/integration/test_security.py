@@ -1,0 +1,173 @@
+"""TLS, tokens and their scopes, on a cluster with authentication."""
+
+import http.client
+import json
+import re
+import ssl
+import tomllib
+
+import pytest
+from support import Cluster, run_command, run_weir, send_request, wait_until
+
+
+class SecureCluster:
+    """A cluster with repositories `game` and `other`, seen as a client that trusts its CA."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.ca_file = str(cluster.tls_directory / "ca.pem")
+        self.tls_context = ssl.create_default_context(cafile=self.ca_file)
+        self.admin_token = (cluster.directory / "admin-token").read_text()
+        for name in ("game", "other"):
+            self.run_admin("repo", "create", name)
+
+    def make_environment(self, token):
+        return {"GIT_SSL_CAINFO": self.ca_file, "WEIR_TOKEN": token}
+
+    def run_admin(self, *arguments):
+        environment = self.make_environment(self.admin_token)
+        return run_weir("admin", "--url", self.cluster.nodes[0].url, *arguments, env=environment)
+
+    def create_token(self, *arguments, identity="ada"):
+        return self.run_admin("token", "create", identity, *arguments).stdout.strip()
+
+    def get_url(self, repository, token, node_index=0):
+        return self.cluster.get_url(repository, node_index).replace("//", f"//user:{token}@")
+
+    def get_status(self, node, token, method="GET", path="/game.git/info/refs", service=None):
+        service = "git-upload-pack" if service is None else service
+        response = node.send_request(
+            method,
+            f"{path}?service={service}",
+            headers={"Authorization": f"Bearer {token}"} if token else {},
+            tls_context=self.tls_context,
+        )
+        return response.status
+
+
+@pytest.fixture(scope="module")
+def secure(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("secure")
+    settings = ["log.level=debug"]
+    with Cluster(directory, edges=1, settings=settings, has_authentication=True) as cluster:
+        yield SecureCluster(cluster)
+
+
+def get_required_access(route):
+    """States the policy independently of the level that the server declares for the route."""
+    pattern = route["pattern"]
+    if pattern in ("/healthz", "/readyz"):
+        return "anyone"
+    if pattern == "/metrics":
+        return "user"
+    if pattern.startswith(("/peer/", "/admin/")):
+        return pattern.split("/")[1]
+    assert pattern.startswith("/{repository}.git/") and route["access"] in ("read", "write"), route
+    return "write" if "receive-pack" in pattern + route["service"] else route["access"]
+
+
+def test_every_endpoint_refuses_a_caller_without_the_scope(secure):
+    revoked = secure.create_token("--admin", "*")
+    secure.run_admin("token", "revoke", revoked)
+    wrong_secret = secure.admin_token.strip()[:-8] + "00000000"
+    foreign = secure.create_token("--admin", "other")
+    insufficient_tokens = {
+        "user": [],
+        "read": [foreign, secure.create_token()],
+        "write": [foreign, secure.create_token("--read", "*")],
+        "admin": [foreign, secure.create_token("--write", "*")],
+        "peer": [secure.admin_token.strip()],
+    }
+    checked_count = 0
+    for node in (secure.cluster.voters[1], secure.cluster.edges[0]):
+        wait_until(lambda: secure.get_status(node, revoked) == 401, "the revocation arrives")
+        for route in node.call_admin("GET", "routes")["routes"]:
+            access = get_required_access(route)
+            if access == "anyone":
+                continue
+            path = re.sub(r"\{\w+\}", "1", route["pattern"].replace("{repository}", "game"))
+            request = (route["method"], path, route["service"])
+            for token in (None, revoked, wrong_secret):
+                expected = 403 if access == "peer" else 401
+                assert secure.get_status(node, token, *request) == expected, route
+            for token in insufficient_tokens[access]:
+                assert secure.get_status(node, token, *request) == 403, route
+            checked_count += 1
+    assert checked_count > 50
+
+
+def test_refusal_does_not_reveal_whether_a_repository_exists(secure):
+    token = secure.create_token("--read", "game")
+    node = secure.cluster.nodes[0]
+    assert secure.get_status(node, token) == 200
+    assert secure.get_status(node, token, path="/other.git/info/refs") == 403
+    assert secure.get_status(node, token, path="/absent.git/info/refs") == 403
+
+
+def test_grant_does_not_pass_to_a_new_repository_of_the_same_name(secure):
+    secure.run_admin("repo", "create", "reused")
+    token = secure.create_token("--read", "reused")
+    secure.run_admin("repo", "delete", "reused", "--yes")
+    secure.run_admin("repo", "create", "reused")
+    assert secure.get_status(secure.cluster.nodes[0], token, path="/reused.git/info/refs") == 403
+
+
+def test_token_expires(secure):
+    token = secure.create_token("--read", "game", "--lifetime", "1s")
+    node = secure.cluster.nodes[0]
+    wait_until(lambda: secure.get_status(node, token) == 401, "the token expires")
+
+
+def test_clients_work_through_an_edge_and_leave_no_secret_behind(secure, git, tmp_path):
+    token = secure.create_token("--write", "game", identity="grace")
+    trust = {"GIT_SSL_CAINFO": secure.ca_file}
+    source = git.init(tmp_path / "source")
+    commit = source.commit_files({"secret.txt": "plans"})
+    blob = source.resolve_revision("HEAD:secret.txt")
+    source.run("push", secure.get_url("game", token, -1), "main", env=trust)
+    changes = json.loads(secure.run_admin("--json", "ref", "log", "game", "main").stdout)["changes"]
+    assert [(change["identity"], change["new_value"]) for change in changes] == [("grace", commit)]
+
+    url = secure.cluster.get_url("game", -1)
+    refused = run_weir("clone", url, tmp_path / "refused", env=trust, check=False)
+    assert refused.returncode != 0 and "token" in refused.stderr
+    untrusted = run_weir("clone", url, tmp_path / "refused", env={"WEIR_TOKEN": token}, check=False)
+    assert untrusted.returncode != 0 and "certificate" in untrusted.stderr
+
+    stored = [secure.get_url("game", token, index).removesuffix("/game.git") for index in (0, -1)]
+    (tmp_path / "credentials").write_text("\n".join(stored) + "\n")
+    (tmp_path / "gitconfig").write_text(
+        f"[credential]\nhelper = store --file {tmp_path}/credentials\n"
+        f'[http "{secure.cluster.edges[0].url}"]\nsslCAInfo = {secure.ca_file}\n'
+    )
+    configured = {"GIT_CONFIG_GLOBAL": str(tmp_path / "gitconfig")}
+    run_weir("clone", url, tmp_path / "workspace", env=configured)
+    assert (tmp_path / "workspace" / "secret.txt").read_text() == "plans"
+    git.open(tmp_path / "workspace").run("fetch", env=configured)
+
+    other_url = secure.get_url("other", secure.admin_token.strip())
+    foreign = git.init(tmp_path / "foreign").run("fetch", other_url, blob, env=trust, check=False)
+    assert foreign.returncode != 0 and "not our ref" in foreign.stderr
+
+    secret = token.rpartition("_")[2]
+    search = ["grep", "-rlF", secret, secure.cluster.directory, tmp_path / "workspace"]
+    assert run_command(search, check=False).stdout == ""
+
+
+def test_etcd_refuses_a_caller_without_a_certificate(secure):
+    etcd = tomllib.loads(secure.cluster.nodes[0].config.read_text())["etcd"]
+    for url in (f"https://127.0.0.1:{etcd['client_port']}", etcd["peer_url"]):
+        for scheme in ("https:", "http:"):
+            with pytest.raises((OSError, http.client.HTTPException)):
+                target = url.replace("https:", scheme) + "/version"
+                send_request("GET", target, tls_context=secure.tls_context)
+
+
+def test_node_without_a_quorum_stops_accepting_tokens(start_cluster):
+    secure = SecureCluster(start_cluster(has_authentication=True))
+    token = secure.create_token()
+    isolated, *others = secure.cluster.nodes
+    assert secure.get_status(isolated, token, path="/metrics") == 200
+    for node in others:
+        node.kill()
+    wait_until(lambda: secure.get_status(isolated, token, path="/metrics") == 503, "a refusal")
