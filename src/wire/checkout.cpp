@@ -32,6 +32,14 @@ CheckoutRequest CheckoutRequest::decode(ByteView message) {
   return request;
 }
 
+uint64_t CheckoutPlan::count_blobs() const {
+  uint64_t count = 0;
+  for (const CheckoutSlice& slice : slices) {
+    count += slice.blob_count;
+  }
+  return count;
+}
+
 Bytes CheckoutPlan::encode() const {
   Bytes message;
   Encoder encoder(message);

@@ -39,6 +39,9 @@ struct CheckoutPlan {
   std::vector<CheckoutSlice> slices;
   std::vector<LargeBlob> large_blobs;
 
+  // Of the slices.
+  uint64_t count_blobs() const;
+
   Bytes encode() const;
   static CheckoutPlan decode(ByteView message);
   bool operator==(const CheckoutPlan&) const = default;

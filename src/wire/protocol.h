@@ -35,4 +35,9 @@ inline constexpr size_t kMaxSliceKeyBytes = 3000;
 // A blob of this size or more is never inside a record; it streams from kBlobEndpoint.
 inline constexpr uint64_t kLargeBlobBytes = 8 * kMebibyte;
 
+// Rendezvous hashing: a slice belongs to the node whose SCHEME://HOST:PORT scores highest.
+inline uint64_t compute_affinity_score(std::string_view node_origin, uint64_t affinity) {
+  return compute_checksum(node_origin, affinity);
+}
+
 }  // namespace weir::wire

@@ -5,6 +5,7 @@
 #include "client/fetch/blob_fetch.h"
 
 #include <algorithm>
+#include <random>
 
 #include "client/fetch/large_blob_fetch.h"
 #include "client/fetch/record_receiver.h"
@@ -89,13 +90,11 @@ class BlobFetch {
         wanted_.settle_as_large(*index, blob.size);
       }
     }
-    uint64_t planned_count = 0;
-    for (const wire::CheckoutSlice& slice : plan.slices) {
-      planned_count += slice.blob_count;
-    }
-    if (planned_count > kMaxPlanExcessFactor * request_.blobs.size()) {
+    if (plan.count_blobs() > kMaxPlanExcessFactor * request_.blobs.size()) {
       return {};
     }
+    // Neighbouring slices share a node and a directory, and the fleet asks for the same ones.
+    std::ranges::shuffle(plan.slices, std::minstd_rand(std::random_device()()));
     return std::move(plan.slices);
   }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "util/bytes.h"
+#include "wire/protocol.h"
 
 namespace weir::client {
 namespace {
@@ -113,7 +113,8 @@ NodeIndex NodeSet::select_by_affinity(uint64_t affinity,
   const size_t max_in_flight = 2 * total_in_flight / candidates.size() + kInFlightSlack;
   return std::ranges::max(candidates, {}, [&](NodeIndex index) {
     const Node& node = nodes_[index];
-    return std::pair(node.in_flight_count < max_in_flight, compute_checksum(node.url, affinity));
+    return std::pair(node.in_flight_count < max_in_flight,
+                     wire::compute_affinity_score(node.url, affinity));
   });
 }
 

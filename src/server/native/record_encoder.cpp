@@ -1,30 +1,76 @@
 #include "server/native/record_encoder.h"
 
+#include "git/delta.h"
 #include "git/pack_format.h"
 #include "storage/pack/pack_assembler.h"
 #include "wire/protocol.h"
 #include "wire/records.h"
 
 namespace weir::server {
+namespace {
 
-Bytes encode_record(const storage::ObjectReader& reader, const git::ObjectId& id) {
+// Text compresses about threefold, so a delta entry below this part of the content is taken without
+// building the whole entry to compare it with.
+constexpr uint64_t kClearGainDivisor = 8;
+
+bool is_small_blob(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
+  return reader.get_type(ordinal) == git::ObjectType::blob &&
+         reader.get_size(ordinal) < wire::kLargeBlobBytes;
+}
+
+Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
+  Bytes entry;
+  git::append_entry_header(entry, {.type = git::to_entry_type(reader.get_type(ordinal)),
+                                   .inflated_size = reader.get_size(ordinal)});
+  MemorySink sink(entry);
+  storage::write_zlib_stream(reader, ordinal, sink);
+  return entry;
+}
+
+std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
+                                        storage::Ordinal ordinal, const git::ObjectId& base_id) {
+  const std::optional<storage::Ordinal> base = reader.find(base_id);
+  if (!base || !is_small_blob(reader, *base) || !is_small_blob(reader, ordinal)) {
+    return std::nullopt;
+  }
+  const storage::ContentPointer content = reader.read_content(ordinal);
+  const std::optional<Bytes> delta =
+      git::encode_delta(*reader.read_content(*base), *content, content->size() * 7 / 8);
+  if (!delta) {
+    return std::nullopt;
+  }
+  Bytes entry;
+  git::append_ref_delta_entry(entry, base_id, *delta);
+  return entry;
+}
+
+Bytes encode_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal,
+                   const git::ObjectId& base_id) {
+  std::optional<Bytes> delta = encode_delta_entry(reader, ordinal, base_id);
+  if (delta && delta->size() <= reader.get_size(ordinal) / kClearGainDivisor) {
+    return std::move(*delta);
+  }
+  Bytes whole = encode_whole_entry(reader, ordinal);
+  return delta && delta->size() < whole.size() ? std::move(*delta) : std::move(whole);
+}
+
+}  // namespace
+
+Bytes encode_record(const storage::ObjectReader& reader, const git::ObjectId& id,
+                    const git::ObjectId& base_id) {
   wire::Record record{.id = id};
   Bytes entry;
-  if (const std::optional<storage::Ordinal> ordinal = reader.find(id)) {
-    const storage::ObjectInfo info = reader.get_info(*ordinal);
-    if (info.type == git::ObjectType::blob && info.size >= wire::kLargeBlobBytes) {
-      record.kind = wire::RecordKind::large_blob;
-      record.size = info.size;
-    } else {
-      git::append_entry_header(entry,
-                               {.type = git::to_entry_type(info.type), .inflated_size = info.size});
-      MemorySink sink(entry);
-      storage::write_zlib_stream(reader, *ordinal, sink);
-      record.entry = entry;
-    }
-  } else {
+  const std::optional<storage::Ordinal> ordinal = reader.find(id);
+  if (!ordinal) {
     const bool is_expired = reader.get_status(id) == storage::ObjectStatus::expired;
     record.kind = is_expired ? wire::RecordKind::expired : wire::RecordKind::unknown;
+  } else if (reader.get_type(*ordinal) == git::ObjectType::blob &&
+             !is_small_blob(reader, *ordinal)) {
+    record.kind = wire::RecordKind::large_blob;
+    record.size = reader.get_size(*ordinal);
+  } else {
+    entry = encode_entry(reader, *ordinal, base_id);
+    record.entry = entry;
   }
   Bytes encoded;
   wire::append_record(encoded, record);

@@ -8,6 +8,7 @@
 #include "graph/object_selection.h"
 #include "server/native/checkout/checkout_planner.h"
 #include "server/native/checkout/slice_key.h"
+#include "server/native/checkout/storm_preparer.h"
 #include "server/native/history_plan.h"
 #include "server/native/record_encoder.h"
 #include "server/native/ref_listing.h"
@@ -43,12 +44,25 @@ Bytes read_slice_key(const net::Request& request) {
   return std::move(*key);
 }
 
+// Throws not_found or expired unless each of `trees`, and so everything below it, is present.
+storage::ObjectReader open_tree_reader(Repository& repository,
+                                       std::span<const git::ObjectId> trees) {
+  storage::ObjectReader reader = repository.open_reader(trees);
+  for (const git::ObjectId& tree : trees) {
+    reader.get_ordinal(tree);
+  }
+  return reader;
+}
+
 class NativeService {
  public:
   explicit NativeService(Services& services)
       : services_(services),
         ref_listing_(
-            std::chrono::duration_cast<std::chrono::seconds>(services.config.replica.retention)) {}
+            std::chrono::duration_cast<std::chrono::seconds>(services.config.replica.retention)),
+        diffs_(services.config.storage.slice_cache_bytes / 4),
+        records_(services.config.storage.slice_cache_bytes / 4 * 3, services.metrics),
+        preparer_(services, diffs_, records_, services.config.storage.slice_cache_bytes / 2) {}
 
   void serve_refs(Repository& repository, net::Request& request, net::Response& response) {
     auto query = wire::RefsRequest::decode(request.read_body(wire::kMaxRequestBytes));
@@ -116,24 +130,22 @@ class NativeService {
     const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
     check_algorithm(repository, query.target_tree.get_algorithm());
     const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
-    const storage::ObjectReader reader = repository.open_reader(trees);
+    const storage::ObjectReader reader = open_tree_reader(repository, trees);
     const auto ticket = services_.admission.admit(CostClass::bulk);
-    TreeDiffer differ(reader);
+    TreeDiffer differ(repository.get_id(), reader, diffs_);
     response.send(wire::kContentType, plan_checkout(differ, query).encode());
   }
 
   void serve_checkout_slice(Repository& repository, net::Request& request,
                             net::Response& response) {
     const SliceKey key = SliceKey::decode(repository.get_algorithm(), read_slice_key(request));
-    const storage::ObjectReader reader = repository.open_reader(key.list_trees());
+    const storage::ObjectReader reader = open_tree_reader(repository, key.list_trees());
     const auto ticket = services_.admission.admit(CostClass::bulk);
-    TreeDiffer differ(reader);
+    TreeDiffer differ(repository.get_id(), reader, diffs_);
     const std::vector<ChangedBlob> blobs = key.list_blobs(differ);
     Sink& body = response.start_stream(wire::kContentType);
     body.write(wire::encode_records_header(repository.get_algorithm()));
-    for (const ChangedBlob& blob : blobs) {
-      body.write(encode_record(reader, blob.id));
-    }
+    records_.write_records(repository.get_id(), reader, blobs, body);
   }
 
   void serve_objects(Repository& repository, net::Request& request, net::Response& response) {
@@ -149,7 +161,14 @@ class NativeService {
       if (message.size() >= kObjectsResponseTargetBytes) {
         break;
       }
-      message += encode_record(reader, object.id);
+      // Only a delta is worth caching here: it is what takes time to build.
+      if (object.base_id && reader.find(object.id) && reader.find(*object.base_id)) {
+        const ChangedBlob blob{.id = object.id, .base_id = *object.base_id};
+        MemorySink sink(message);
+        records_.write_records(repository.get_id(), reader, {&blob, 1}, sink);
+      } else {
+        message += encode_record(reader, object.id, git::ObjectId(query.algorithm));
+      }
     }
     response.send(wire::kContentType, message);
   }
@@ -166,6 +185,9 @@ class NativeService {
  private:
   Services& services_;
   RefListing ref_listing_;
+  DiffCache diffs_;
+  RecordCache records_;
+  StormPreparer preparer_;
 };
 
 }  // namespace

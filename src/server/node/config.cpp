@@ -125,6 +125,7 @@ void read_storage(ConfigTable& table, NodeConfig& config) {
     table.fail("storage.scrub_rate", "expected a positive size");
   }
   table.read_byte_count("cache.edge_disk", config.storage.edge_cache_bytes);
+  table.read_byte_count("cache.slices", config.storage.slice_cache_bytes);
   table.read_byte_count("cache.objects", config.caches.object_cache_bytes);
   table.read_byte_count("cache.expanded_entries", config.caches.expanded_entry_cache_bytes);
   table.read_count("cache.open_files", config.caches.max_open_segment_files);

@@ -10,6 +10,15 @@ namespace {
 constexpr uint64_t kMaxVisitedDirectories = 10'000'000;
 constexpr uint64_t kMaxChangedBlobs = 50'000'000;
 
+uint64_t estimate_bytes(const DirectoryDiff& diff) {
+  uint64_t bytes = diff.blobs.capacity() * sizeof(ChangedBlob) +
+                   diff.directories.capacity() * sizeof(ChangedDirectory);
+  for (const ChangedDirectory& directory : diff.directories) {
+    bytes += directory.name.size();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 ChangeTotals ChangeTotals::for_blob(const ChangedBlob& blob) {
@@ -36,10 +45,18 @@ std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees,
                 "the checkout exceeds the limit of {} directories or of {} levels",
                 kMaxVisitedDirectories, git::kMaxTreeDepth);
   }
-  return std::make_shared<const DirectoryDiff>(compute_diff(trees));
+  std::shared_ptr<const DirectoryDiff> diff = cache_.diffs.find({repository_, trees});
+  if (!diff) {
+    diff = std::make_shared<const DirectoryDiff>(compute_diff(trees));
+    cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
+  }
+  return diff;
 }
 
 ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
+  if (const std::shared_ptr<const ChangeTotals> cached = cache_.totals.find({repository_, trees})) {
+    return *cached;
+  }
   const std::shared_ptr<const DirectoryDiff> diff = get_diff(trees, depth);
   ChangeTotals totals;
   for (const ChangedBlob& blob : diff->blobs) {
@@ -48,6 +65,7 @@ ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
   for (const ChangedDirectory& directory : diff->directories) {
     totals += get_totals(directory.trees, depth + 1);
   }
+  cache_.totals.insert({repository_, trees}, std::make_shared<const ChangeTotals>(totals), 0);
   return totals;
 }
 

@@ -2,9 +2,9 @@
 
 #pragma once
 
-#include <atomic>
-
+#include "replication/model/repositories.h"
 #include "storage/object_reader.h"
+#include "util/lru_cache.h"
 
 namespace weir::server {
 
@@ -44,13 +44,38 @@ struct DirectoryDiff {
   size_t get_item_count() const { return blobs.size() + directories.size(); }
 };
 
+// Diffs and totals, shared by all requests. Bases that are a few commits apart have most of their
+// subtrees in common, so a request computes only the directories that no earlier one had.
+// Thread-safe. Concurrent misses each compute the value, which costs less than waiting for it.
+struct DiffCache {
+  struct Key {
+    replication::RepositoryId repository;
+    TreePair trees;
+
+    bool operator==(const Key&) const = default;
+    template <typename HashState>
+    friend HashState AbslHashValue(HashState state, const Key& key) {
+      return HashState::combine(std::move(state), key.repository, key.trees.base, key.trees.target);
+    }
+  };
+
+  explicit DiffCache(uint64_t capacity_bytes)
+      : diffs(capacity_bytes / 4 * 3), totals(capacity_bytes / 4) {}
+
+  LruCache<Key, DirectoryDiff> diffs;
+  LruCache<Key, ChangeTotals> totals;
+};
+
 // Serves one request, and bounds its work: a tree that repeats a subtree can have exponentially
 // many paths. Methods throw limit_exceeded past the bounds, and not_found or expired for an absent
 // tree. Not thread-safe.
 class TreeDiffer {
  public:
-  // `reader` must outlive the differ.
-  explicit TreeDiffer(const storage::ObjectReader& reader) : reader_(reader) {}
+  // `reader` reads `repository`. It and `cache` must outlive the differ. A cached diff proves
+  // nothing about the trees, so the caller checks that the roots of its walk are still present.
+  TreeDiffer(replication::RepositoryId repository, const storage::ObjectReader& reader,
+             DiffCache& cache)
+      : repository_(repository), reader_(reader), cache_(cache) {}
 
   // `depth` is the nesting of the directory below the start of the walk.
   std::shared_ptr<const DirectoryDiff> get_diff(const TreePair& trees, size_t depth);
@@ -61,7 +86,9 @@ class TreeDiffer {
   DirectoryDiff compute_diff(const TreePair& trees) const;
   storage::ContentPointer read_tree(const git::ObjectId& id) const;
 
+  const replication::RepositoryId repository_;
   const storage::ObjectReader& reader_;
+  DiffCache& cache_;
   uint64_t visited_count_ = 0;
 };
 

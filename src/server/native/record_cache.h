@@ -1,0 +1,58 @@
+// Encoded records (wire/records.h), shared by every slice and request by id that needs them.
+//
+// Two checkouts with different bases or profiles have different slices, but nearly all of their
+// (blob, base) pairs are the same. So the pair is the unit of caching: each delta is computed once,
+// and serving a slice that nobody asked for before is a lookup and a copy for each blob.
+
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+
+#include "replication/model/repositories.h"
+#include "server/metrics/metrics.h"
+#include "server/native/checkout/tree_differ.h"
+#include "util/lru_cache.h"
+
+namespace weir::server {
+
+// Thread-safe. Concurrent misses for one record share one computation.
+class RecordCache {
+ public:
+  RecordCache(uint64_t capacity_bytes, Metrics& metrics);
+
+  // Writes a record for each of `blobs`, in any order. A thread that finds a record being built
+  // goes on to the next ones, so the requests for a cold slice share the work instead of queueing
+  // for it. Every blob and base must be present in `reader`, which reads `repository`.
+  void write_records(replication::RepositoryId repository, const storage::ObjectReader& reader,
+                     std::span<const ChangedBlob> blobs, Sink& output);
+
+ private:
+  struct Key {
+    replication::RepositoryId repository;
+    git::ObjectId id;
+    git::ObjectId base_id;
+
+    bool operator==(const Key&) const = default;
+    template <typename HashState>
+    friend HashState AbslHashValue(HashState state, const Key& key) {
+      return HashState::combine(std::move(state), key.repository, key.id, key.base_id);
+    }
+  };
+  using RecordPointer = std::shared_ptr<const Bytes>;
+
+  // Returns null if another thread is building the record and `may_wait` is false.
+  RecordPointer build_record(const Key& key, const storage::ObjectReader& reader, bool may_wait);
+  void finish_building(const Key& key);
+
+  LruCache<Key, Bytes> records_;
+  prometheus::Counter& served_count_;
+  prometheus::Counter& built_count_;
+
+  std::mutex mutex_;
+  std::condition_variable built_;
+  absl::flat_hash_set<Key> building_;
+};
+
+}  // namespace weir::server

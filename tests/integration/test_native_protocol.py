@@ -1,0 +1,145 @@
+"""The native protocol on real processes: slices, deltas, their caches, failover and bad input."""
+
+import json
+import random
+
+import pytest
+from support import run_weir, wait_until
+
+FILE_COUNT = 1500
+BUILT_RECORDS = "weir_native_records_built_total"
+
+
+def make_text(index, version):
+    generator = random.Random(index)
+    lines = [f"value_{generator.getrandbits(64):x} = {line}\n" for line in range(150)]
+    lines[index % 150] = f"version {version}\n"
+    return "".join(lines)
+
+
+def make_files(version, indexes=range(FILE_COUNT)):
+    return {
+        f"area{index % 3}/module{index % 40}/file{index}.txt": make_text(index, version)
+        for index in indexes
+    }
+
+
+@pytest.fixture(scope="module")
+def source(git, tmp_path_factory):
+    """Tags `old` and `near` differ in five files; `merge` changes every file."""
+    repository = git.init(tmp_path_factory.mktemp("source"))
+    for tag, files in [
+        ("old", make_files(0)),
+        ("near", make_files(1, range(5))),
+        ("merge", make_files(2)),
+    ]:
+        repository.commit_files(files)
+        repository.run("tag", tag)
+    return repository
+
+
+def publish(source, cluster, branch_tag="merge"):
+    url = cluster.get_url(cluster.create_repository())
+    source.run("push", "-q", url, f"{branch_tag}:refs/heads/main", "refs/tags/*")
+    return url
+
+
+def clone_at(git, source, url, path, tag, *options):
+    run_weir("clone", url, path, "--revision", source.resolve_revision(tag), *options)
+    return git.open(path)
+
+
+def sync_to_merge(source, workspace, directories=("area0", "area1", "area2")):
+    """Syncs, checks the files and the packs, and returns the transfer statistics."""
+    result = run_weir("sync", source.resolve_revision("merge"), "--json", cwd=workspace.path)
+    for name, content in make_files(2).items():
+        if name.startswith(directories):
+            assert (workspace.path / name).read_text() == content
+    for index in workspace.path.glob(".git/objects/pack/*.idx"):
+        workspace.run("verify-pack", index)
+    return json.loads(result.stdout)["transfer"]
+
+
+def sum_metric(cluster, name):
+    return sum(node.get_metric(name) for node in cluster.nodes)
+
+
+def test_edited_text_travels_as_deltas_in_few_requests(git, cluster, source, tmp_path):
+    workspace = clone_at(git, source, publish(source, cluster), tmp_path / "workspace", "old")
+    transfer = sync_to_merge(source, workspace)
+    content_bytes = sum(map(len, make_files(2).values()))
+    assert transfer["received_bytes"] < content_bytes / 15
+    assert transfer["requests"] < 40
+
+
+def test_other_bases_and_profiles_reuse_the_records(git, start_cluster, source, tmp_path):
+    cluster = start_cluster(voters=1)
+    url = publish(source, cluster)
+    sparse_file = tmp_path / "sparse"
+    sparse_file.write_text("area1\n")
+    first = clone_at(git, source, url, tmp_path / "first", "old")
+    other_base = clone_at(git, source, url, tmp_path / "other_base", "near")
+    sparse = clone_at(git, source, url, tmp_path / "sparse_clone", "old", "--sparse-file", sparse_file)
+    built_count = sum_metric(cluster, BUILT_RECORDS)
+
+    sync_to_merge(source, first)
+    assert sum_metric(cluster, BUILT_RECORDS) == built_count + FILE_COUNT
+    sync_to_merge(source, other_base)
+    sync_to_merge(source, sparse, ("area1",))
+    assert sum_metric(cluster, BUILT_RECORDS) == built_count + FILE_COUNT + 5
+
+
+def test_a_large_push_is_prepared_once_across_the_cluster(start_cluster, source):
+    cluster = start_cluster()
+    url = publish(source, cluster, "old")
+    # A node prepares a move only from a tip that it has seen.
+    wait_until(
+        lambda: all(node.get_metric("weir_native_tip_moves_total") == 1 for node in cluster.nodes),
+        "every node has seen the old tip",
+    )
+    source.run("push", "-q", url, "merge:refs/heads/main")
+    wait_until(
+        lambda: sum_metric(cluster, "weir_native_tip_moves_total") == 6, "every node has prepared"
+    )
+    assert sum_metric(cluster, BUILT_RECORDS) == FILE_COUNT
+
+
+def test_a_cache_smaller_than_a_checkout_gives_the_same_files(git, start_cluster, source, tmp_path):
+    cluster = start_cluster(voters=1, settings=["cache.slices=64k"])
+    sync_to_merge(source, clone_at(git, source, publish(source, cluster), tmp_path / "w", "old"))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_sync_survives_the_loss_of_the_node_in_the_url(git, start_cluster, source, tmp_path, fault):
+    cluster = start_cluster(edges=1)
+    workspace = clone_at(git, source, publish(source, cluster), tmp_path / "workspace", "old")
+    getattr(cluster.nodes[0], fault)()
+    sync_to_merge(source, workspace)
+
+
+def test_sync_from_a_commit_that_the_cluster_does_not_know(git, cluster, source, tmp_path):
+    workspace = clone_at(git, source, publish(source, cluster), tmp_path / "workspace", "old")
+    workspace.commit_files(make_files("local", range(20)))
+    transfer = sync_to_merge(source, workspace)
+    assert transfer["received_bytes"] < sum(map(len, make_files(2).values())) / 10
+
+
+@pytest.mark.parametrize(
+    ("method", "endpoint", "body", "status", "text"),
+    [
+        ("POST", "refs", b"\x09", 400, "version"),
+        ("POST", "history-plan", b"\x01\x01\x00\x00\x04junk", 400, "junk"),
+        ("POST", "history-plan", b"\x01\x02\x00\x00\x00", 400, "sha256"),
+        ("POST", "history-plan", b"\x01\x01\x01" + b"a" * 20 + b"\x00\x00", 404, "61" * 20),
+        ("POST", "checkout-plan", b"\x01\x01" + b"a" * 20 + b"\x00\x00\x01", 404, "61" * 20),
+        ("POST", "objects", b"\x01\x01\x05", 400, "objects request"),
+        ("GET", "history-slice/zz", None, 400, "zz"),
+        ("GET", "history-slice/" + "ab" * 16 + "010001", None, 404, "ab" * 16),
+        ("GET", "checkout-slice/0107", None, 400, "slice key"),
+        ("GET", "blob/" + "a" * 40, None, 404, "a" * 40),
+    ],
+)
+def test_bad_requests_get_clear_errors(cluster, repository, method, endpoint, body, status, text):
+    path = f"/{repository}.git/weir/v1/{endpoint}"
+    response = cluster.nodes[0].send_request(method, path, body=body)
+    assert (response.status, text in response.text) == (status, True), response.text
