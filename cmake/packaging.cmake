@@ -9,6 +9,7 @@ install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT client)
 install(TARGETS weir-server COMPONENT server)
 install(FILES packaging/man/weir-server.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8 COMPONENT server)
 install(FILES packaging/systemd/weir-server.service DESTINATION lib/systemd/system COMPONENT server)
+install(DIRECTORY packaging/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/weir COMPONENT server)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Weir maintainers")

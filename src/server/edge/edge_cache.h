@@ -8,7 +8,7 @@
 
 namespace weir::server {
 
-// An edge's cache of immutable resources of the voters, such as blocks of segments and slices.
+// An edge's cache of immutable resources of the voters, which are blocks of segments.
 // A resource is named by its `target`: the path and query of a GET route under /peer/v1/.
 //
 // A miss goes to the edge that ranks highest for the target, and only that edge asks a voter, so

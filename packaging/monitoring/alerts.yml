@@ -1,0 +1,78 @@
+# Prometheus alerting rules for one Weir cluster, scraped as job "weir". See docs/monitoring.md.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirNodeDown
+        expr: up{job="weir"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: WeirNoLeader
+        expr: max(weir_log_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No voter leads the log, so pushes and ref reads fail"
+
+      - alert: WeirNodeCannotFollowLog
+        expr: weir_log_problem == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot follow the log; 'weir admin status' gives the cause"
+
+      - alert: WeirNodeLags
+        expr: scalar(max(weir_log_applied_sequence offset 1m)) > weir_log_applied_sequence
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is more than a minute behind the log"
+
+      - alert: WeirUnderReplicated
+        expr: min_over_time(weir_missing_segment_bytes[30m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lacked segments for 30 minutes"
+
+      - alert: WeirDiskLow
+        expr: weir_disk_available_bytes / weir_disk_capacity_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk free"
+
+      - alert: WeirDiskDamage
+        expr: increase(weir_damaged_reads_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} read damaged bytes; check its disk"
+
+      - alert: WeirUnrepairedDamage
+        expr: increase(weir_scrub_failures_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a damaged segment that no peer could supply"
+
+      - alert: WeirPushesFail
+        expr: >
+          sum(rate(weir_pushes_total{outcome="failed"}[10m])) / sum(rate(weir_pushes_total[10m]))
+          > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than a tenth of the pushes fail"
+
+      - alert: WeirOverloaded
+        expr: sum by (instance) (rate(weir_refused_requests_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests; add edges"
+
+      - alert: WeirMaintenanceFails
+        expr: increase(weir_maintenance_failures_total[6h]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Compaction or garbage collection keeps failing on {{ $labels.instance }}"

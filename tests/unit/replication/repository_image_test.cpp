@@ -1,0 +1,65 @@
+#include "replication/model/repository_image.h"
+
+#include "replication/model/refs.h"
+#include "replication/model/retention.h"
+#include "replication/model/update_refs.h"
+#include "support/error_matchers.h"
+
+namespace weir::replication {
+namespace {
+
+const git::ObjectId kFirst = git::ObjectId::from_bytes(Bytes(20, '1'));
+const git::ObjectId kSecond = git::ObjectId::from_bytes(Bytes(20, '2'));
+
+void move_topic(State& state, RepositoryId id, git::ObjectId old_value, git::ObjectId new_value) {
+  const UpdateRefs command{.repository_id = id,
+                           .epoch = get_repository(state, id).epoch,
+                           .updates = {{"refs/tags/topic", old_value, new_value}},
+                           .segments = {{.id = Bytes(new_value.get_bytes())}}};
+  ASSERT_TRUE(command.apply(state).rejections.empty());
+}
+
+class RepositoryImageTest : public testing::Test {
+ protected:
+  RepositoryImageTest() {
+    State source;
+    CreateRepository{.name = "other"}.apply(source);
+    const RepositoryId id = CreateRepository{.name = "game"}.apply(source).id;
+    AdvanceRetentionClock{.elapsed_ms = 100, .retention_ms = 100'000}.apply(source);
+    move_topic(source, id, {}, kFirst);
+    move_topic(source, id, kFirst, kSecond);
+    image = make_repository_image(source, id);
+  }
+
+  RepositoryImage image;
+  State state;
+  const Repository target = CreateRepository{.name = "copy"}.apply(state);
+};
+
+TEST_F(RepositoryImageTest, RestoresRefsCatalogAndRetainedValues) {
+  RestoreRepository{target.id, target.epoch, image}.apply(state);
+  EXPECT_EQ(get_repository(state, "copy").id, target.id);
+  EXPECT_EQ(find_ref(state, target.id, "refs/tags/topic")->value, kSecond);
+  EXPECT_EQ(list_segments(state, target.id).size(), 2);
+  EXPECT_THAT(list_gc_roots(state, target.id), testing::ElementsAre(kFirst, kSecond));
+}
+
+TEST_F(RepositoryImageTest, UsesTheClockAndIdsOfTheNewCluster) {
+  RestoreRepository{target.id, target.epoch, image}.apply(state);
+  const RefChange restored = *find_latest_ref_change(state, target.id, "refs/tags/topic");
+  EXPECT_EQ(restored.retention_clock_ms, get_retention_clock_ms(state));
+  move_topic(state, target.id, kSecond, kFirst);
+  EXPECT_GT(find_latest_ref_change(state, target.id, "refs/tags/topic")->id, restored.id);
+}
+
+TEST_F(RepositoryImageTest, RefusesAStaleEpochAndARepositoryWithObjects) {
+  const auto restore_in = [&](Epoch epoch) {
+    RestoreRepository{target.id, epoch, image}.apply(state);
+  };
+  EXPECT_THAT([&] { restore_in(target.epoch + 1); }, ThrowsError(ErrorCode::conflict, "epoch"));
+  move_topic(state, target.id, {}, kFirst);
+  EXPECT_THAT([&] { restore_in(target.epoch); }, ThrowsError(ErrorCode::conflict, "not empty"));
+}
+
+}  // namespace
+}  // namespace weir::replication
