@@ -112,8 +112,12 @@ def test_filter(origin, spec):
     origin.check_workspace(workspace, "main")
 
     options = [] if spec == "none" else [f"--filter={spec}"]
-    expected = origin.source.get_output("rev-list", "--objects", "--no-object-names", *options, "main")
-    checked_out = origin.source.get_output("rev-list", "--objects", "--no-object-names", "-1", "main")
+    expected = origin.source.get_output(
+        "rev-list", "--objects", "--no-object-names", *options, "main"
+    )
+    checked_out = origin.source.get_output(
+        "rev-list", "--objects", "--no-object-names", "-1", "main"
+    )
     assert workspace.list_objects() == set(expected.split()) | set(checked_out.split())
 
     origin.commit({"src/other/c": "new"})
@@ -173,7 +177,10 @@ def test_stock_git_commits_pushes_and_collects_garbage(origin):
     workspace.run("push", "-q")
     workspace.run("gc", "-q", "--prune=now")
     assert origin.git.list_remote_refs(origin.url)["refs/heads/main"] == commit
-    assert workspace.get_output("ls-tree", "-r", "--name-only", "HEAD").split() == ["art/b", "src/a"]
+    assert workspace.get_output("ls-tree", "-r", "--name-only", "HEAD").split() == [
+        "art/b",
+        "src/a",
+    ]
     workspace.check_integrity()
 
 
@@ -203,7 +210,7 @@ RULES = [
     "windows !eol",
     "ident",
     "working-tree-encoding=UTF-16LE-BOM eol=crlf",
-    "working-tree-encoding=UTF-16",
+    "working-tree-encoding=UTF-16BE",
 ]
 
 
@@ -211,7 +218,9 @@ RULES = [
     "setting", ["core.eol=lf", "core.eol=crlf", "core.autocrlf=true", "core.autocrlf=input"]
 )
 def test_attributes_give_the_bytes_that_git_writes(origin, setting):
-    files = {f"{index}/{name}": data for index in range(len(RULES)) for name, data in CONTENTS.items()}
+    files = {
+        f"{index}/{name}": data for index in range(len(RULES)) for name, data in CONTENTS.items()
+    }
     lines = ["[attr]windows text eol=crlf", '"quoted\\040name" eol=crlf', "nested/** eol=crlf"]
     lines += [f"/{index}/* {rule}" for index, rule in enumerate(RULES)]
     files[".gitattributes"] = "\r\n".join(lines)
@@ -242,6 +251,7 @@ def test_converted_file_with_changed_time_is_not_an_edit(origin):
 def test_conversion_that_cannot_run_is_refused_by_name(origin, attribute, name):
     first = origin.commit({"README": "first"})
     workspace = origin.clone()
+    workspace.run("config", "filter.lfs.smudge", "git-lfs smudge")
     origin.commit({".gitattributes": f"*.psd {attribute}\n", "art/a.psd": "pointer"})
     result = workspace.run_weir("sync", check=False)
     assert result.returncode == 2
@@ -249,12 +259,15 @@ def test_conversion_that_cannot_run_is_refused_by_name(origin, attribute, name):
     origin.check_workspace(workspace, first)
 
 
-def test_skipped_filter_driver_writes_stored_bytes(origin):
+def test_unconfigured_or_skipped_filter_driver_writes_stored_bytes(origin):
     origin.commit({"README": "first"})
     workspace = origin.clone()
-    workspace.run("config", "weir.skipFilter", "lfs")
     origin.commit({".gitattributes": "*.psd filter=lfs\n", "a.psd": "pointer"})
-    workspace.run_weir("sync")
+    assert "filter driver 'lfs' is not configured" in workspace.run_weir("sync").stderr
+    workspace.run("config", "filter.lfs.smudge", "git-lfs smudge")
+    workspace.run("config", "weir.skipFilter", "lfs")
+    origin.commit({"a.psd": "other pointer"})
+    assert workspace.run_weir("sync").stderr == ""
     origin.check_workspace(workspace, "main")
 
 
@@ -270,7 +283,9 @@ def test_unsafe_tree_entry_is_refused(origin, name):
 
     inner = store("tree", b"100644 escaped\0" + bytes.fromhex(store("blob", b"x")))
     root = store("tree", b"40000 %s\0" % name.encode() + bytes.fromhex(inner))
-    result = workspace.run_weir("sync", workspace.get_output("commit-tree", "-mx", root), check=False)
+    result = workspace.run_weir(
+        "sync", workspace.get_output("commit-tree", "-mx", root), check=False
+    )
     assert result.returncode == 2 and "refusing to check out" in result.stderr
     assert not list(origin.directory.rglob("escaped"))
     origin.check_workspace(workspace, first)

@@ -100,7 +100,9 @@ def test_sync_resolves_each_kind_of_revision(origin):
         result = workspace.get_json("sync", revision)
         assert (result["branch"], result["commit"]) == (branch, commit)
         origin.check_workspace(workspace, commit)
-    assert workspace.get_output("rev-parse", "--abbrev-ref", "team/topic@{u}") == "origin/team/topic"
+    assert (
+        workspace.get_output("rev-parse", "--abbrev-ref", "team/topic@{u}") == "origin/team/topic"
+    )
     assert workspace.resolve_revision("@{-1}") == first
 
     assert workspace.run_weir("sync", "nonesuch", check=False).returncode == 4
@@ -137,7 +139,11 @@ def test_sync_in_a_clone_made_by_stock_git(origin, tmp_path):
     clone.run("sparse-checkout", "set", "--cone", "--no-sparse-index", "a")
     origin.commit({"a/file": "2", "b/file": "2", "c/file": "2"})
     run_weir("sync", cwd=clone.path / "a")
-    assert clone.get_output("ls-files", "-t", "--sparse").split("\n") == ["H a/file", "S b/file", "S c/file"]
+    assert clone.get_output("ls-files", "-t", "--sparse").split("\n") == [
+        "H a/file",
+        "S b/file",
+        "S c/file",
+    ]
     assert (clone.path / "a/file").read_text() == "2"
     assert clone.get_output("status", "--porcelain") == ""
 
@@ -151,9 +157,13 @@ def test_cat(origin):
     assert blob not in workspace.list_objects()
     assert workspace.run_weir("cat", blob, binary=True).stdout == content
     assert blob in workspace.list_objects()
-    assert run_weir("cat", "HEAD~1:./file", cwd=workspace.path / "src", binary=True).stdout == content
+    assert (
+        run_weir("cat", "HEAD~1:./file", cwd=workspace.path / "src", binary=True).stdout == content
+    )
     for name in ["HEAD", "HEAD:src"]:
-        assert workspace.run_weir("cat", name).stdout == workspace.run("cat-file", "-p", name).stdout
+        assert (
+            workspace.run_weir("cat", name).stdout == workspace.run("cat-file", "-p", name).stdout
+        )
     for name in ["HEAD:nonesuch", "nonesuch:src", "1" * 40]:
         assert workspace.run_weir("cat", name, check=False).returncode == 4
 

@@ -93,7 +93,10 @@ class SyncScenario:
         self.new_commit = origin.commit(NEW_FILES)
         self.arguments = ["sync", "--sparse-file", origin.write_sparse_file("src", "art")]
         new_files = origin.read_git_checkout("main", ["src", "art"]) | {"edited": ("file", b"mine")}
-        self.states = {self.old_commit: read_working_tree(self.workspace.path), self.new_commit: new_files}
+        self.states = {
+            self.old_commit: read_working_tree(self.workspace.path),
+            self.new_commit: new_files,
+        }
 
     def check_state(self, workspace, commits):
         commit = workspace.resolve_revision()
@@ -163,10 +166,16 @@ def test_interrupted_clone(origin, tmp_path, fault, destination):
 
 
 def kill_before_index_is_replaced(scenario):
-    copy = shutil.copytree(scenario.workspace.path, scenario.origin.directory / "copy", symlinks=True)
-    calls = [call for call in record_calls(scenario.arguments, Path(copy)) if call[0] != "rename-from"]
+    copy = shutil.copytree(
+        scenario.workspace.path, scenario.origin.directory / "copy", symlinks=True
+    )
+    calls = [
+        call for call in record_calls(scenario.arguments, Path(copy)) if call[0] != "rename-from"
+    ]
     point = calls.index(("rename", Path(copy, ".git/index")))
-    result = scenario.workspace.run_weir(*scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False)
+    result = scenario.workspace.run_weir(
+        *scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False
+    )
     assert result.returncode == -signal.SIGKILL
     assert (scenario.workspace.path / ".git/weir-checkout").exists()
 
@@ -181,7 +190,9 @@ def test_recovery_repairs_lost_writes_and_keeps_later_edits(origin):
     (workspace.path / "src/0/9").unlink()
     (workspace.path / "src/2/5").write_text("edited after the crash")
     assert "src/2/5 (local edit)" in workspace.run_weir("verify").stderr
-    expected = scenario.states[scenario.new_commit] | {"src/2/5": ("file", b"edited after the crash")}
+    expected = scenario.states[scenario.new_commit] | {
+        "src/2/5": ("file", b"edited after the crash")
+    }
     assert read_working_tree(workspace.path) == expected
     assert workspace.get_git_status() == [" M edited", " M src/2/5"]
 
@@ -258,7 +269,11 @@ def test_each_step_is_durable_before_the_next(origin, extra_file_count):
 def test_commands_at_once_take_turns(origin):
     scenario = SyncScenario(origin)
     commands = [["sync", scenario.old_commit], ["sync", "main"], ["fetch"], ["verify"], ["evict"]]
-    commands += [["hydrate", "--history", "."], ["cat", "HEAD:art/model"], scenario.arguments + ["HEAD"]]
+    commands += [
+        ["hydrate", "--history", "."],
+        ["cat", "HEAD:art/model"],
+        scenario.arguments + ["HEAD"],
+    ]
     processes = [
         subprocess.Popen(
             [find_program("weir"), *command],

@@ -3,7 +3,13 @@
 import pytest
 from support.workspaces import read_working_tree
 
-BASE = {"changed": "old", "removed": "old", "same": "old", "tree/file": "old", "becomes-tree": "old"}
+BASE = {
+    "changed": "old",
+    "removed": "old",
+    "same": "old",
+    "tree/file": "old",
+    "becomes-tree": "old",
+}
 UPDATE = {
     "changed": "new",
     "removed": None,

@@ -110,5 +110,9 @@ def test_files_saved_on_windows(origin, tmp_path, encoding):
     content = "%include  teams/audio \r\n\r\n src\\game\\ \r\n# comment".encode(encoding)
     (tmp_path / "saved.txt").write_bytes(content)
     origin.commit({".weir/profiles/saved": content})
-    for name, options in enumerate([["--sparse-file", tmp_path / "saved.txt"], ["--profile", "saved"]]):
-        origin.check_workspace(origin.clone(*options, name=str(name)), "main", ["audio", "src/game"])
+    for name, options in enumerate(
+        [["--sparse-file", tmp_path / "saved.txt"], ["--profile", "saved"]]
+    ):
+        origin.check_workspace(
+            origin.clone(*options, name=str(name)), "main", ["audio", "src/game"]
+        )

@@ -153,7 +153,9 @@ def test_status_warns_of_a_force_pushed_base(origin, workspace, commits):
     [expiring] = workspace.get_json("status")["expiring"]
     assert (expiring["commit"], expiring["refs"]) == (base, ["refs/heads/topic"])
     assert not expiring["pinned"]
-    assert f"warning: refs/heads/topic rests on commit {base}" in workspace.run_weir("status").stdout
+    assert (
+        f"warning: refs/heads/topic rests on commit {base}" in workspace.run_weir("status").stdout
+    )
     assert workspace.get_json("pin")["pinned"] == [base]
     assert workspace.get_json("status")["expiring"][0]["pinned"]
     workspace.run_weir("pin", "--remove", base)

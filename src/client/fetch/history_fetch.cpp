@@ -94,7 +94,8 @@ class HistoryFetch {
     for (const SliceGroup& group : groups) {
       IncomingPack& pack = packs_.emplace_back(group, incoming_.get_objects_directory(group.name),
                                                store_.get_algorithm());
-      pack.is_resumed = !pack.store.get_packs().empty();
+      // An interrupted publish() has moved the .promisor file first.
+      pack.is_resumed = std::ranges::any_of(pack.store.get_packs(), &Pack::is_promisor);
       if (pack.is_resumed) {
         names.push_back(group.name);
       }

@@ -71,7 +71,7 @@ class Checkout {
                   "Commit, stash or remove it, then run the command again.",
                   conflicts);
     }
-    check_writable(context, workspace_.get_config(), plan_.changes);
+    check_writable(context, workspace_.get_config(), plan_.changes, workspace_.get_progress());
     if (intent_.old_head != intent_.new_head || intent_.changes_sparse_state ||
         !plan_.changes.empty()) {
       write_intent(directory_, intent_);

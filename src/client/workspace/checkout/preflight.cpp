@@ -38,17 +38,26 @@ class FirstUses {
   std::map<std::string, std::string_view> paths_;
 };
 
-void check_filter_driver(const Config& config, const std::string& driver, std::string_view path) {
-  const auto has_command = [&](std::string_view name) {
-    return config.get_string(fmt::format("filter.{}.{}", driver, name)).has_value();
+void check_filter_driver(const Config& config, const std::string& driver, std::string_view path,
+                         Progress& progress) {
+  const auto get_key = [&](std::string_view name) {
+    return fmt::format("filter.{}.{}", driver, name);
   };
-  const bool is_clean_only =
-      has_command("clean") && !has_command("smudge") && !has_command("process");
-  if (!is_clean_only && std::ranges::count(config.get_all("weir.skipfilter"), driver) == 0) {
+  if (std::ranges::count(config.get_all("weir.skipfilter"), driver) > 0) {
+    return;
+  }
+  if (config.get_string(get_key("smudge")) || config.get_string(get_key("process")) ||
+      config.get_bool(get_key("required")).value_or(false)) {
     throw Error(ErrorCode::invalid_input,
                 "{} needs the filter driver {}, which Weir cannot run; to write the stored bytes "
                 "instead, set weir.skipFilter to the driver's name in Git's configuration",
                 quote_text(path), quote_text(driver));
+  }
+  if (!config.get_string(get_key("clean"))) {
+    progress.warn(
+        fmt::format("filter driver {} is not configured, so files such as {} are written as "
+                    "stored, as Git does",
+                    quote_text(driver), quote_text(path)));
   }
 }
 
@@ -73,7 +82,7 @@ uint64_t get_blob_size(const ObjectStore& objects, const FileChange& change) {
 }  // namespace
 
 void check_writable(const CheckoutContext& context, const Config& config,
-                    std::span<const FileChange> changes) {
+                    std::span<const FileChange> changes, Progress& progress) {
   FirstUses drivers;
   FirstUses encodings;
   std::atomic<uint64_t> added_bytes = 0;
@@ -96,7 +105,7 @@ void check_writable(const CheckoutContext& context, const Config& config,
   });
 
   for (const auto& [driver, path] : drivers.get_paths()) {
-    check_filter_driver(config, driver, path);
+    check_filter_driver(config, driver, path, progress);
   }
   for (const auto& [encoding, path] : encodings.get_paths()) {
     if (!is_encoding_supported(encoding)) {

@@ -2,6 +2,7 @@
 
 #include "client/workspace/checkout/checkout_context.h"
 #include "client/workspace/checkout/plan.h"
+#include "client/workspace/progress.h"
 
 namespace weir::client {
 
@@ -9,6 +10,6 @@ namespace weir::client {
 // conversion that Weir cannot run or an invalid link target, io_failure for too little disk space.
 // `config` says which filter drivers leave the content as it is.
 void check_writable(const CheckoutContext& context, const Config& config,
-                    std::span<const FileChange> changes);
+                    std::span<const FileChange> changes, Progress& progress);
 
 }  // namespace weir::client
