@@ -11,7 +11,7 @@
 namespace weir::git {
 namespace {
 
-constexpr size_t kWindowBytes = 12;    // The hashed bytes, and so the shortest match.
+constexpr size_t kWindowBytes = 16;    // The hashed bytes, and so the shortest match.
 constexpr size_t kMinStrideBytes = 4;  // The distance between indexed windows: a power of two.
 constexpr size_t kMaxWindowCount = 1 << 20;
 constexpr size_t kMaxUnindexedBytes = 48;  // A smaller change is not worth indexing the base.

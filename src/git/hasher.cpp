@@ -1,5 +1,5 @@
-// OpenSSL 3 deprecates its direct digest functions in favour of EVP, which allocates a context for
-// each hash. Most objects are a few hundred bytes, so that shows: see journal/object-codecs.md.
+// OpenSSL 3 deprecates its direct digest functions in favour of EVP. They are used here because
+// they need no heap context and are faster on small objects: see journal/object-codecs.md.
 #define OPENSSL_SUPPRESS_DEPRECATED
 
 #include "git/hasher.h"

@@ -109,9 +109,17 @@ std::span<const uint32_t> CommitGraphWriter::get_parents(const CommitRecord& com
 }
 
 std::vector<CommitGraphWriter::Generation> CommitGraphWriter::compute_generations() const {
+  // Oldest first, a commit's parents are nearly always done and still in the CPU cache. The stack
+  // handles the exceptions.
+  std::vector<std::pair<uint64_t, uint32_t>> times_and_positions(commits_.size());
+  tbb::parallel_for(size_t{0}, commits_.size(), [&](size_t position) {
+    times_and_positions[position] = {commits_[position].commit_time, position};
+  });
+  tbb::parallel_sort(times_and_positions);
+
   std::vector<Generation> generations(commits_.size());
   std::vector<uint32_t> stack;
-  for (uint32_t start = 0; start < commits_.size(); ++start) {
+  for (const auto& [time, start] : times_and_positions) {
     if (generations[start].level == 0) {
       stack.push_back(start);
     }

@@ -78,8 +78,9 @@ PackList scan_packs(const std::vector<Path>& directories, git::HashAlgorithm alg
       break;
     }
   }
-  std::ranges::stable_sort(packs, std::greater(),
-                           [](const auto& pack) { return pack->get_index().get_entry_count(); });
+  std::ranges::sort(packs, std::greater(), [](const auto& pack) {
+    return std::pair(pack->get_index().get_entry_count(), pack.get());
+  });
   return packs;
 }
 

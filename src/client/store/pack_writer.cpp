@@ -98,7 +98,7 @@ std::optional<Path> PackWriter::commit() {
   if (options_.is_promisor) {
     write_file(stem.native() + ".promisor", "");
   }
-  const Path pack_path = stem.native() + ".pack";
+  Path pack_path = stem.native() + ".pack";
   file_.rename_to(pack_path);
   sync_directory(directory);
   index_file.rename_to(stem.native() + ".idx");

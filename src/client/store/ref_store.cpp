@@ -204,24 +204,26 @@ std::optional<std::string> RefStore::read_symbolic(std::string_view name) const 
 }
 
 std::vector<LocalRef> RefStore::list(std::string_view prefix) const {
-  std::vector<LocalRef> refs;
+  std::vector<LocalRef> loose_refs;
   absl::flat_hash_set<std::string> loose_names;
   for (const std::string& name : list_loose_refs(directory_, prefix)) {
     if (const std::optional<LooseRef> loose = read_loose_ref(directory_, name)) {
       loose_names.insert(name);
       if (loose->target.empty()) {
-        refs.push_back({name, loose->id});
+        loose_refs.push_back({name, loose->id});
       }
     }
   }
-  const size_t loose_count = refs.size();
+  std::vector<LocalRef> packed_refs;
   PackedRefs(directory_).for_each(prefix, [&](std::string_view name, const git::ObjectId& id) {
     LocalRef ref{std::string(name), id};
     if (!loose_names.contains(ref.name)) {
-      refs.push_back(std::move(ref));
+      packed_refs.push_back(std::move(ref));
     }
   });
-  std::ranges::inplace_merge(refs, refs.begin() + loose_count, {}, &LocalRef::name);
+  std::vector<LocalRef> refs;
+  std::ranges::merge(loose_refs, packed_refs, std::back_inserter(refs), {}, &LocalRef::name,
+                     &LocalRef::name);
   return refs;
 }
 
