@@ -81,6 +81,7 @@ class Selector {
   // that depends on the path therefore has its own pass.
   std::vector<PathRule> make_rules() const {
     std::vector<PathRule> rules;
+    rules.reserve(request_.sparse_blobs.size() + 1);
     for (const Ordinal blob : request_.sparse_blobs) {
       rules.push_back({.sparse = index_.get_sparse_matcher(reader_, blob)});
     }

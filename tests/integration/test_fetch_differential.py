@@ -105,7 +105,7 @@ def generator(request):
     return random.Random(request.node.name)
 
 
-@pytest.mark.parametrize("spec", FILTERS + PATH_COMBINATIONS)
+@pytest.mark.parametrize("spec", [*FILTERS, *PATH_COMBINATIONS])
 def test_clone_equals_git(servers, generator, spec):
     commits = servers.history.commits
     branches = [value for name, value in servers.history.refs.items() if "/heads/" in name]
@@ -130,7 +130,7 @@ def test_wanted_tags_trees_and_blobs_equal_git(servers, generator, spec):
 def test_fetch_with_haves_completes_the_filtered_history(servers, generator, spec):
     """Stock Git omits objects that a filtered client lacks, so its reply is not the reference."""
     commits = servers.history.commits
-    wants = generator.sample(commits[len(commits) // 2 :], 2)
+    wants = generator.sample(commits[-30:], 2)
     haves = generator.sample(commits, 2)
     _, old = servers.request_from_git(haves, spec)
     _, complete = servers.request_from_git(wants, spec)
@@ -144,7 +144,7 @@ def test_fetch_with_haves_completes_the_filtered_history(servers, generator, spe
 @pytest.mark.parametrize("spec", FILTERS)
 def test_shallow_fetch_with_haves_completes_the_filtered_history(servers, generator, spec):
     commits = servers.history.commits
-    have = generator.choice(commits[len(commits) // 2 :])
+    have = generator.choice(commits[-30:])
     first, old = servers.request_from_git([have], spec, extra=["deepen 2"])
     shallow_lines = [f"shallow {commit}" for commit in first.list_values("shallow")]
     wants = [commits[-1], have]

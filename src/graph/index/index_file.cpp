@@ -37,7 +37,7 @@ std::optional<Frame> take_frame(ByteView& data) {
   }
   Decoder decoder(data, "history index");
   const auto size = decoder.read_fixed<uint64_t>();
-  const Frame frame{.checksum = decoder.read_fixed<uint64_t>(), .payload = decoder.read_raw(size)};
+  Frame frame{.checksum = decoder.read_fixed<uint64_t>(), .payload = decoder.read_raw(size)};
   data = decoder.get_remaining();
   return frame;
 }

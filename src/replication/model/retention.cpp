@@ -33,6 +33,12 @@ Milliseconds get_retention_margin(Milliseconds retention) {
   return std::max(retention / 10, 2 * get_max_tick(retention));
 }
 
+bool is_recent_upload(const State& state, const Segment& segment, Milliseconds retention) {
+  const Milliseconds lifetime = std::min<Milliseconds>(retention, std::chrono::days(1));
+  return segment.upload_clock_ms &&
+         Milliseconds(get_retention_clock_ms(state) - *segment.upload_clock_ms) < lifetime;
+}
+
 std::vector<git::ObjectId> list_gc_roots(const State& state, RepositoryId repository_id) {
   std::vector<git::ObjectId> roots;
   visit_refs(state, repository_id, "",

@@ -6,7 +6,7 @@
 
 #pragma once
 
-#include "replication/model/repositories.h"
+#include "replication/model/segments.h"
 #include "util/clock.h"
 
 namespace weir::replication {
@@ -21,6 +21,10 @@ Milliseconds get_retention_margin(Milliseconds retention);
 
 // Current ref values, superseded values still in retention, and pins. Sorted, with no duplicates.
 std::vector<git::ObjectId> list_gc_roots(const State& state, RepositoryId repository_id);
+
+// Whether `segment` is a step of an upload that may still be going on. That is assumed for
+// `retention`, but at most a day. Everything in such a segment is a root.
+bool is_recent_upload(const State& state, const Segment& segment, Milliseconds retention);
 
 // Advances the clock and erases the ref changes and pins that have expired. Does nothing unless
 // the clock is `expected_clock_ms`, so ticks from several voters do not add up.

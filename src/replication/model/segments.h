@@ -16,8 +16,12 @@ struct Segment {
   Bytes id;  // Opaque here: the storage layer's segment id.
   uint64_t size_bytes = 0;
   uint64_t index = 0;  // Assigned at commit: 1, 2, 3 and so on within the repository.
+  // The retention clock at the commit, if that changed no ref: a step of an upload in progress.
+  std::optional<uint64_t> upload_clock_ms;
 
-  static auto get_fields(auto& self) { return std::tie(self.id, self.size_bytes, self.index); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.size_bytes, self.index, self.upload_clock_ms);
+  }
 };
 
 // The segments with an index above `after_index`, in ascending index. To follow the catalog, pass

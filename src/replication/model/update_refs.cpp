@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "replication/model/refs.h"
+#include "replication/model/retention.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -111,7 +112,12 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
     return {.rejections = reject_all(rejections, updates.size())};
   }
   if (has_changed || updates.empty()) {
-    add_segments(state, repository, segments);
+    std::vector<Segment> stamped_segments = segments;
+    for (Segment& segment : stamped_segments) {
+      segment.upload_clock_ms =
+          has_changed ? std::nullopt : std::optional(get_retention_clock_ms(state));
+    }
+    add_segments(state, repository, stamped_segments);
     adopt_default_branch(state, repository);
     ++repository.refs_version;
     put_repository(state, repository);

@@ -4,6 +4,7 @@
 
 #include "graph/history_index.h"
 #include "graph/query/object_versions.h"
+#include "replication/model/retention.h"
 #include "server/maintenance/segment_swap.h"
 
 namespace weir::server {
@@ -23,11 +24,14 @@ void Compactor::compact(Repository& repository, const std::stop_token& stop_toke
     return;
   }
   const Snapshot snapshot = repository.read_snapshot();
-  const std::vector<storage::SegmentPointer> segments = list_catalog_segments(snapshot);
+  std::vector<storage::SegmentPointer> segments;
   std::vector<storage::SegmentInfo> infos;
-  infos.reserve(segments.size());
-  for (const storage::SegmentPointer& segment : segments) {
-    infos.push_back(segment->get_info());
+  for (const replication::Segment& segment : list_segments(*snapshot.state, record.id)) {
+    // A merge would end the protection that an upload has from garbage collection.
+    if (!is_recent_upload(*snapshot.state, segment, services_.config.replica.retention)) {
+      segments.push_back(get_catalog_segment(snapshot, segment));
+      infos.push_back(segments.back()->get_info());
+    }
   }
   const std::vector<std::vector<size_t>> merges = choose_merges(infos, tier_);
   if (merges.empty()) {

@@ -29,13 +29,13 @@ ObjectSet list_roots(const Snapshot& snapshot) {
 // The objects and chunks that `segment` stores.
 ObjectSet list_stored(const storage::ObjectReader& reader, const storage::Segment& segment) {
   const std::span<const Ordinal> ordinals = reader.get_entry_ordinals(segment.get_id());
-  ObjectSet stored;
+  storage::ObjectSetBuilder stored;
   for (storage::EntryIndex index = 0; index < ordinals.size(); ++index) {
     if (segment.get_table().get_entry(index).kind != storage::EntryKind::tombstone) {
       stored.add(ordinals[index]);
     }
   }
-  return stored;
+  return stored.finish();
 }
 
 class Collector {
@@ -51,10 +51,9 @@ class Collector {
 
   CollectionResult run() {
     snapshot_.record.check_epoch(snapshot_.record.epoch);
-    CollectionResult result{.ordinal_limit = reader_.get_ordinal_limit()};
     repository_.get_history().update(reader_, options_.stop_token);
     mark();
-    result.live_object_count = live_.get_ordinals().cardinality();
+    CollectionResult result{.live_object_count = live_.get_ordinals().cardinality()};
     if (condemned_.isEmpty()) {
       if (options_.always_advances_epoch) {
         replica_.submit(replication::AbortSweep{snapshot_.record.id, begin_sweep({})});
@@ -74,20 +73,19 @@ class Collector {
 
  private:
   void mark() {
-    const std::vector<SegmentPointer> segments = list_catalog_segments(snapshot_);
     live_.add_roots(reader_, list_roots(snapshot_));
     std::vector<std::pair<SegmentPointer, ObjectSet>> unreached;
     ObjectSet spared;
-    for (const SegmentPointer& segment : segments) {
+    for (const replication::Segment& record :
+         list_segments(*snapshot_.state, snapshot_.record.id)) {
+      const SegmentPointer segment = get_catalog_segment(snapshot_, record);
       ObjectSet garbage = list_stored(reader_, *segment) - live_.get_ordinals();
       if (garbage.isEmpty()) {
         continue;
       }
-      const bool is_spared = options_.spares_large_segments && !is_worth_copying(*segment, garbage);
-      for (const Ordinal ordinal : garbage) {
-        if (is_spared || ordinal >= options_.first_protected_ordinal) {
-          spared.add(ordinal);
-        }
+      if (is_recent_upload(*snapshot_.state, record, replica_.get_options().retention) ||
+          (options_.spares_large_segments && !is_worth_copying(*segment, garbage))) {
+        spared |= garbage;
       }
       unreached.emplace_back(segment, std::move(garbage));
     }
@@ -146,9 +144,9 @@ class Collector {
   // need a condemned object.
   void extend_mark(const Snapshot& current, const Snapshot& previous) {
     ObjectSet roots = list_roots(current);
-    for (const SegmentPointer& segment :
-         list_catalog_segments(current, previous.record.last_segment_index)) {
-      roots |= list_stored(current.objects, *segment);
+    for (const replication::Segment& record :
+         list_segments(*current.state, current.record.id, previous.record.last_segment_index)) {
+      roots |= list_stored(current.objects, *get_catalog_segment(current, record));
     }
     live_.add_roots(current.objects, roots);
     if (const ObjectSet revived = condemned_ & live_.get_ordinals(); !revived.isEmpty()) {

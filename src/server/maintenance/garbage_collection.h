@@ -9,16 +9,12 @@
 
 #pragma once
 
-#include <limits>
-
 #include "server/peer/segment_replicator.h"
 #include "server/repository/repository.h"
 
 namespace weir::server {
 
 struct CollectionOptions {
-  // Objects from this ordinal on are roots. It protects uploads that no ref names yet.
-  storage::Ordinal first_protected_ordinal = std::numeric_limits<storage::Ordinal>::max();
   // Whether to leave a few dead blobs in a large segment instead of copying all the rest.
   bool spares_large_segments = false;
   // Whether to start a new epoch even if nothing is deleted, which lets every node remove the
@@ -31,8 +27,7 @@ struct CollectionResult {
   uint64_t live_object_count = 0;  // With chunks, as are the deleted objects.
   uint64_t deleted_object_count = 0;
   uint64_t rewritten_segment_count = 0;
-  uint64_t freed_bytes = 0;            // On each voter, once the replaced files are removed.
-  storage::Ordinal ordinal_limit = 0;  // Of the objects that the cycle saw.
+  uint64_t freed_bytes = 0;  // On each voter, once the replaced files are removed.
 };
 
 // Throws conflict, and deletes nothing, if a push or another node's maintenance got in the way.

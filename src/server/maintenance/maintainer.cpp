@@ -86,8 +86,7 @@ void Maintainer::compact_repositories(Lane& lane) {
 
 void Maintainer::collect_if_due(Repository& repository) {
   const Deadline now = Clock::now();
-  const Schedule first_schedule{now + collection_interval_, now,
-                                repository.get_objects().open_reader().get_ordinal_limit()};
+  const Schedule first_schedule{now + collection_interval_, now};
   Schedule& schedule = schedules_.try_emplace(repository.get_id(), first_schedule).first->second;
   if (now < schedule.next_cycle) {
     return;
@@ -95,10 +94,7 @@ void Maintainer::collect_if_due(Repository& repository) {
   schedule.next_cycle = now + std::min(collection_interval_, kMaxRetryDelay);
   const bool is_epoch_due = now >= schedule.next_epoch;
   const CollectionResult result =
-      run_cycle(repository, {.first_protected_ordinal = schedule.first_protected_ordinal,
-                             .spares_large_segments = true,
-                             .always_advances_epoch = is_epoch_due});
-  schedule.first_protected_ordinal = result.ordinal_limit;
+      run_cycle(repository, {.spares_large_segments = true, .always_advances_epoch = is_epoch_due});
   schedule.next_cycle = get_deadline_after(collection_interval_);
   if (is_epoch_due || result.deleted_object_count > 0) {
     schedule.next_epoch = get_deadline_after(kCyclesPerIdleEpoch * collection_interval_);

@@ -26,8 +26,6 @@ class Maintainer {
   struct Schedule {
     Deadline next_cycle;
     Deadline next_epoch;  // When a cycle that deletes nothing must advance the epoch.
-    // Objects from this ordinal on have arrived since the previous cycle.
-    storage::Ordinal first_protected_ordinal = 0;
   };
 
   // A thread that merges one tier.

@@ -4,18 +4,14 @@
 
 namespace weir::server {
 
-std::vector<storage::SegmentPointer> list_catalog_segments(const Snapshot& snapshot,
-                                                           uint64_t after_index) {
-  std::vector<storage::SegmentPointer> segments;
-  for (const replication::Segment& record :
-       replication::list_segments(*snapshot.state, snapshot.record.id, after_index)) {
-    const auto id = storage::SegmentId::from_bytes(record.id);
-    segments.push_back(snapshot.objects.find_segment(id));
-    if (!segments.back()) {
-      throw Error(ErrorCode::conflict, "another node has replaced segment {}", id);
-    }
+storage::SegmentPointer get_catalog_segment(const Snapshot& snapshot,
+                                            const replication::Segment& record) {
+  const auto id = storage::SegmentId::from_bytes(record.id);
+  storage::SegmentPointer segment = snapshot.objects.find_segment(id);
+  if (!segment) {
+    throw Error(ErrorCode::conflict, "another node has replaced segment {}", id);
   }
-  return segments;
+  return segment;
 }
 
 SegmentSwap prepare_swap(Repository& repository, SegmentReplicator& replicator,

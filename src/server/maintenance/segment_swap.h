@@ -18,10 +18,9 @@ struct SegmentSwap {
   uint64_t added_bytes = 0;
 };
 
-// The segments of the catalog of `snapshot` whose index is above `after_index`. Throws conflict if
-// one has left the catalog since.
-std::vector<storage::SegmentPointer> list_catalog_segments(const Snapshot& snapshot,
-                                                           uint64_t after_index = 0);
+// Returns a segment of the catalog of `snapshot`. Throws conflict if it has left the catalog since.
+storage::SegmentPointer get_catalog_segment(const Snapshot& snapshot,
+                                            const replication::Segment& record);
 
 // Writes the segments of `plan`, which replace `sources`, and stores them on a majority of the
 // voters. They are invisible until a command names them. Throws unavailable after a stop request.

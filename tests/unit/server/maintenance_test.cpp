@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "replication/model/retention.h"
+#include "replication/model/update_refs.h"
 #include "server/maintenance/live_set.h"
 #include "server/maintenance/merge_policy.h"
 #include "support/object_fixture.h"
@@ -52,6 +54,31 @@ TEST(MergePolicyTest, SegmentCountAndCopiesStayLogarithmic) {
     ASSERT_LT(segments.size(), 24);
   }
   EXPECT_LT(copied_bytes, 16 * kPushCount * kPushBytes);
+}
+
+TEST(UploadTest, ASegmentThatCameWithNoRefIsProtectedForALimitedTime) {
+  constexpr Milliseconds kRetention{1000};
+  replication::State state;
+  const replication::Repository record = replication::CreateRepository{.name = "game"}.apply(state);
+  const git::ObjectId commit = git::ObjectId::from_bytes(Bytes(20, 'c'));
+  replication::UpdateRefs{
+      .repository_id = record.id, .epoch = record.epoch, .segments = {{"upload"}}}
+      .apply(state);
+  replication::UpdateRefs{.repository_id = record.id,
+                          .epoch = record.epoch,
+                          .updates = {{"refs/heads/main", git::ObjectId(), commit}},
+                          .segments = {{"push"}}}
+      .apply(state);
+  const auto is_protected = [&](ByteView id) {
+    return is_recent_upload(state, find_segment(state, record.id, id).value(), kRetention);
+  };
+
+  EXPECT_FALSE(is_protected("push"));
+  for (uint64_t clock_ms = 0; Milliseconds(clock_ms) < kRetention; clock_ms += 100) {
+    EXPECT_TRUE(is_protected("upload"));
+    replication::AdvanceRetentionClock{clock_ms, 100, kRetention.count()}.apply(state);
+  }
+  EXPECT_FALSE(is_protected("upload"));
 }
 
 TEST(LiveSetTest, ALaterRootRevivesWhatItReaches) {
