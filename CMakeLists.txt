@@ -35,3 +35,5 @@ if(WEIR_BUILD_TESTS)
   add_library(fault_injection MODULE tests/support/fault_injection/fault_injection.cpp)
   set_target_properties(fault_injection PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endif()
+
+include(cmake/packaging.cmake)
