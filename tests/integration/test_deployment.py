@@ -1,0 +1,93 @@
+"""Installed programs run the main job on a cluster that `weir-server init` configured."""
+
+import contextlib
+import random
+import socket
+
+import pytest
+from support import Node, find_program, run_command
+from support.programs import get_binary_directory
+
+PORTS_PER_NODE = 3
+
+
+def find_free_ports(count):
+    """Returns the first of `count` free ports, below those of dev-cluster and of connections."""
+    for first_port in random.sample(range(2000, 10000 - count, count), 100):
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+            for port in range(first_port, first_port + count):
+                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first_port
+    raise AssertionError(f"no {count} consecutive ports are free")
+
+
+def install_with_cmake(prefix):
+    run_command(["cmake", "--install", get_binary_directory().parent, "--prefix", prefix])
+    return prefix
+
+
+def install_from_packages(root):
+    config = get_binary_directory().parent / "CPackConfig.cmake"
+    run_command(["cpack", "--config", config, "-B", root / "packages"])
+    (client,) = (root / "packages").glob("weir_*.deb")
+    (server,) = (root / "packages").glob("weir-server_*.deb")
+    client_dependencies = run_command(["dpkg-deb", "--field", client, "Depends"]).stdout
+    assert "etcd" not in client_dependencies and "rocksdb" not in client_dependencies
+    for package in (client, server):
+        run_command(["dpkg-deb", "--extract", package, root])
+    return root / "usr"
+
+
+@pytest.mark.parametrize("install", [install_with_cmake, install_from_packages])
+def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch, request):
+    monkeypatch.setenv("WEIR_BIN_DIR", str(install(tmp_path / "root") / "bin"))
+    server, weir = find_program("weir-server"), find_program("weir")
+    directory = tmp_path / "cluster"
+    first_port = find_free_ports(4 * PORTS_PER_NODE)
+    addresses = {
+        name: f"127.0.0.1:{first_port + index * PORTS_PER_NODE}"
+        for index, name in enumerate(["a", "b", "c", "edge"])
+    }
+    *voters, edge = [f"{name}={address}" for name, address in addresses.items()]
+    init = [server, "init", "--dir", directory, "--data-directory", "data"]
+    run_command([*init, "--voter", *voters])
+    run_command([*init, "--edge", edge])
+
+    nodes = []
+    for name, address in addresses.items():
+        home = directory / name
+        entry = {"name": name, "role": "", "url": f"https://{address}", "pid": None}
+        nodes.append(Node({**entry, "data_dir": home / "data", "config": home / "node.toml"}, home))
+        nodes[-1].start(wait=False)
+        request.addfinalizer(nodes[-1].kill)
+    for node in nodes:
+        node.wait_until_ready()
+
+    token = run_command([server, "token", "--config", nodes[0].config, "ops"]).stdout.strip()
+    environment = {"GIT_SSL_CAINFO": str(directory / "ca.pem"), "WEIR_TOKEN": token}
+    run_command([weir, "admin", "--url", nodes[1].url, "repo", "create", "game"], env=environment)
+    source = git.init(tmp_path / "source")
+    push_url = f"https://ops:{token}@{addresses['c']}/game.git"
+    source.commit_files({"file": "old"})
+    source.run("push", push_url, "main", env=environment)
+    workspace = tmp_path / "workspace"
+    run_command([weir, "clone", nodes[3].get_repository_url("game"), workspace], env=environment)
+    source.commit_files({"file": "new"})
+    source.run("push", push_url, "main", env=environment)
+    run_command([weir, "sync"], cwd=workspace, env=environment)
+    assert (workspace / "file").read_text() == "new"
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (["--voter", "host"], "NAME=HOST"),
+        (["--voter", "a=host", "b=host"], "shares a name or a URL"),
+        (["--voter", "../a=host"], "letters"),
+        (["--edge", "a=host"], "needs --voter"),
+    ],
+)
+def test_init_refuses_bad_nodes_and_writes_nothing(arguments, message, tmp_path):
+    command = [find_program("weir-server"), "init", "--dir", tmp_path / "cluster", *arguments]
+    assert message in run_command(command, check=False).stderr
+    assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
