@@ -8,6 +8,7 @@ The table goes to the standard error, and every run's result to the standard out
 import argparse
 import contextlib
 import json
+import signal
 import statistics
 import subprocess
 import sys
@@ -122,6 +123,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 
 def main() -> None:
     options, bench_arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.git = options.git or subprocess.check_output([INSTALL_GIT], text=True).strip()
     options.peer_repository = options.peer_repository or Path(f"{options.source}.peer")
     if not options.peer_repository.exists():

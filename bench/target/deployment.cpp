@@ -1,5 +1,7 @@
 #include "bench/target/deployment.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstdlib>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -92,7 +94,11 @@ ServerUsage Deployment::read_usage() const {
     return usage;
   }
   for (const std::string& url : node_urls_) {
-    add_weir_traffic(url, usage);
+    try {
+      add_weir_traffic(url, usage);
+    } catch (const Error& error) {
+      spdlog::warn("the usage figures lack node {}: {}", url, error.what());
+    }
   }
   return usage;
 }

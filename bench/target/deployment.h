@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,15 +21,17 @@ struct DeploymentOptions {
   std::string repository = "bench";
 };
 
-// Totals over all nodes since they started. Subtract two readings.
+// Totals over all nodes since they started. Subtract two readings. A node that is down counts as
+// zero, so a difference is too low, though never negative, if a node stopped in between.
 struct ServerUsage {
   double cpu_seconds = 0;  // Zero unless the nodes run on this machine.
   uint64_t request_count = 0;
   uint64_t sent_bytes = 0;
 
   ServerUsage operator-(const ServerUsage& earlier) const {
-    return {cpu_seconds - earlier.cpu_seconds, request_count - earlier.request_count,
-            sent_bytes - earlier.sent_bytes};
+    return {cpu_seconds - std::min(cpu_seconds, earlier.cpu_seconds),
+            request_count - std::min(request_count, earlier.request_count),
+            sent_bytes - std::min(sent_bytes, earlier.sent_bytes)};
   }
 };
 

@@ -17,7 +17,8 @@ def source(tmp_path_factory):
 
 def run_benchmark(cluster, repository, *arguments):
     command = [find_program("weir-bench"), *arguments, "--repo", repository]
-    result = json.loads(run_command([*command, f"--cluster={cluster.directory}/cluster.json"]).stdout)
+    command += ["--cluster", cluster.directory / "cluster.json"]
+    result = json.loads(run_command(command).stdout)
     assert (result["server"], result["node_count"], result["failures"]) == ("weir", 3, [])
     return result
 
@@ -43,13 +44,14 @@ def test_storm_verifies_every_kind_of_client(cluster, tmp_path, object_format, p
     "options",
     [
         ["--client=weir", "--profile=team-01", "--verify-trees"],
-        ["--client=weir", "--filter=blob:limit=4k"],
-        ["--client=git", "--filter", ""],
+        ["--client=weir", "--filter", ""],
+        ["--client=git", "--filter=blob:limit=4k"],
     ],
     ids=" ".join,
 )
 def test_clone_measures_bytes_and_cpu(cluster, repository, source, options):
-    result = run_benchmark(cluster, repository, "clone", "--source", source, "--clients=2", *options)
+    arguments = ["clone", "--source", source, "--clients=2", *options]
+    result = run_benchmark(cluster, repository, *arguments)
 
     assert result["clone"]["count"] == 2
     assert result["per_clone"]["bytes"] > 200_000
