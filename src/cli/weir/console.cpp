@@ -44,7 +44,7 @@ void print_json(const nlohmann::json& value) {
 
 }  // namespace
 
-client::Progress& Console::get_progress() {
+ProgressBars& Console::get_progress() {
   if (!progress_) {
     progress_.emplace(!is_quiet && ::isatty(STDERR_FILENO) == 1);
   }

@@ -16,7 +16,7 @@ class Console {
   bool is_quiet = false;     // --quiet
 
   // Draws bars only if standard error is a terminal and the command is not quiet.
-  client::Progress& get_progress();
+  ProgressBars& get_progress();
 
   // Prints `value` with --json. Otherwise prints `text` and a newline, unless the command is quiet.
   void print_result(const nlohmann::json& value, std::string_view text);

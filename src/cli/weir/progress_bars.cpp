@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "util/text.h"
 
@@ -49,6 +50,10 @@ void ProgressBars::add_expected_files(uint64_t file_count) {
 void ProgressBars::add_finished_files(uint64_t file_count, uint64_t byte_count) {
   files_.finished_count += file_count;
   files_.byte_count += byte_count;
+}
+
+void ProgressBars::finish_phase(std::string_view name) {
+  phase_seconds_[std::string(name)] += get_seconds_since(std::exchange(phase_start_, Clock::now()));
 }
 
 void ProgressBars::warn(std::string_view message) {

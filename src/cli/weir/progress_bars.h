@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -22,7 +22,11 @@ class ProgressBars final : public client::Progress {
                     uint64_t byte_count) override;
   void add_expected_files(uint64_t file_count) override;
   void add_finished_files(uint64_t file_count, uint64_t byte_count) override;
+  void finish_phase(std::string_view name) override;
   void warn(std::string_view message) override;
+
+  // The wall time of each finished phase.
+  const std::map<std::string, double>& get_phase_seconds() const { return phase_seconds_; }
 
   // Draws the final state and stops. Call it when no other thread reports progress.
   void finish();
@@ -43,6 +47,8 @@ class ProgressBars final : public client::Progress {
   Bar blobs_{"Contents"};
   Bar files_{"Files"};
   const bool draws_bars_;
+  Clock::time_point phase_start_ = Clock::now();
+  std::map<std::string, double> phase_seconds_;
   std::mutex mutex_;
   size_t drawn_line_count_ = 0;  // Guarded by `mutex_`.
   std::optional<PeriodicTask> redraw_task_;

@@ -91,7 +91,8 @@ void print_checkout(Console& console, const client::CheckoutResult& result,
                 {"written_files", result.written_count},
                 {"removed_files", result.removed_count},
                 {"fetched_blobs", result.fetched_blob_count},
-                {"transfer", to_json(statistics)}});
+                {"transfer", to_json(statistics)},
+                {"seconds", console.get_progress().get_phase_seconds()}});
   console.print_result(
       value, fmt::format("Now on {}: wrote {}, removed {}, received {} in {}.",
                          describe_head(result.new_head), format_count(result.written_count, "file"),

@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
+#include "client/store/staged_file.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -34,8 +37,11 @@ void write_node_file(const Path& path, std::string_view repository_url,
       fmt::format("{}\n{}\n", format_header(repository_url), fmt::join(node_urls, "\n"));
   try {
     if (read_file_if_exists(path) != content) {
-      create_directories_durably(path.parent_path());
-      write_file_atomically(path, content);
+      // A lost or empty file only costs a request, so it is not synced.
+      std::ranges::for_each(list_stale_staged_files(path.parent_path()), remove_file);
+      StagedFile staged(path.parent_path());
+      staged.get_file().write(content);
+      staged.rename_to(path);
     }
   } catch (const Error&) {
     return;  // A read-only workspace can still fetch.

@@ -72,6 +72,7 @@ class Checkout {
                   conflicts);
     }
     check_writable(context, workspace_.get_config(), plan_.changes, workspace_.get_progress());
+    workspace_.get_progress().finish_phase("inspect");
     if (intent_.old_head != intent_.new_head || intent_.changes_sparse_state ||
         !plan_.changes.empty()) {
       write_intent(directory_, intent_);
@@ -106,7 +107,9 @@ class Checkout {
       }
       workspace_.fetch_trees(plan_.missing_trees);
     }
+    workspace_.get_progress().finish_phase("plan");
     fetched_blob_count_ += fetch_checkout_blobs(workspace_, plan_.changes, options, old_cone_);
+    workspace_.get_progress().finish_phase("blobs");
   }
 
   PlanOptions get_plan_options() {
@@ -151,6 +154,7 @@ class Checkout {
                   error.what());
     }
     remove_intent(directory_);
+    workspace_.get_progress().finish_phase("index");
   }
 
   void move_head() const {
@@ -215,6 +219,7 @@ bool is_current(const Workspace& workspace, const CheckoutIntent& intent) {
 
 CheckoutResult check_out(Workspace& workspace, const CheckoutTarget& target,
                          const std::optional<Selection>& selection) {
+  workspace.get_progress().finish_phase("history");
   CheckoutIntent intent{.old_head = workspace.read_head(),
                         .new_head = target.head,
                         .branch_base = target.branch_base};

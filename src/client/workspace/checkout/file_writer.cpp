@@ -61,7 +61,9 @@ class FileWriter {
     remove_emptied_directories();
     for_each_batch(changes, std::not_fn(is_removal),
                    [this](const Batch& batch) { write_batch(batch); });
+    progress_.finish_phase("files");
     sync_changes();
+    progress_.finish_phase("flush");
   }
 
  private:

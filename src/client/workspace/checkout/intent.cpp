@@ -1,5 +1,6 @@
 #include "client/workspace/checkout/intent.h"
 
+#include "client/store/lock_file.h"
 #include "client/store/staged_file.h"
 #include "util/codec.h"
 
@@ -65,7 +66,7 @@ CheckoutIntent CheckoutIntent::decode(ByteView data) {
 }
 
 void write_intent(const GitDirectory& directory, const CheckoutIntent& intent) {
-  write_file_atomically(get_intent_path(directory), intent.encode());
+  LockSet(directory).replace_file(get_intent_path(directory), intent.encode());
 }
 
 void remove_intent(const GitDirectory& directory) {

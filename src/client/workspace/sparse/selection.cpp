@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/store/lock_file.h"
 #include "client/workspace/attributes/conversion.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -110,8 +111,9 @@ std::optional<SparseState> read_sparse_state(const GitDirectory& directory) {
 
 void write_sparse_state(const GitDirectory& directory, const SparseState& state) {
   const Path path = get_patterns_path(directory);
-  create_directories_durably(path.parent_path());
-  write_file_atomically(path, state.to_sparse_checkout());
+  LockSet lock(directory);
+  lock.acquire(path);
+  lock.replace_file(path, state.to_sparse_checkout());
   if (state == SparseState()) {
     update_config(directory, {{"core.sparseCheckout", {"false"}}}, ConfigScope::worktree);
     return;
