@@ -51,7 +51,10 @@ void write_decoded_chunks(std::span<const EntryLocation> chunks, Sink& output) {
   Bytes content;
   read_encoded_chunks(chunks, [&](const EntryLocation& location, ByteView encoded) {
     content.resize(location.get_entry().content_size);
-    git::decode_chunk(encoded, content);
+    if (!git::try_decode_chunk(encoded, content)) {
+      throw Error(ErrorCode::corruption, "entry {} of segment {} is not a valid chunk",
+                  location.index, location.segment->get_id());
+    }
     output.write(content);
   });
 }

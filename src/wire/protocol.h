@@ -21,7 +21,6 @@ inline constexpr std::string_view kHistorySliceEndpoint = "history-slice";
 inline constexpr std::string_view kCheckoutPlanEndpoint = "checkout-plan";
 inline constexpr std::string_view kCheckoutSliceEndpoint = "checkout-slice";
 inline constexpr std::string_view kObjectsEndpoint = "objects";
-inline constexpr std::string_view kBlobEndpoint = "blob";
 
 inline constexpr uint64_t kMaxRequestBytes = 64 * kMebibyte;
 // Bounds every response that a client holds in memory, and each object inside one.
@@ -32,7 +31,7 @@ inline constexpr size_t kMaxConeDirectories = 100000;
 inline constexpr size_t kMaxNodes = 1024;
 // A slice key travels in a URL, as hex.
 inline constexpr size_t kMaxSliceKeyBytes = 3000;
-// A blob of this size or more is never inside a record; it streams from kBlobEndpoint.
+// A blob of this size or more is never inside a record; it travels as chunks (large_files.h).
 inline constexpr uint64_t kLargeBlobBytes = 8 * kMebibyte;
 
 // Rendezvous hashing: a slice belongs to the node whose SCHEME://HOST:PORT scores highest.

@@ -32,7 +32,7 @@ struct ObjectsRequest {
 // The values are sent.
 enum class RecordKind : uint8_t {
   entry = 0,
-  large_blob = 1,  // The content streams from kBlobEndpoint.
+  large_blob = 1,  // The content travels as chunks.
   expired = 2,
   unknown = 3,
 };

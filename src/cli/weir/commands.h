@@ -17,6 +17,8 @@ namespace weir::cli {
 void add_clone_command(CLI::App& app, Console& console);
 void add_sync_command(CLI::App& app, Console& console);
 void add_fetch_command(CLI::App& app, Console& console);
+void add_add_command(CLI::App& app, Console& console);
+void add_push_command(CLI::App& app, Console& console);
 void add_cat_command(CLI::App& app, Console& console);
 void add_status_command(CLI::App& app, Console& console);
 void add_verify_command(CLI::App& app, Console& console);

@@ -12,6 +12,8 @@ void add_commands(CLI::App& app, Console& console) {
   add_clone_command(app, console);
   add_sync_command(app, console);
   add_fetch_command(app, console);
+  add_add_command(app, console);
+  add_push_command(app, console);
   add_cat_command(app, console);
   add_status_command(app, console);
   add_verify_command(app, console);

@@ -68,6 +68,9 @@ void ProgressBars::finish() {
 }
 
 ProgressBars::Bar& ProgressBars::get_bar(client::TransferPhase phase) {
+  if (phase == client::TransferPhase::upload) {
+    return upload_;
+  }
   return phase == client::TransferPhase::history ? history_ : blobs_;
 }
 
@@ -79,7 +82,7 @@ void ProgressBars::draw(std::string_view text) {
   }
   output.append(text);
   drawn_line_count_ = 0;
-  for (const Bar* bar : {&history_, &blobs_, &files_}) {
+  for (const Bar* bar : {&history_, &blobs_, &upload_, &files_}) {
     if (draws_bars_ && bar->expected_count > 0) {
       output += format_bar(bar->label, bar->finished_count, bar->expected_count, bar->byte_count);
       ++drawn_line_count_;

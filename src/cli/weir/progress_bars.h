@@ -45,6 +45,7 @@ class ProgressBars final : public client::Progress {
 
   Bar history_{"History"};
   Bar blobs_{"Contents"};
+  Bar upload_{"Upload"};
   Bar files_{"Files"};
   const bool draws_bars_;
   Clock::time_point phase_start_ = Clock::now();

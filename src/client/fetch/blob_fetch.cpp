@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <random>
 
-#include "client/fetch/large_blob_fetch.h"
 #include "client/fetch/record_receiver.h"
 #include "client/fetch/workers.h"
+#include "client/large_files/download.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -47,7 +47,8 @@ class BlobFetch {
                           : std::clamp(get_core_count(), kMinThreadCount, kMaxThreadCount)),
         wanted_(request.blobs),
         packs_(store ? std::make_unique<BlobPacks>(*store, request.blobs.size()) : nullptr),
-        receiver_(wanted_, packs_.get(), read_base, consumer, progress) {}
+        receiver_(wanted_, packs_.get(), read_base, consumer, progress),
+        large_blobs_(remote, store, progress) {}
 
   BlobFetchResult run() {
     progress_.add_expected(TransferPhase::blobs, wanted_.get_distinct_count());
@@ -133,9 +134,11 @@ class BlobFetch {
   void fetch_large(const WantedBlobs::LargeBlob& blob) {
     const git::ObjectId& id = wanted_.get_blob(blob.index).id;
     try {
-      fetch_large_blob(
-          remote_, store_, {.id = id, .size = blob.size},
-          [&] { return consumer_.open_stream(blob.index, blob.size); }, progress_);
+      large_blobs_.download(
+          {.blob = {.id = id, .size = blob.size},
+           .base_id = wanted_.get_blob(blob.index).base_id,
+           .open_base_file = [&] { return consumer_.open_base_file(blob.index); },
+           .open_stream = [&] { return consumer_.open_stream(blob.index, blob.size); }});
       receiver_.count_blob(blob.size);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::expired) {
@@ -202,6 +205,7 @@ class BlobFetch {
   WantedBlobs wanted_;
   const std::unique_ptr<BlobPacks> packs_;
   RecordReceiver receiver_;
+  LargeBlobDownloader large_blobs_;
 };
 
 }  // namespace

@@ -45,6 +45,8 @@ class BlobConsumer {
   virtual std::unique_ptr<BlobStream> open_stream(size_t /*index*/, uint64_t /*size*/) {
     return nullptr;
   }
+  // Opens the checked-out file of a large blob's base, whose unchanged chunks are then not fetched.
+  virtual std::optional<File> open_base_file(size_t /*index*/) { return std::nullopt; }
 };
 
 // An object that the cluster cannot supply.

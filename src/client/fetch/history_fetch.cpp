@@ -5,9 +5,9 @@
 
 #include "client/fetch/history_slices.h"
 #include "client/fetch/incoming_packs.h"
-#include "client/fetch/large_blob_fetch.h"
 #include "client/fetch/reference_check.h"
 #include "client/fetch/workers.h"
+#include "client/large_files/download.h"
 #include "client/store/commit_graph_writer.h"
 #include "client/store/pack_writer.h"
 
@@ -168,11 +168,12 @@ class HistoryFetch {
 
   // A blob refers to nothing, so it can be visible at once.
   void fetch_large_blobs() {
+    LargeBlobDownloader downloader(remote_, &store_, progress_);
     progress_.add_expected(TransferPhase::blobs, plan_.large_blobs.size());
     run_on_threads(plan_.large_blobs.size(), kMinThreadCount, [&](size_t index) {
       const wire::LargeBlob& blob = plan_.large_blobs[index];
       if (!store_.contains(blob.id)) {
-        fetch_large_blob(remote_, &store_, blob, [] { return nullptr; }, progress_);
+        downloader.download({blob});
         ++object_count_;
       }
       progress_.add_received(TransferPhase::blobs, 1, 0);

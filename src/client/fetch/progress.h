@@ -4,17 +4,17 @@
 
 namespace weir::client {
 
-enum class TransferPhase { history, blobs };
+enum class TransferPhase { history, blobs, upload };
 
-// Receives the progress of transfers. The methods are called from many threads, and both phases can
-// be active at once. This base class ignores everything.
+// Receives the progress of transfers. The methods are called from many threads, and several phases
+// can be active at once. This base class ignores everything.
 class TransferProgress {
  public:
   virtual ~TransferProgress() = default;
 
   // Announces `object_count` more objects to be transferred.
   virtual void add_expected(TransferPhase /*phase*/, uint64_t /*object_count*/) {}
-  // Reports `object_count` more verified objects and `byte_count` more bytes from the network.
+  // Reports `object_count` more verified objects and `byte_count` more bytes on the network.
   virtual void add_received(TransferPhase /*phase*/, uint64_t /*object_count*/,
                             uint64_t /*byte_count*/) {}
 };

@@ -86,25 +86,8 @@ std::optional<Path> PackWriter::commit() {
     return std::nullopt;
   }
   const git::ObjectId checksum = write_header_and_trailer();
-  const Path directory = get_pack_directory(store_);
-  StagedFile index_file(directory, kPackFileMode);
-  git::write_pack_index(index_file.get_file(), entries_, checksum);
-  entries_ = {};
-  file_.get_file().sync();
-  index_file.get_file().sync();
-
-  // Readers find a pack through its index, so the other two files are durable before that appears.
-  const Path stem = directory / fmt::format("pack-{}", checksum);
-  if (options_.is_promisor) {
-    write_file(stem.native() + ".promisor", "");
-  }
-  Path pack_path = stem.native() + ".pack";
-  file_.rename_to(pack_path);
-  sync_directory(directory);
-  index_file.rename_to(stem.native() + ".idx");
-  sync_directory(directory);
-  store_.refresh();
-  return pack_path;
+  std::vector<git::PackIndexEntry> entries = std::move(entries_);
+  return publish_pack(store_, file_.get_file(), entries, checksum, options_.is_promisor);
 }
 
 void PackWriter::write_locked(ByteView data) {
@@ -133,6 +116,29 @@ git::ObjectId PackWriter::write_header_and_trailer() {
   const git::ObjectId checksum = hasher_.finish();
   file.write(checksum.get_bytes());
   return checksum;
+}
+
+Path publish_pack(const ObjectStore& store, const File& file,
+                  std::span<git::PackIndexEntry> entries, const git::ObjectId& checksum,
+                  bool is_promisor) {
+  const Path directory = get_pack_directory(store);
+  StagedFile index_file(directory, kPackFileMode);
+  git::write_pack_index(index_file.get_file(), entries, checksum);
+  file.sync();
+  index_file.get_file().sync();
+
+  // Readers find a pack through its index, so the other two files are durable before that appears.
+  const Path stem = directory / fmt::format("pack-{}", checksum);
+  if (is_promisor) {
+    write_file(stem.native() + ".promisor", "");
+  }
+  Path pack_path = stem.native() + ".pack";
+  rename_file(file.get_path(), pack_path);
+  sync_directory(directory);
+  index_file.rename_to(stem.native() + ".idx");
+  sync_directory(directory);
+  store.refresh();
+  return pack_path;
 }
 
 void remove_stale_pack_files(const ObjectStore& store) {

@@ -67,6 +67,12 @@ class PackWriter {
   std::vector<git::PackIndexEntry> entries_;
 };
 
+// The last step of PackWriter::commit(): indexes the complete pack `file`, whose trailer is
+// `checksum`, syncs it and renames it into `store`. Returns its new path.
+Path publish_pack(const ObjectStore& store, const File& file,
+                  std::span<git::PackIndexEntry> entries, const git::ObjectId& checksum,
+                  bool is_promisor);
+
 // Removes what killed pack writers left in the store's directory. Live writers are not disturbed.
 void remove_stale_pack_files(const ObjectStore& store);
 

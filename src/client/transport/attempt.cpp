@@ -15,14 +15,19 @@ constexpr size_t kMinReadStepBytes = 4 * kKibibyte;
 }  // namespace
 
 void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_timeout) {
-  request_ = {.method = request.body ? "POST" : "GET",
-              .url = remote_.nodes_.get_url(node_) + remote_.path_prefix_ + request.endpoint,
-              .body = request.body.value_or(ByteView()),
-              .stall_timeout = stall_timeout,
-              .stop_token = stop_source_.get_token(),
-              .is_error_status_accepted = true};
+  request_ = {
+      .method = request.body ? "POST" : "GET",
+      .url = fmt::format("{}{}{}{}", remote_.nodes_.get_url(node_), remote_.repository_path_,
+                         request.is_git_service ? "/" : wire::kPathPrefix, request.endpoint),
+      .body = request.body.value_or(ByteView()),
+      .stall_timeout = stall_timeout,
+      .stop_token = stop_source_.get_token(),
+      .is_error_status_accepted = true};
   if (request.body) {
-    request_.headers.set("Content-Type", wire::kContentType);
+    request_.headers.set("Content-Type",
+                         request.is_git_service
+                             ? fmt::format("application/x-{}-request", request.endpoint)
+                             : std::string(wire::kContentType));
   }
   ++remote_.request_count_;
   remote_.sent_bytes_ += request_.body.size();

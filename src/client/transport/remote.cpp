@@ -42,8 +42,7 @@ Remote::Remote(std::string url, RemoteOptions options)
                 parsed.get_origin(), parsed.get_origin());
   }
   scheme_ = parsed.scheme;
-  path_prefix_ = fmt::format("{}{}{}", parsed.path, parsed.path.ends_with(".git") ? "" : ".git",
-                             wire::kPathPrefix);
+  repository_path_ = parsed.path + (parsed.path.ends_with(".git") ? "" : ".git");
   nodes_.add_nodes({parsed.get_origin()});
   if (options_.uses_other_nodes && !options_.node_file.empty()) {
     add_nodes(read_node_file(options_.node_file, parsed.get_origin()));
@@ -103,7 +102,7 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
 
 void Remote::stream(const RemoteRequest& request, absl::FunctionRef<void(Source&)> read) {
   run_with_retries(request, [&](Attempt& attempt) {
-    attempt.open(request, kStreamStallTimeout);
+    attempt.open(request, request.stall_timeout.value_or(kStreamStallTimeout));
     read(attempt);
   });
 }

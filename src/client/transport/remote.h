@@ -31,6 +31,10 @@ struct RemoteRequest {
   std::optional<ByteView> body;  // POST if set, otherwise GET.
   // Set for one of many parallel requests of similar cost. Equal values tend to reach one node.
   std::optional<uint64_t> affinity;
+  // For stream(): replaces the default, for a request on which the node works long in silence.
+  std::optional<Milliseconds> stall_timeout;
+  // If set, `endpoint` is a service of Git's smart HTTP protocol, directly below the repository.
+  bool is_git_service = false;
 };
 
 struct RemoteStatistics {
@@ -90,7 +94,7 @@ class Remote {
   const std::string url_;
   const RemoteOptions options_;
   std::string scheme_;
-  std::string path_prefix_;  // The repository's path and wire::kPathPrefix.
+  std::string repository_path_;
 
   net::HttpClient http_;
   NodeSet nodes_;

@@ -84,7 +84,7 @@ void append_encoded_chunk(Bytes& output, ByteView content) {
   }
 }
 
-void decode_chunk(ByteView encoded, MutableByteView content) {
+bool try_decode_chunk(ByteView encoded, MutableByteView content) {
   thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
       decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
   thread_local Bytes stream;
@@ -93,10 +93,7 @@ void decode_chunk(ByteView encoded, MutableByteView content) {
   const libdeflate_result result =
       libdeflate_deflate_decompress_ex(decompressor.get(), stream.data(), stream.size(),
                                        content.data(), content.size(), &consumed_size, nullptr);
-  if (result != LIBDEFLATE_SUCCESS || consumed_size != stream.size()) {
-    throw Error(ErrorCode::corruption, "a chunk of {} bytes does not inflate to {} bytes",
-                encoded.size(), content.size());
-  }
+  return result == LIBDEFLATE_SUCCESS && consumed_size == stream.size();
 }
 
 Bytes encode_zlib_stream_trailer(uint32_t adler32) {

@@ -20,8 +20,8 @@ ObjectId compute_chunk_id(HashAlgorithm algorithm, ByteView content);
 // no earlier data. Incompressible content becomes stored blocks.
 void append_encoded_chunk(Bytes& output, ByteView content);
 
-// Throws corruption unless `encoded` inflates to exactly the size of `content`.
-void decode_chunk(ByteView encoded, MutableByteView content);
+// Returns false unless `encoded` has that form and inflates to exactly the size of `content`.
+bool try_decode_chunk(ByteView encoded, MutableByteView content);
 
 // A blob's encoded chunks, between these two, are a zlib stream of the blob.
 inline constexpr ByteView kZlibStreamHeader = "\x78\x01";

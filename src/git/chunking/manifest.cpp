@@ -31,8 +31,8 @@ Bytes Manifest::encode() const {
   return encoded;
 }
 
-Manifest Manifest::decode(HashAlgorithm algorithm, ByteView encoded) {
-  Decoder decoder(encoded, "chunk manifest");
+Manifest Manifest::decode(HashAlgorithm algorithm, ByteView encoded, ErrorCode error_code) {
+  Decoder decoder(encoded, "chunk manifest", error_code);
   decoder.expect_version(kFormatVersion);
   Manifest manifest;
   manifest.adler32 = decoder.read_fixed<uint32_t>();

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "git/object_id.h"
+#include "util/error.h"
 
 namespace weir::git {
 
@@ -20,8 +21,9 @@ struct Manifest {
 
   uint64_t compute_blob_size() const;
   Bytes encode() const;
-  // Throws invalid_input.
-  static Manifest decode(HashAlgorithm algorithm, ByteView encoded);
+  // Throws `error_code`.
+  static Manifest decode(HashAlgorithm algorithm, ByteView encoded,
+                         ErrorCode error_code = ErrorCode::corruption);
 
   bool operator==(const Manifest&) const = default;
 };

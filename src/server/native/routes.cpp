@@ -26,14 +26,6 @@ constexpr size_t kMaxSmallObjectCount = 16;
 // A response to a request by id ends with the record that takes it past this size.
 constexpr uint64_t kObjectsResponseTargetBytes = 8 * kMebibyte;
 
-void check_algorithm(const Repository& repository, git::HashAlgorithm algorithm) {
-  if (algorithm != repository.get_algorithm()) {
-    throw Error(ErrorCode::invalid_input, "the request has {} ids, but repository {} uses {}",
-                git::to_string(algorithm), repository.get_name(),
-                git::to_string(repository.get_algorithm()));
-  }
-}
-
 Bytes read_slice_key(const net::Request& request) {
   const std::string& hex = request.get_parameter("key");
   std::optional<Bytes> key = decode_hex(hex);
@@ -83,7 +75,7 @@ class NativeService {
 
   void serve_history_plan(Repository& repository, net::Request& request, net::Response& response) {
     const auto query = wire::HistoryRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    check_algorithm(repository, query.algorithm);
+    repository.check_algorithm(query.algorithm);
     graph::SelectionRequest selection;
     if (!query.filter.empty()) {
       selection.filter = git::ObjectFilter::parse(query.filter);
@@ -128,7 +120,7 @@ class NativeService {
 
   void serve_checkout_plan(Repository& repository, net::Request& request, net::Response& response) {
     const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    check_algorithm(repository, query.target_tree.get_algorithm());
+    repository.check_algorithm(query.target_tree.get_algorithm());
     const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
     const storage::ObjectReader reader = open_tree_reader(repository, trees);
     const auto ticket = services_.admission.admit(CostClass::bulk);
@@ -150,7 +142,7 @@ class NativeService {
 
   void serve_objects(Repository& repository, net::Request& request, net::Response& response) {
     const auto query = wire::ObjectsRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    check_algorithm(repository, query.algorithm);
+    repository.check_algorithm(query.algorithm);
     std::vector<git::ObjectId> ids(query.objects.size());
     std::ranges::transform(query.objects, ids.begin(), &wire::WantedObject::id);
     const storage::ObjectReader reader = repository.open_reader(ids);
@@ -171,15 +163,6 @@ class NativeService {
       }
     }
     response.send(wire::kContentType, message);
-  }
-
-  void serve_blob(Repository& repository, net::Request& request, net::Response& response) {
-    const auto id =
-        git::ObjectId::parse_hex(repository.get_algorithm(), request.get_parameter("id"));
-    const storage::ObjectReader reader = repository.open_reader({&id, 1});
-    const storage::Ordinal ordinal = reader.get_ordinal(id);
-    const auto ticket = services_.admission.admit(CostClass::bulk);
-    storage::write_zlib_stream(reader, ordinal, response.start_stream(wire::kContentType));
   }
 
  private:
@@ -212,7 +195,6 @@ void register_native_routes(Router& router, Services& services) {
   add("POST", wire::kCheckoutPlanEndpoint, "", &NativeService::serve_checkout_plan);
   add("GET", wire::kCheckoutSliceEndpoint, "/{key}", &NativeService::serve_checkout_slice);
   add("POST", wire::kObjectsEndpoint, "", &NativeService::serve_objects);
-  add("GET", wire::kBlobEndpoint, "/{id}", &NativeService::serve_blob);
 }
 
 }  // namespace weir::server

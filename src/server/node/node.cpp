@@ -8,6 +8,7 @@
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
+#include "server/large_files/routes.h"
 #include "server/maintenance/routes.h"
 #include "server/native/routes.h"
 #include "server/node/node_metrics.h"
@@ -106,6 +107,7 @@ void Node::register_routes() {
   register_upload_pack_routes(router_, services_);
   register_native_routes(router_, services_);
   register_receive_pack_routes(router_, services_);
+  register_large_file_routes(router_, services_);
   register_repository_routes(router_, services_);
   register_status_routes(router_, services_);
   register_maintenance_routes(router_, services_, maintainer_);

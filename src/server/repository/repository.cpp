@@ -41,6 +41,13 @@ Repository::Repository(const replication::Repository& record, const Path& direct
 
 Repository::~Repository() = default;
 
+void Repository::check_algorithm(git::HashAlgorithm algorithm) const {
+  if (algorithm != get_algorithm()) {
+    throw Error(ErrorCode::invalid_input, "the request has {} ids, but repository {} uses {}",
+                git::to_string(algorithm), name_, git::to_string(get_algorithm()));
+  }
+}
+
 RefSnapshot Repository::read_refs() {
   replication::StatePtr state = replica_.read_current_state();
   replication::Repository record = replication::get_repository(*state, id_);

@@ -46,6 +46,8 @@ class Repository {
   replication::RepositoryId get_id() const { return id_; }
   const std::string& get_name() const { return name_; }
   git::HashAlgorithm get_algorithm() const { return store_.get_algorithm(); }
+  // Throws invalid_input unless `algorithm`, that of a request, is the repository's.
+  void check_algorithm(git::HashAlgorithm algorithm) const;
 
   // Takes a read barrier. The refs' objects may not be here yet: open_reader() waits for them.
   RefSnapshot read_refs();

@@ -61,17 +61,17 @@ TEST(Chunking, DecodingRejectsAWrongSizeAndTrailingBytes) {
   append_encoded_chunk(encoded, content);
   EXPECT_LT(encoded.size(), content.size() * 2 / 3);
   Bytes decoded(content.size(), '\0');
-  decode_chunk(encoded, decoded);
+  EXPECT_TRUE(try_decode_chunk(encoded, decoded));
   EXPECT_EQ(decoded, content);
-  EXPECT_THAT([&] { decode_chunk(encoded + "x", decoded); }, ThrowsError(ErrorCode::corruption));
+  EXPECT_FALSE(try_decode_chunk(encoded + "x", decoded));
   decoded.pop_back();
-  EXPECT_THAT([&] { decode_chunk(encoded, decoded); }, ThrowsError(ErrorCode::corruption));
+  EXPECT_FALSE(try_decode_chunk(encoded, decoded));
 }
 
 TEST(Chunking, ManifestRejectsAnOversizedChunk) {
   const Manifest manifest{{{ObjectId(), kMaxChunkBytes + 1}}};
   EXPECT_THAT([&] { Manifest::decode(HashAlgorithm::sha1, manifest.encode()); },
-              ThrowsError(ErrorCode::invalid_input, "chunk size"));
+              ThrowsError(ErrorCode::corruption, "chunk size"));
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 #include "client/workspace/checkout/checkout_blobs.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
 
 #include <algorithm>
 
+#include "client/workspace/files/directory.h"
 #include "client/workspace/paths.h"
 #include "util/text.h"
 
@@ -26,6 +28,26 @@ wire::CheckoutRequest describe_checkout(const PlanOptions& options,
   }
   return request;
 }
+
+// Offers the file that a large blob will replace as a source of chunks.
+class BaseFileOpener final : public BlobConsumer {
+ public:
+  BaseFileOpener(const Path& work_tree, std::span<const std::string_view> paths)
+      : work_tree_(work_tree), paths_(paths) {}
+
+  std::optional<File> open_base_file(size_t index) override {
+    const std::optional<Directory> directory =
+        Directory::open_root(work_tree_).open_below(get_parent_prefix(paths_[index]));
+    const std::string name(get_base_name(paths_[index]));
+    const auto status = directory ? directory->get_status(name.c_str()) : std::nullopt;
+    return status && S_ISREG(status->st_mode) ? directory->open_file(name.c_str(), O_RDONLY)
+                                              : std::nullopt;
+  }
+
+ private:
+  const Path& work_tree_;
+  const std::span<const std::string_view> paths_;
+};
 
 void throw_if_paths_missing(std::span<const MissingObject> missing,
                             std::span<const WantedBlob> blobs,
@@ -76,9 +98,9 @@ uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<const FileChange> 
 
 BlobFetchResult fetch_named_blobs(Workspace& workspace, const BlobRequest& request,
                                   std::span<const std::string_view> paths) {
-  BlobConsumer ignore_content;
+  BaseFileOpener consumer(workspace.get_directory().work_tree, paths);
   BlobFetchResult result = fetch_blobs(workspace.get_remote(), workspace.get_objects(), request,
-                                       ignore_content, workspace.get_progress());
+                                       consumer, workspace.get_progress());
   throw_if_paths_missing(result.missing, request.blobs, paths);
   workspace.merge_packs();
   return result;

@@ -6,8 +6,11 @@
 
 #include "client/store/pack_writer.h"
 #include "client/transfer/fake_node.h"
+#include "git/chunking/blob_chunker.h"
+#include "git/chunking/chunk.h"
 #include "git/delta.h"
 #include "support/error_matchers.h"
+#include "wire/large_files.h"
 
 namespace weir::client {
 namespace {
@@ -88,16 +91,43 @@ class BlobFetchTest : public testing::Test {
     return encoded;
   }
 
+  Bytes encode_manifest(const git::ObjectId& id) const {
+    const std::scoped_lock lock(chunks_mutex_);
+    git::BlobChunker chunker(kAlgorithm, remote_blobs_.at(id).size(), [&](auto chunks) {
+      for (const git::ChunkView& chunk : chunks) {
+        remote_chunks_.emplace(chunk.id, chunk.content);
+      }
+    });
+    chunker.write(remote_blobs_.at(id));
+    return wire::BlobList{kAlgorithm, {chunker.finish()}}.encode();
+  }
+
+  Bytes encode_chunks(const std::vector<git::ObjectId>& ids, bool is_damaged) const {
+    const std::scoped_lock lock(chunks_mutex_);
+    Bytes stream(wire::kChunkStreamHeader);
+    for (const git::ObjectId& id : ids) {
+      Bytes content = remote_chunks_.at(id);
+      content.back() ^= is_damaged ? 1 : 0;
+      Bytes encoded;
+      git::append_encoded_chunk(encoded, content);
+      stream += wire::ChunkHeader{static_cast<uint32_t>(content.size()),
+                                  static_cast<uint32_t>(encoded.size())}
+                    .encode() +
+                encoded;
+    }
+    return stream;
+  }
+
   // Answers at most 50 objects at a time. A damaged node sends well-formed but wrong content.
   FakeNode::Answer make_answer(bool is_damaged = false) const {
     return [=, this](std::string_view endpoint, ByteView body, net::Response&) {
       Bytes message;
-      if (endpoint.starts_with(wire::kBlobEndpoint)) {
-        Bytes content = remote_blobs_.at(
+      if (endpoint.starts_with(wire::kManifestEndpoint)) {
+        return encode_manifest(
             git::ObjectId::parse_hex(kAlgorithm, endpoint.substr(endpoint.find('/') + 1)));
-        content.back() ^= is_damaged ? 1 : 0;
-        git::append_deflated(message, content);
-        return message;
+      }
+      if (endpoint == wire::kChunksEndpoint) {
+        return encode_chunks(wire::IdList::decode(body).ids, is_damaged);
       }
       if (endpoint != wire::kObjectsEndpoint) {
         throw Error(ErrorCode::not_found, "the tree is unknown");
@@ -130,6 +160,8 @@ class BlobFetchTest : public testing::Test {
   TemporaryDirectory directory_;
   ObjectStore store_{directory_.get_path() / "objects", kAlgorithm};
   std::map<git::ObjectId, Bytes> remote_blobs_;
+  mutable std::mutex chunks_mutex_;
+  mutable std::map<git::ObjectId, Bytes> remote_chunks_;
   const git::ObjectId expired_id_ = hash_blob("expired");
   RecordingConsumer consumer_;
   TransferProgress progress_;

@@ -1,0 +1,42 @@
+#include "client/commands/add.h"
+
+#include "cli/weir/commands.h"
+#include "cli/weir/reports.h"
+#include "client/workspace/workspace_lock.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+void run_add(Console& console, const std::vector<std::string>& arguments) {
+  client::Workspace workspace = client::Workspace::discover(console.get_progress());
+  std::vector<std::string> paths;
+  paths.reserve(arguments.size());
+  for (const std::string& argument : arguments) {
+    paths.push_back(workspace.get_relative_path(std::filesystem::absolute(argument)));
+  }
+  const client::WorkspaceLock lock(workspace);
+
+  nlohmann::json files = nlohmann::json::array();
+  uint64_t byte_count = 0;
+  for (const client::AddedFile& file : client::add_files(workspace, paths)) {
+    files.push_back({{"path", file.path}, {"id", file.id.to_hex()}, {"size", file.size}});
+    byte_count += file.size;
+  }
+  console.print_result({{"files", files}},
+                       fmt::format("Staged {}, {}.", format_count(files.size(), "file"),
+                                   format_byte_count(byte_count)));
+}
+
+}  // namespace
+
+void add_add_command(CLI::App& app, Console& console) {
+  const auto arguments = std::make_shared<std::vector<std::string>>();
+  CLI::App* command = app.add_subcommand("add", "Stage files, large ones at the speed of hashing");
+  command->add_option("file", *arguments, "Regular files; they are staged even if Git ignores them")
+      ->required();
+  command->footer("Example:\n  weir add art/*.psd && git commit -m 'Repaint' && weir push");
+  command->callback([&console, arguments] { run_add(console, *arguments); });
+}
+
+}  // namespace weir::cli

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "client/fetch/blob_fetch.h"
+
+namespace weir::client {
+
+struct LargeBlobRequest {
+  wire::LargeBlob blob;
+  // Optional. A similar blob, and a function that opens its checked-out file if there is one.
+  std::optional<git::ObjectId> base_id;
+  std::function<std::optional<File>()> open_base_file;
+  // Optional. Returns a stream that also gets the content, or null.
+  std::function<std::unique_ptr<BlobStream>()> open_stream;
+};
+
+// Fetches blobs of any size, each into a pack of its own. Thread-safe: concurrent downloads share
+// one budget of threads and buffers, and wait for their part of it.
+class LargeBlobDownloader {
+ public:
+  // The arguments must outlive it. With a null `store`, blobs are only verified and streamed.
+  LargeBlobDownloader(Remote& remote, const ObjectStore* store, TransferProgress& progress)
+      : remote_(remote), store_(store), progress_(progress) {}
+
+  // Chunks come from an interrupted earlier download, from the base's file, or else from several
+  // nodes at once. Nothing is visible until the whole blob matches its id. Throws expired or
+  // not_found if the cluster lacks the blob.
+  void download(const LargeBlobRequest& request);
+
+ private:
+  Remote& remote_;
+  const ObjectStore* const store_;
+  TransferProgress& progress_;
+
+  std::mutex mutex_;
+  std::condition_variable threads_released_;
+  size_t used_thread_count_ = 0;
+};
+
+}  // namespace weir::client

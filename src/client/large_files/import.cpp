@@ -1,0 +1,42 @@
+#include "client/large_files/import.h"
+
+#include "client/large_files/blob_pack.h"
+#include "client/store/staged_file.h"
+#include "git/chunking/chunk.h"
+#include "util/ordered_stages.h"
+
+namespace weir::client {
+namespace {
+
+// Four of the threads are in the ordered stages, and the others read and compress.
+constexpr size_t kThreadCount = 12;
+
+}  // namespace
+
+// The pieces have a fixed size: only a push needs content-defined boundaries.
+git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size) {
+  StagedFile staged(store.get_directory() / "pack");
+  BlobPack pack(staged.get_file(), store.get_algorithm(), size);
+  git::Hasher hasher(store.get_algorithm(), git::ObjectType::blob, size);
+  run_ordered_stages<ChunkBatch>(
+      (size + git::kMaxChunkBytes - 1) / git::kMaxChunkBytes, kThreadCount,
+      [&](size_t index, ChunkBatch& batch) {
+        const uint64_t offset = index * git::kMaxChunkBytes;
+        batch.content.resize(std::min(git::kMaxChunkBytes, size - offset));
+        file.read_at(offset, batch.content);
+        batch.encoded_chunks.resize(1);
+        batch.encoded_chunks.front().clear();
+        git::append_encoded_chunk(batch.encoded_chunks.front(), batch.content);
+      },
+      {[&](const ChunkBatch& batch) { hasher.write(batch.content); },
+       [&](const ChunkBatch& batch) { pack.compute_checksums(batch); },
+       [&](const ChunkBatch& batch) { pack.hash_encoded(batch); },
+       [&](const ChunkBatch& batch) { pack.write_encoded(batch); }});
+  const git::ObjectId id = hasher.finish();
+  if (!store.contains(id)) {
+    pack.publish(store, id, /*is_promisor=*/false);
+  }
+  return id;
+}
+
+}  // namespace weir::client

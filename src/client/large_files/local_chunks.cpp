@@ -1,0 +1,112 @@
+#include "client/large_files/local_chunks.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "git/chunking/chunk.h"
+#include "util/codec.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kPartialDirectoryName = "weir-partial-v1";
+constexpr std::chrono::days kMaxPartialAge{7};
+
+bool try_read_at(const File& file, uint64_t offset, MutableByteView buffer) {
+  try {
+    file.read_at(offset, buffer);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+// False if the previous holder of the lock published the file after this process opened it.
+bool is_still_at_path(const File& file) {
+  struct stat opened{};
+  struct stat named{};
+  return ::fstat(file.get_descriptor(), &opened) == 0 &&
+         ::stat(file.get_path().c_str(), &named) == 0 && opened.st_ino == named.st_ino;
+}
+
+void remove_abandoned_files(const Path& directory) {
+  for (const Path& path : list_directory(directory)) {
+    std::error_code error;
+    const auto write_time = last_write_time(path, error);
+    if (!error && std::chrono::file_clock::now() - write_time > kMaxPartialAge) {
+      remove_file(path);
+    }
+  }
+}
+
+}  // namespace
+
+PreviousVersion::PreviousVersion(File file, const git::Manifest& manifest)
+    : file_(std::move(file)) {
+  uint64_t offset = 0;
+  for (const git::ChunkReference& chunk : manifest.chunks) {
+    offsets_.emplace(chunk.id, offset);
+    offset += chunk.size;
+  }
+}
+
+bool PreviousVersion::try_read(const git::ObjectId& chunk_id, MutableByteView content) const {
+  const auto offset = offsets_.find(chunk_id);
+  return offset != offsets_.end() && try_read_at(file_, offset->second, content);
+}
+
+PartialDownload::PartialDownload(const ObjectStore& store, const git::ObjectId& id,
+                                 uint64_t blob_size) {
+  const Path directory = store.get_directory() / kPartialDirectoryName;
+  create_directories_durably(directory);
+  create_directories_durably(store.get_directory() / "pack");
+  remove_abandoned_files(directory);
+  pack_file_ = File::open(directory / (id.to_hex() + ".partial"), O_RDWR | O_CREAT);
+  if (!pack_file_->try_lock() || !is_still_at_path(*pack_file_)) {
+    pack_file_.reset();
+    private_file_.emplace(store.get_directory() / "pack");
+    return;
+  }
+  sizes_file_ = File::open(directory / (id.to_hex() + ".sizes"), O_RDWR | O_CREAT);
+  const Bytes sizes = read_file(sizes_file_->get_path());
+  offsets_.push_back(BlobPack::get_chunks_offset(blob_size));
+  for (size_t position = 0; position + sizeof(uint32_t) <= sizes.size();
+       position += sizeof(uint32_t)) {
+    const auto size = load_big_endian<uint32_t>(sizes.data() + position);
+    if (size > git::kMaxEncodedChunkBytes) {
+      break;
+    }
+    offsets_.push_back(offsets_.back() + size);
+  }
+}
+
+bool PartialDownload::try_read(size_t chunk_index, Bytes& encoded) const {
+  if (chunk_index + 1 >= offsets_.size()) {
+    return false;
+  }
+  const size_t start = encoded.size();
+  encoded.resize(start + offsets_[chunk_index + 1] - offsets_[chunk_index]);
+  if (try_read_at(*pack_file_, offsets_[chunk_index], MutableByteView(encoded).subspan(start))) {
+    return true;
+  }
+  encoded.resize(start);
+  return false;
+}
+
+void PartialDownload::record_batch(const ChunkBatch& batch) const {
+  if (sizes_file_) {
+    Bytes sizes;
+    for (const Bytes& encoded : batch.encoded_chunks) {
+      Encoder(sizes).write_fixed<uint32_t>(encoded.size());
+    }
+    sizes_file_->write_at(batch.first_chunk_index * sizeof(uint32_t), sizes);
+  }
+}
+
+void PartialDownload::finish() const {
+  if (sizes_file_) {
+    remove_file(sizes_file_->get_path());
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,259 @@
+#include "client/push/outgoing_objects.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "client/large_files/upload.h"
+#include "git/chunking/chunk.h"
+#include "git/commit.h"
+#include "git/delta.h"
+#include "git/pack_stream.h"
+#include "git/tree.h"
+#include "util/ordered_stages.h"
+
+namespace weir::client {
+namespace {
+
+using git::ObjectId;
+using git::ObjectType;
+using IdSet = absl::flat_hash_set<ObjectId>;
+
+// Each query about commits looks four times as far back as the one before.
+constexpr size_t kFirstCommitQuerySize = 16;
+constexpr size_t kMaxCommitQuerySize = 65536;
+constexpr size_t kMaxPackThreadCount = 8;
+
+struct CommitLinks {
+  ObjectId tree;
+  absl::InlinedVector<ObjectId, 2> parents;
+};
+
+class OutgoingWalk {
+ public:
+  OutgoingWalk(Remote& remote, const ObjectStore& store) : remote_(remote), store_(store) {}
+
+  // Returns candidates, some of which the cluster may have.
+  std::vector<OutgoingObject> run(std::span<const ObjectId> tips) {
+    std::vector<ObjectId> tip_commits;
+    for (const ObjectId& tip : tips) {
+      add_tip(tip, tip_commits);
+    }
+    const IdSet new_commits = find_new_commits(tip_commits);
+    for (const ObjectId& id : sort_parents_first(tip_commits, new_commits)) {
+      add_commit(id);
+    }
+    return std::move(candidates_);
+  }
+
+ private:
+  void add_tip(ObjectId id, std::vector<ObjectId>& tip_commits) {
+    while (const std::optional<git::ObjectHeader> header = store_.try_read_header(id)) {
+      if (header->type == ObjectType::commit) {
+        tip_commits.push_back(id);
+      } else if (header->type == ObjectType::tree) {
+        add_tree(id, {}, 0);
+      } else if (add_candidate(id, std::nullopt) && header->type == ObjectType::tag) {
+        id = git::parse_tag(store_.get_algorithm(), store_.read(id, ObjectType::tag)).target;
+        continue;
+      }
+      return;
+    }
+  }
+
+  // Returns null for an absent commit, such as one behind a shallow boundary.
+  const CommitLinks* find_commit(const ObjectId& id) {
+    std::unique_ptr<CommitLinks>& links = commits_[id];
+    if (!links && store_.contains(id)) {
+      const Bytes content = store_.read(id, ObjectType::commit);
+      const git::Commit commit = git::parse_commit(store_.get_algorithm(), content);
+      links = std::make_unique<CommitLinks>(CommitLinks{commit.tree, commit.parents});
+    }
+    return links.get();
+  }
+
+  IdSet find_new_commits(std::vector<ObjectId> frontier) {
+    IdSet queried;
+    IdSet new_commits;
+    for (size_t size = kFirstCommitQuerySize; !frontier.empty();
+         size = std::min(4 * size, kMaxCommitQuerySize)) {
+      const std::vector<ObjectId> query = walk_ancestors(frontier, size, queried);
+      frontier.clear();
+      for (const ObjectId& id : find_missing_ids(remote_, query)) {
+        if (const CommitLinks* links = find_commit(id)) {
+          new_commits.insert(id);
+          std::ranges::copy_if(links->parents, std::back_inserter(frontier),
+                               [&](const ObjectId& parent) { return !queried.contains(parent); });
+        }
+      }
+    }
+    return new_commits;
+  }
+
+  // Returns the unvisited local commits of `starts`, and up to `extra_count` of their ancestors.
+  std::vector<ObjectId> walk_ancestors(const std::vector<ObjectId>& starts, size_t extra_count,
+                                       IdSet& visited) {
+    std::vector<ObjectId> ids;
+    std::deque<ObjectId> queue(starts.begin(), starts.end());
+    for (; !queue.empty() && ids.size() < starts.size() + extra_count; queue.pop_front()) {
+      const ObjectId id = queue.front();
+      const CommitLinks* links = visited.insert(id).second ? find_commit(id) : nullptr;
+      if (links != nullptr) {
+        ids.push_back(id);
+        queue.insert(queue.end(), links->parents.begin(), links->parents.end());
+      }
+    }
+    return ids;
+  }
+
+  std::vector<ObjectId> sort_parents_first(std::vector<ObjectId> stack, IdSet unsorted) {
+    std::vector<ObjectId> sorted;
+    IdSet expanded;
+    while (!stack.empty()) {
+      const ObjectId id = stack.back();
+      if (unsorted.contains(id) && expanded.insert(id).second) {
+        const auto& parents = find_commit(id)->parents;
+        stack.insert(stack.end(), parents.begin(), parents.end());
+        continue;
+      }
+      stack.pop_back();
+      if (unsorted.erase(id) > 0) {
+        sorted.push_back(id);
+      }
+    }
+    return sorted;
+  }
+
+  void add_commit(const ObjectId& id) {
+    const CommitLinks& links = *find_commit(id);
+    std::vector<ObjectId> parent_trees;
+    for (const ObjectId& parent : links.parents) {
+      if (const CommitLinks* parent_links = find_commit(parent)) {
+        parent_trees.push_back(parent_links->tree);
+      }
+    }
+    add_candidate(id, std::nullopt);
+    add_tree(links.tree, parent_trees, 0);
+  }
+
+  // Adds what tree `id` has and none of `old_trees` has at the same path.
+  void add_tree(const ObjectId& id, const std::vector<ObjectId>& old_trees, size_t depth) {
+    if (!add_changed(id, old_trees)) {
+      return;
+    }
+    if (depth > git::kMaxTreeDepth) {
+      throw Error(ErrorCode::limit_exceeded, "tree {} is nested deeper than {} directories", id,
+                  git::kMaxTreeDepth);
+    }
+    absl::flat_hash_map<std::pair<std::string, bool>, std::vector<ObjectId>> old_versions;
+    for (const ObjectId& old_tree : old_trees) {
+      const Bytes content = read_tree_if_present(old_tree);
+      for (const git::TreeEntry& entry : git::TreeView(store_.get_algorithm(), content)) {
+        if (!entry.is_gitlink()) {
+          old_versions[{std::string(entry.name), entry.is_tree()}].push_back(entry.id);
+        }
+      }
+    }
+    const Bytes content = read_tree_if_present(id);
+    for (const git::TreeEntry& entry : git::TreeView(store_.get_algorithm(), content)) {
+      const std::vector<ObjectId>& old_ids =
+          old_versions[{std::string(entry.name), entry.is_tree()}];
+      if (entry.is_tree()) {
+        add_tree(entry.id, old_ids, depth + 1);
+      } else if (entry.is_blob()) {
+        add_changed(entry.id, old_ids);
+      }
+    }
+  }
+
+  Bytes read_tree_if_present(const ObjectId& id) const {
+    return store_.contains(id) ? store_.read(id, ObjectType::tree) : Bytes();
+  }
+
+  bool add_changed(const ObjectId& id, const std::vector<ObjectId>& old_ids) {
+    return std::ranges::find(old_ids, id) == old_ids.end() &&
+           add_candidate(id, old_ids.empty() ? std::nullopt : std::optional(old_ids.front()));
+  }
+
+  bool add_candidate(const ObjectId& id, const std::optional<ObjectId>& base_id) {
+    const bool is_available = store_.contains(id) || id == empty_tree_id_;
+    if (!is_available || !candidate_ids_.insert(id).second) {
+      return false;
+    }
+    candidates_.push_back({id, base_id});
+    return true;
+  }
+
+  Remote& remote_;
+  const ObjectStore& store_;
+  // Git can commit it without storing it.
+  const ObjectId empty_tree_id_ = git::get_empty_tree_id(store_.get_algorithm());
+  absl::flat_hash_map<ObjectId, std::unique_ptr<CommitLinks>> commits_;
+  IdSet candidate_ids_;
+  std::vector<OutgoingObject> candidates_;
+};
+
+std::optional<Bytes> try_encode_delta(const ObjectStore& store, const ObjectId& base_id,
+                                      const git::Object& object) {
+  const auto base = store.contains(base_id) ? store.try_read_header(base_id) : std::nullopt;
+  if (!base || base->type != object.type || base->size > git::kMaxUnchunkedBlobBytes) {
+    return std::nullopt;
+  }
+  return git::encode_delta(store.read(base_id, object.type), object.data, object.data.size() / 2);
+}
+
+void encode_entry(const ObjectStore& store, const OutgoingObject& outgoing, Bytes& entry) {
+  const bool is_empty_tree = outgoing.id == git::get_empty_tree_id(store.get_algorithm());
+  const std::optional<git::Object> object =
+      is_empty_tree ? git::Object{ObjectType::tree} : store.try_read(outgoing.id);
+  if (!object) {
+    throw Error(ErrorCode::not_found, "object {} was removed during the push", outgoing.id);
+  }
+  entry.clear();
+  const std::optional<Bytes> delta =
+      outgoing.base_id ? try_encode_delta(store, *outgoing.base_id, *object) : std::nullopt;
+  if (delta) {
+    git::append_ref_delta_entry(entry, *outgoing.base_id, *delta);
+  } else {
+    git::append_object_entry(entry, object->type, object->data);
+  }
+}
+
+}  // namespace
+
+OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
+                                      std::span<const ObjectId> tips) {
+  const std::vector<OutgoingObject> candidates = OutgoingWalk(remote, store).run(tips);
+  std::vector<ObjectId> ids(candidates.size());
+  std::ranges::transform(candidates, ids.begin(), &OutgoingObject::id);
+  ids = find_missing_ids(remote, ids);
+  const IdSet missing_ids(ids.begin(), ids.end());
+
+  OutgoingObjects outgoing;
+  for (const OutgoingObject& candidate : candidates) {
+    if (!missing_ids.contains(candidate.id)) {
+      continue;
+    }
+    const std::optional<git::ObjectHeader> header = store.try_read_header(candidate.id);
+    if (header && header->type == ObjectType::blob && header->size > git::kMaxUnchunkedBlobBytes) {
+      outgoing.large_blobs.push_back({candidate.id, header->size});
+    } else {
+      outgoing.small_objects.push_back(candidate);
+    }
+  }
+  return outgoing;
+}
+
+void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
+                         Sink& output) {
+  git::PackStreamWriter pack(output, store.get_algorithm(), objects.size());
+  run_ordered_stages<Bytes>(
+      objects.size(), std::min(get_core_count(), kMaxPackThreadCount),
+      [&](size_t index, Bytes& entry) { encode_entry(store, objects[index], entry); },
+      {[&](const Bytes& entry) { pack.write(entry); }});
+  pack.finish();
+}
+
+}  // namespace weir::client

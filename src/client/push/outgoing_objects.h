@@ -1,0 +1,34 @@
+// Finds what a push has to send. The cluster holds the closure of each of its objects, so asking it
+// about ids replaces negotiation over refs. An object that the workspace lacks was promised by the
+// cluster, so nothing is ever downloaded.
+
+#pragma once
+
+#include <span>
+
+#include "client/store/object_store.h"
+#include "client/transport/remote.h"
+#include "wire/history.h"
+
+namespace weir::client {
+
+struct OutgoingObject {
+  git::ObjectId id;
+  // The version at the same path in a parent commit. The cluster has it, or it is sent earlier.
+  std::optional<git::ObjectId> base_id;
+};
+
+struct OutgoingObjects {
+  std::vector<OutgoingObject> small_objects;  // They travel in a pack.
+  std::vector<wire::LargeBlob> large_blobs;   // They travel as chunks.
+};
+
+// Returns the local objects that `tips` reach and that the cluster lacks.
+OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
+                                      std::span<const git::ObjectId> tips);
+
+// Writes a thin pack of `objects`, compressed on all cores.
+void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
+                         Sink& output);
+
+}  // namespace weir::client

@@ -1,0 +1,84 @@
+#include "client/push/receive_pack_client.h"
+
+#include <algorithm>
+
+#include "client/fetch/verification.h"
+#include "git/pkt_line.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+Bytes encode_commands(std::span<RefPush* const> updates, const PushOptions& options) {
+  std::string capabilities = fmt::format("{}report-status side-band-64k object-format={}{}{}", '\0',
+                                         git::to_string(updates.front()->new_id.get_algorithm()),
+                                         options.is_atomic ? " atomic" : "",
+                                         options.server_options.empty() ? "" : " push-options");
+  Bytes commands;
+  for (const RefPush* update : updates) {
+    git::append_packet_line(commands, fmt::format("{} {} {}{}", update->old_id, update->new_id,
+                                                  update->name, std::exchange(capabilities, "")));
+  }
+  commands += git::kFlushPacket;
+  for (const std::string& option : options.server_options) {
+    git::append_packet_line(commands, option);
+  }
+  return options.server_options.empty() ? commands : commands.append(git::kFlushPacket);
+}
+
+void read_report(Source& body, std::span<RefPush* const> updates) {
+  git::PacketReader bands(body);
+  git::SidebandSource data_band(bands);
+  git::PacketReader report(data_band);
+  const auto read_line = [&] {
+    return std::string(parse_received([&] { return report.read_packet(); }).get_line());
+  };
+  const auto fail = [](std::string_view line) {
+    throw Error(ErrorCode::corruption, "unexpected line in the push report: {}", quote_text(line));
+  };
+
+  constexpr std::string_view kUnpackPrefix = "unpack ";
+  const std::string unpack_line = read_line();
+  if (!unpack_line.starts_with(kUnpackPrefix)) {
+    fail(unpack_line);
+  }
+  if (unpack_line != "unpack ok") {
+    throw Error(ErrorCode::conflict, "the server did not accept the objects: {}",
+                escape_text(unpack_line.substr(kUnpackPrefix.size())));
+  }
+  for (RefPush* update : updates) {
+    const std::string line = read_line();
+    const std::string rejection_prefix = fmt::format("ng {} ", update->name);
+    if (line == "ok " + update->name) {
+      update->status = PushStatus::updated;
+    } else if (line.starts_with(rejection_prefix)) {
+      update->reject(escape_text(line.substr(rejection_prefix.size())));
+    } else {
+      fail(line);
+    }
+  }
+}
+
+}  // namespace
+
+void send_ref_updates(Workspace& workspace, std::span<RefPush* const> updates,
+                      std::span<const OutgoingObject> objects, const PushOptions& options) {
+  // The request is kept in a file, so that it can be repeated whatever its size.
+  File file = File::create_anonymous(workspace.get_directory().git_dir);
+  BufferedSink output(file);
+  output.write(encode_commands(updates, options));
+  if (std::ranges::any_of(updates,
+                          [](const RefPush* update) { return !update->new_id.is_zero(); })) {
+    write_outgoing_pack(workspace.get_objects(), objects, output);
+  }
+  output.flush();
+
+  const MappedFile body(file);
+  workspace.get_remote().stream(
+      {.endpoint = "git-receive-pack", .body = body.get_data(), .is_git_service = true},
+      [&](Source& response) { read_report(response, updates); });
+  workspace.get_progress().add_received(TransferPhase::upload, objects.size(),
+                                        body.get_data().size());
+}
+
+}  // namespace weir::client

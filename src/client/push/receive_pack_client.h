@@ -1,0 +1,14 @@
+#pragma once
+
+#include "client/push/outgoing_objects.h"
+#include "client/push/push_plan.h"
+
+namespace weir::client {
+
+// Sends `updates` and a pack of `objects` with Git's push protocol, and sets the status of each
+// update. A request that is cut is repeated on another node; the cluster applies it at most once.
+// Throws conflict, with no ref changed, if the cluster could not store the objects.
+void send_ref_updates(Workspace& workspace, std::span<RefPush* const> updates,
+                      std::span<const OutgoingObject> objects, const PushOptions& options);
+
+}  // namespace weir::client

@@ -1,0 +1,135 @@
+#include "server/large_files/routes.h"
+
+#include <algorithm>
+
+#include "storage/chunk_reader.h"
+#include "storage/ingest/ingest_chunked.h"
+#include "wire/large_files.h"
+#include "wire/protocol.h"
+
+namespace weir::server {
+namespace {
+
+template <typename Message>
+Message read_message(const Repository& repository, net::Request& request) {
+  Message message =
+      Message::decode(request.read_body(wire::kMaxRequestBytes), ErrorCode::invalid_input);
+  repository.check_algorithm(message.algorithm);
+  return message;
+}
+
+void serve_manifest(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const auto id =
+      git::ObjectId::parse_hex(repository->get_algorithm(), request.get_parameter("id"));
+  const storage::ObjectReader reader = repository->open_reader({&id, 1});
+  const auto ticket = services.admission.admit(CostClass::small);
+  const wire::BlobList list{id.get_algorithm(),
+                            {{id, storage::read_manifest(reader, reader.get_ordinal(id))}}};
+  response.send(wire::kContentType, list.encode());
+}
+
+void serve_chunks(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const std::vector<git::ObjectId> ids = read_message<wire::IdList>(*repository, request).ids;
+  if (ids.size() > wire::kMaxChunksPerRequest) {
+    throw Error(ErrorCode::limit_exceeded, "the request names {} chunks, above the limit of {}",
+                ids.size(), wire::kMaxChunksPerRequest);
+  }
+  storage::ObjectReader reader = repository->get_objects().open_reader();
+  if (!std::ranges::all_of(ids,
+                           [&](const auto& id) { return reader.find_chunk(id).has_value(); })) {
+    reader = repository->read_snapshot().objects;
+  }
+  std::vector<storage::EntryLocation> chunks;
+  chunks.reserve(ids.size());
+  for (const git::ObjectId& id : ids) {
+    chunks.push_back(storage::locate_chunk(reader, id));
+  }
+
+  const auto ticket = services.admission.admit(CostClass::bulk);
+  Sink& body = response.start_stream(wire::kContentType);
+  body.write(wire::kChunkStreamHeader);
+  storage::read_encoded_chunks(chunks, [&](const storage::EntryLocation& chunk, ByteView encoded) {
+    body.write(wire::ChunkHeader{static_cast<uint32_t>(chunk.get_entry().content_size),
+                                 static_cast<uint32_t>(encoded.size())}
+                   .encode());
+    body.write(encoded);
+  });
+}
+
+void serve_missing(Services& services, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  auto list = read_message<wire::IdList>(*repository, request);
+  const storage::ObjectReader reader = repository->read_snapshot().objects;
+  const auto ticket = services.admission.admit(CostClass::small);
+  std::erase_if(list.ids,
+                [&](const git::ObjectId& id) { return reader.find(id) || reader.find_chunk(id); });
+  response.send(wire::kContentType, list.encode());
+}
+
+// An upload is a push that updates no ref. It is bulk work, so small pushes do not wait for it.
+void commit_upload(Services& services, Repository& repository, const net::Request& request,
+                   decltype(PushRequest::ingest) ingest) {
+  const auto ticket = services.admission.admit(CostClass::bulk);
+  services.pushes.execute_push(repository,
+                               {.author = request.identity, .ingest = std::move(ingest)});
+}
+
+void receive_chunks(Services& services, net::Request& request, net::Response& /*response*/) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  wire::ChunkStreamReader stream(request.body, ErrorCode::invalid_input);
+  size_t chunk_count = 0;
+  Bytes encoded;
+  const auto read_chunk = [&](Bytes& content) {
+    encoded.clear();
+    const std::optional<wire::ChunkHeader> header = stream.read_chunk(encoded);
+    if (!header) {
+      return false;
+    }
+    if (++chunk_count > wire::kMaxChunksPerRequest) {
+      throw Error(ErrorCode::limit_exceeded, "the upload has more than {} chunks",
+                  wire::kMaxChunksPerRequest);
+    }
+    content.resize(header->content_size);
+    if (!git::try_decode_chunk(encoded, content)) {
+      throw Error(ErrorCode::invalid_input, "chunk {} of the upload does not inflate to {} bytes",
+                  chunk_count, content.size());
+    }
+    return true;
+  };
+  commit_upload(services, *repository, request,
+                [&](auto& store, const auto& reader, const auto& options) {
+                  return storage::ingest_chunks(store, reader, read_chunk, options);
+                });
+}
+
+void receive_blobs(Services& services, net::Request& request, net::Response& /*response*/) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const auto list = read_message<wire::BlobList>(*repository, request);
+  commit_upload(services, *repository, request,
+                [&](auto& store, const auto& reader, const auto& options) {
+                  return storage::ingest_manifests(store, reader, list.blobs, options);
+                });
+}
+
+std::string make_pattern(std::string_view endpoint) {
+  return fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint);
+}
+
+}  // namespace
+
+void register_large_file_routes(Router& router, Services& services) {
+  const auto bind = [&](auto handler) { return std::bind_front(handler, std::ref(services)); };
+  router.add_route(
+      {"GET", make_pattern(wire::kManifestEndpoint) + "/{id}", Access::read, bind(serve_manifest)});
+  router.add_route({"POST", make_pattern(wire::kChunksEndpoint), Access::read, bind(serve_chunks)});
+  router.add_route(
+      {"POST", make_pattern(wire::kMissingEndpoint), Access::write, bind(serve_missing)});
+  router.add_route({"POST", make_pattern(wire::kUploadChunksEndpoint), Access::write,
+                    services.forwarder.wrap_handler(bind(receive_chunks))});
+  router.add_route({"POST", make_pattern(wire::kUploadBlobsEndpoint), Access::write,
+                    services.forwarder.wrap_handler(bind(receive_blobs))});
+}
+
+}  // namespace weir::server

@@ -1,0 +1,85 @@
+#include "wire/large_files.h"
+
+#include "git/chunking/chunk.h"
+#include "wire/fields.h"
+
+namespace weir::wire {
+
+Bytes IdList::encode() const {
+  Bytes message;
+  Encoder encoder(message);
+  write_header(encoder, algorithm);
+  write_ids(encoder, ids);
+  append_checksum(message);
+  return message;
+}
+
+IdList IdList::decode(ByteView message, ErrorCode error_code) {
+  Decoder decoder(message, "id list", error_code);
+  IdList list{read_header(decoder)};
+  list.ids = read_ids(decoder, list.algorithm);
+  expect_checksum(decoder, message);
+  return list;
+}
+
+Bytes BlobList::encode() const {
+  Bytes message;
+  Encoder encoder(message);
+  write_header(encoder, algorithm);
+  write_list(encoder, blobs, [&](const git::ChunkedBlob& blob) {
+    encoder.write_raw(blob.id.get_bytes());
+    encoder.write_string(blob.manifest.encode());
+  });
+  append_checksum(message);
+  return message;
+}
+
+BlobList BlobList::decode(ByteView message, ErrorCode error_code) {
+  Decoder decoder(message, "blob list", error_code);
+  BlobList list{read_header(decoder)};
+  list.blobs = read_list(decoder, [&] {
+    const git::ObjectId id = read_id(decoder, list.algorithm);
+    return git::ChunkedBlob{
+        id, git::Manifest::decode(list.algorithm, decoder.read_string(), error_code)};
+  });
+  expect_checksum(decoder, message);
+  return list;
+}
+
+Bytes ChunkHeader::encode() const {
+  Bytes header;
+  Encoder encoder(header);
+  encoder.write_fixed(content_size);
+  encoder.write_fixed(encoded_size);
+  return header;
+}
+
+ChunkStreamReader::ChunkStreamReader(Source& source, ErrorCode error_code)
+    : source_(source), error_code_(error_code) {
+  Bytes header(kChunkStreamHeader.size(), '\0');
+  header.resize(read_fully(source_, header));
+  Decoder(header, "chunk stream", error_code_).expect_version(kChunkStreamHeader.front());
+}
+
+std::optional<ChunkHeader> ChunkStreamReader::read_chunk(Bytes& encoded) {
+  Bytes header_bytes(ChunkHeader::kEncodedSize, '\0');
+  header_bytes.resize(read_fully(source_, header_bytes));
+  if (header_bytes.empty()) {
+    return std::nullopt;
+  }
+  Decoder decoder(header_bytes, "chunk stream", error_code_);
+  const ChunkHeader header{decoder.read_fixed<uint32_t>(), decoder.read_fixed<uint32_t>()};
+  if (header.content_size == 0 || header.content_size > git::kMaxChunkBytes ||
+      header.encoded_size > git::kMaxEncodedChunkBytes) {
+    decoder.fail(fmt::format("a chunk has {} bytes, encoded in {}; the limit is {}",
+                             header.content_size, header.encoded_size, git::kMaxChunkBytes));
+  }
+  encoded.resize(encoded.size() + header.encoded_size);
+  if (read_fully(source_, MutableByteView(encoded).last(header.encoded_size)) !=
+      header.encoded_size) {
+    decoder.fail("the input ends inside a chunk");
+  }
+  return header;
+}
+
+}  // namespace weir::wire

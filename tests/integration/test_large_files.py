@@ -1,0 +1,195 @@
+"""Large files through `weir` and stock Git: chunk sharing, resumption and verification."""
+
+import json
+import random
+import shutil
+
+import pytest
+from support import run_weir
+from support.metering_proxy import MeteringProxy
+
+MIB = 1 << 20
+
+
+def generate_content(size, seed=1):
+    return random.Random(seed).randbytes(size)
+
+
+def run_json(workspace, *arguments):
+    return json.loads(run_weir(*arguments, "--json", cwd=workspace.path).stdout)
+
+
+def commit_file(workspace, content, name="art.bin"):
+    (workspace.path / name).write_bytes(content)
+    run_weir("add", name, cwd=workspace.path)
+    workspace.run("commit", "-m", f"Change {name}")
+
+
+def clone_with_weir(git, url, path):
+    run_weir("clone", url, path)
+    return git.open(path)
+
+
+def measure_stored_bytes(cluster):
+    """Counts a segment once, whichever voters have received it so far."""
+    sizes = {}
+    for node in cluster.voters:
+        sizes.update({path.name: path.stat().st_size for path in node.list_segment_files()})
+    return sum(sizes.values())
+
+
+@pytest.fixture
+def author(cluster, repository, git, tmp_path):
+    """A workspace whose first commit has been pushed."""
+    workspace = git.init(tmp_path / "author")
+    workspace.run("remote", "add", "origin", cluster.get_url(repository))
+    workspace.commit_files({"README": "text\n"})
+    run_weir("push", "-u", cwd=workspace.path)
+    yield workspace
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("object_format", ["sha1", "sha256"])
+def test_sizes_around_the_thresholds_round_trip(cluster, git, tmp_path, object_format):
+    name = cluster.create_repository(object_format=object_format)
+    source = git.init(tmp_path / "source", object_format)
+    source.run("remote", "add", "origin", cluster.get_url(name))
+    sizes = [0, 4 * MIB, 4 * MIB + 1, 8 * MIB - 1, 8 * MIB]
+    by_weir = {f"weir-{size}": generate_content(size, size) for size in sizes}
+    by_weir["text"] = b"".join(b"line %d\n" % number for number in range(1_000_000))
+    by_weir["zeros"] = bytes(9 * MIB)
+    for path, content in by_weir.items():
+        (source.path / path).write_bytes(content)
+    run_weir("add", *by_weir, cwd=source.path)
+    source.run("commit", "-m", "Add with weir")
+    run_weir("push", cwd=source.path)
+    by_git = {f"git-{size}": generate_content(size, -size - 1) for size in sizes}
+    source.commit_files(by_git)
+    source.run("push", "origin", "main")
+
+    copies = [
+        git.clone(cluster.get_url(name, 1), tmp_path / "stock"),
+        clone_with_weir(git, cluster.get_url(name, 2), tmp_path / "native"),
+    ]
+    for copy in [source, *copies]:
+        copy.run("fsck", "--full")
+        assert copy.get_output("status", "--porcelain") == ""
+        for path, content in {**by_weir, **by_git}.items():
+            assert (copy.path / path).read_bytes() == content, path
+    shutil.rmtree(tmp_path)
+
+
+def test_an_edit_costs_only_its_chunks(cluster, repository, author, git, tmp_path):
+    content = generate_content(64 * MIB)
+    commit_file(author, content)
+    run_weir("push", cwd=author.path)
+    reader = clone_with_weir(git, cluster.get_url(repository, 1), tmp_path / "reader")
+    stored_bytes = measure_stored_bytes(cluster)
+
+    content = content[: 10 * MIB] + b"inserted" * 1000 + content[10 * MIB :]
+    commit_file(author, content)
+    assert run_json(author, "push")["transfer"]["sent_bytes"] < 2 * MIB
+    assert measure_stored_bytes(cluster) - stored_bytes < 2 * MIB
+    assert run_json(reader, "sync")["transfer"]["received_bytes"] < 2 * MIB
+    assert (reader.path / "art.bin").read_bytes() == content
+
+    author.run("mv", "art.bin", "renamed.bin")
+    author.run("commit", "-m", "Rename")
+    assert run_json(author, "push")["pushed_large_files"] == 0
+
+
+def test_a_damaged_old_version_is_not_trusted(cluster, repository, author, git, tmp_path):
+    content = generate_content(16 * MIB)
+    commit_file(author, content)
+    run_weir("push", cwd=author.path)
+    reader = clone_with_weir(git, cluster.get_url(repository), tmp_path / "reader")
+    commit_file(author, content + b"appended")
+    run_weir("push", cwd=author.path)
+
+    with open(reader.path / "art.bin", "r+b") as file:
+        file.write(b"a local edit")
+    assert run_weir("sync", cwd=reader.path, check=False).returncode != 0
+    reader.run("checkout", "art.bin")
+    run_weir("sync", cwd=reader.path)
+    assert (reader.path / "art.bin").read_bytes() == content + b"appended"
+
+
+def test_interrupted_transfers_resume(cluster, repository, author, git, tmp_path):
+    size = 160 * MIB
+    # Requests that are in flight at the interruption are repeated.
+    max_resumed_bytes = size // 10 + 32 * MIB
+    reader = clone_with_weir(git, cluster.get_url(repository, 1), tmp_path / "reader")
+    content = generate_content(size)
+    commit_file(author, content)
+
+    def run_until_cut(workspace, command):
+        with MeteringProxy(cluster, max_bytes=size * 9 // 10) as proxy:
+            workspace.run("config", "http.proxy", proxy.url)
+            with pytest.raises(AssertionError, match="proxy refuses"):
+                run_weir(command, cwd=workspace.path)
+            workspace.run("config", "--unset", "http.proxy")
+
+    run_until_cut(author, "push")
+    assert author.resolve_revision("origin/main") != author.resolve_revision()
+    assert 0 < run_json(author, "push")["transfer"]["sent_bytes"] < max_resumed_bytes
+
+    run_until_cut(reader, "sync")
+    assert not (reader.path / "art.bin").exists()
+    (partial,) = reader.path.glob(".git/objects/weir-partial-v1/*.partial")
+    with open(partial, "r+b") as file:
+        file.seek(5 * MIB)
+        file.write(b"damage")
+    assert 0 < run_json(reader, "sync")["transfer"]["received_bytes"] < max_resumed_bytes
+    assert (reader.path / "art.bin").read_bytes() == content
+    assert not list(partial.parent.iterdir())
+    reader.run("fsck", "--full")
+
+
+def test_transfers_work_through_an_edge_with_a_voter_down(start_cluster, git, tmp_path):
+    cluster = start_cluster(edges=1)
+    url = cluster.edges[0].get_repository_url(cluster.create_repository())
+    cluster.voters[0].kill()
+    source = git.init(tmp_path / "source")
+    source.run("remote", "add", "origin", url)
+    content = generate_content(40 * MIB)
+    commit_file(source, content)
+    run_weir("push", cwd=source.path)
+    for copy in [clone_with_weir(git, url, tmp_path / "native"), git.clone(url, tmp_path / "stock")]:
+        assert (copy.path / "art.bin").read_bytes() == content
+    shutil.rmtree(tmp_path)
+
+
+def test_add_stages_what_git_would(author):
+    (author.path / "tools").mkdir()
+    files = {"tools/run": b"#!/bin/sh\n", "README": b"edited\n", "big": generate_content(5 * MIB)}
+    for path, content in files.items():
+        (author.path / path).write_bytes(content)
+    (author.path / "tools/run").chmod(0o755)
+    run_weir("add", "run", "../README", "../big", cwd=author.path / "tools")
+    tree = author.get_output("write-tree")
+    author.run("read-tree", "HEAD")
+    author.run("add", ".")
+    assert author.get_output("write-tree") == tree
+
+
+@pytest.mark.parametrize(
+    "path, message",
+    [
+        ("absent", "no such file"),
+        ("directory", "not a regular file"),
+        ("link", "not a regular file"),
+        (".git/config", "does not allow"),
+        ("../outside", "outside the workspace"),
+        ("lines.txt", "attributes"),
+    ],
+)
+def test_add_refuses_and_changes_nothing(author, path, message):
+    author.commit_files({".gitattributes": "*.txt text\n"})
+    (author.path / "directory").mkdir()
+    (author.path / "link").symlink_to("README")
+    (author.path / "lines.txt").write_bytes(b"a\r\n")
+    (author.path / "valid").write_bytes(b"a")
+    result = run_weir("add", "valid", path, cwd=author.path, check=False)
+    assert result.returncode != 0
+    assert message in result.stderr
+    assert author.get_output("diff", "--cached", "--name-only") == ""

@@ -1,0 +1,65 @@
+"""An HTTP proxy that interrupts a transfer after an exact number of bytes."""
+
+import http.client
+import http.server
+import threading
+import urllib.parse
+
+from .cluster import Cluster
+
+
+class MeteringProxy:
+    """Forwards requests to the nodes of `cluster` until their bodies total `max_bytes`.
+
+    It then refuses every request with a status that clients do not retry.
+    """
+
+    def __init__(self, cluster: Cluster, max_bytes: int) -> None:
+        self._addresses = {urllib.parse.urlsplit(node.url).netloc for node in cluster.nodes}
+        self._remaining_bytes = max_bytes
+        self._lock = threading.Lock()
+        self._server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), self._make_handler())
+        self.url = f"http://127.0.0.1:{self._server.server_port}"
+
+    def __enter__(self) -> "MeteringProxy":
+        threading.Thread(target=self._server.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._server.shutdown()
+        self._server.server_close()
+
+    def _try_spend(self, byte_count: int) -> bool:
+        with self._lock:
+            self._remaining_bytes -= byte_count
+            return self._remaining_bytes >= 0
+
+    def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
+        target = urllib.parse.urlsplit(request.path)
+        body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        if target.netloc in self._addresses and self._try_spend(len(body)):
+            connection = http.client.HTTPConnection(target.netloc)
+            connection.request(request.command, target.path, body)
+            response = connection.getresponse()
+            content = response.read()
+            connection.close()
+            if self._try_spend(len(content)):
+                return response.status, content
+        return 403, b"the proxy refuses the request"
+
+    def _make_handler(self) -> type[http.server.BaseHTTPRequestHandler]:
+        forward = self._forward
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                status, content = forward(self)
+                self.send_response_only(status)
+                self.send_header("Content-Length", str(len(content)))
+                self.end_headers()
+                self.wfile.write(content)
+
+            do_POST = do_GET
+
+        return Handler
