@@ -87,7 +87,7 @@ class LightAgent final : public Agent {
     client::stream_history(
         remote,
         {.algorithm = refs.algorithm, .wants = {scenario_.target}, .haves = {scenario_.old_tip}},
-        kThreadsPerAgent);
+        &scenario_.source.get_objects(), kThreadsPerAgent);
     const auto read_base = [this](const git::ObjectId& id, Bytes& buffer) {
       buffer = scenario_.source.get_objects().read(id, git::ObjectType::blob);
       return std::optional<ByteView>(buffer);

@@ -3,6 +3,17 @@
 #include "wire/fields.h"
 
 namespace weir::wire {
+namespace {
+
+SliceKind read_slice_kind(Decoder& decoder) {
+  const auto value = decoder.read_fixed<uint8_t>();
+  if (value > static_cast<uint8_t>(SliceKind::tree_deltas)) {
+    decoder.fail(fmt::format("slice kind {} is unknown", value));
+  }
+  return static_cast<SliceKind>(value);
+}
+
+}  // namespace
 
 Bytes HistoryRequest::encode() const {
   Bytes message;
@@ -11,6 +22,7 @@ Bytes HistoryRequest::encode() const {
   write_ids(encoder, wants);
   write_ids(encoder, haves);
   encoder.write_string(filter);
+  write_flag(encoder, allows_tree_deltas);
   return message;
 }
 
@@ -20,6 +32,7 @@ HistoryRequest HistoryRequest::decode(ByteView message) {
   request.wants = read_ids(decoder, request.algorithm);
   request.haves = read_ids(decoder, request.algorithm);
   request.filter = decoder.read_string();
+  request.allows_tree_deltas = read_flag(decoder);
   decoder.expect_end();
   return request;
 }
@@ -32,7 +45,7 @@ Bytes HistoryPlan::encode() const {
     encoder.write_string(slice.key);
     encoder.write_varint(slice.object_count);
     encoder.write_varint(slice.estimated_bytes);
-    write_flag(encoder, slice.holds_blobs);
+    encoder.write_fixed(static_cast<uint8_t>(slice.kind));
   });
   write_large_blobs(encoder, large_blobs);
   append_checksum(message);
@@ -46,7 +59,7 @@ HistoryPlan HistoryPlan::decode(ByteView message) {
     return HistorySlice{.key = Bytes(decoder.read_string()),
                         .object_count = decoder.read_varint(),
                         .estimated_bytes = decoder.read_varint(),
-                        .holds_blobs = read_flag(decoder)};
+                        .kind = read_slice_kind(decoder)};
   });
   plan.large_blobs = read_large_blobs(decoder, plan.algorithm);
   expect_checksum(decoder, message);

@@ -14,18 +14,30 @@ struct HistoryRequest {
   // Objects whose history the client holds. The server ignores those that it does not know.
   std::vector<git::ObjectId> haves;
   std::string filter = "blob:none";  // A Git filter spec. Empty selects every object.
+  // Whether the client has every tree of its haves, and so can use SliceKind::tree_deltas.
+  bool allows_tree_deltas = false;
 
   Bytes encode() const;
   static HistoryRequest decode(ByteView message);
   bool operator==(const HistoryRequest&) const = default;
 };
 
-// A slice is a run of Git pack entries in which every delta is an OFS_DELTA on an earlier entry.
+// The values are sent.
+enum class SliceKind : uint8_t {
+  history = 0,  // Commits, trees and tags.
+  commits = 1,  // In a plan that has such slices, they come first and no other slice has a commit.
+  blobs = 2,
+  // Trees, from kTreeDeltasEndpoint. A delta is a REF_DELTA on a tree that the client holds or that
+  // is in a slice of another kind. These slices come last.
+  tree_deltas = 3,
+};
+
+// A run of Git pack entries. Except in tree_deltas, a delta is an OFS_DELTA on an earlier entry.
 struct HistorySlice {
   Bytes key;  // Opaque to clients. Any node rebuilds the slice from it.
   uint64_t object_count = 0;
   uint64_t estimated_bytes = 0;
-  bool holds_blobs = false;  // A slice holds only blobs, or none.
+  SliceKind kind = SliceKind::history;
 
   bool operator==(const HistorySlice&) const = default;
 };
@@ -37,7 +49,7 @@ struct LargeBlob {
   bool operator==(const LargeBlob&) const = default;
 };
 
-// Each selected object is in exactly one slice, or in `large_blobs`.
+// Each selected object is in exactly one slice, or in `large_blobs`. Only tree deltas add others.
 struct HistoryPlan {
   git::HashAlgorithm algorithm = git::HashAlgorithm::sha1;
   std::vector<HistorySlice> slices;

@@ -104,6 +104,33 @@ def test_a_large_push_is_prepared_once_across_the_cluster(start_cluster, source)
     assert sum_metric(cluster, BUILT_RECORDS) == FILE_COUNT
 
 
+@pytest.mark.parametrize("object_format", ["sha1", "sha256"])
+def test_the_trees_of_a_large_commit_travel_as_deltas(git, cluster, tmp_path, object_format):
+    def make_tree(version, directories, names):
+        paths = [f"d{directory}/{name}" for directory in directories for name in names]
+        return {path: f"{path} {version}" for path in paths}
+
+    source = git.init(tmp_path / "source", object_format)
+    url = cluster.get_url(cluster.create_repository(object_format=object_format))
+    source.commit_files(make_tree(0, range(300), range(20)))
+    source.run("push", "-q", url, "main")
+    (tmp_path / "sparse").write_text("d0\n")
+    run_weir("clone", url, tmp_path / "workspace", "--sparse-file", tmp_path / "sparse")
+    # Some bases arrive in the same fetch, and one tree is both a base and a result.
+    source.commit_files(make_tree(1, range(10), [0]))
+    source.run("mv", "d1", "moved")
+    source.commit_files(make_tree(2, range(300), [1]))
+    source.run("push", "-q", url, "main")
+
+    workspace = git.open(tmp_path / "workspace")
+    result = json.loads(run_weir("fetch", "--json", cwd=workspace.path).stdout)
+    id_bytes = 300 * 20 * len(source.resolve_revision()) // 2
+    assert result["transfer"]["received_bytes"] < id_bytes / 3
+    listing = ["rev-list", "--objects", "--no-object-names", "--filter=blob:none", "main"]
+    assert set(source.get_output(*listing).split()) <= workspace.list_objects()
+    workspace.run("fsck")
+
+
 def test_a_cache_smaller_than_a_checkout_gives_the_same_files(git, start_cluster, source, tmp_path):
     cluster = start_cluster(voters=1, settings=["cache.slices=64k"])
     sync_to_merge(source, clone_at(git, source, publish(source, cluster), tmp_path / "w", "old"))
@@ -128,9 +155,9 @@ def test_sync_from_a_commit_that_the_cluster_does_not_know(git, cluster, source,
     ("method", "endpoint", "body", "status", "text"),
     [
         ("POST", "refs", b"\x09", 400, "version"),
-        ("POST", "history-plan", b"\x01\x01\x00\x00\x04junk", 400, "junk"),
-        ("POST", "history-plan", b"\x01\x02\x00\x00\x00", 400, "sha256"),
-        ("POST", "history-plan", b"\x01\x01\x01" + b"a" * 20 + b"\x00\x00", 404, "61" * 20),
+        ("POST", "history-plan", b"\x01\x01\x00\x00\x04junk\x00", 400, "junk"),
+        ("POST", "history-plan", b"\x01\x02\x00\x00\x00\x00", 400, "sha256"),
+        ("POST", "history-plan", b"\x01\x01\x01" + b"a" * 20 + b"\x00" * 3, 404, "61" * 20),
         ("POST", "checkout-plan", b"\x01\x01" + b"a" * 20 + b"\x00\x00\x01", 404, "61" * 20),
         ("POST", "objects", b"\x01\x01\x05", 400, "objects request"),
         ("GET", "history-slice/zz", None, 400, "zz"),

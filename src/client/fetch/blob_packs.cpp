@@ -12,11 +12,6 @@ constexpr size_t kMaxPackCount = 8;
 
 }  // namespace
 
-void EntryRun::finish_entry(const git::ObjectId& id, uint64_t offset) {
-  entries.push_back(
-      {.id = id, .crc = git::compute_entry_crc(ByteView(data).substr(offset)), .offset = offset});
-}
-
 BlobPacks::BlobPacks(const ObjectStore& store, size_t expected_blob_count)
     : store_(store),
       existing_packs_(store.get_packs()),

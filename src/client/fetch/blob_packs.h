@@ -6,18 +6,10 @@
 
 #include <deque>
 
+#include "client/fetch/entry_run.h"
 #include "client/store/pack_writer.h"
 
 namespace weir::client {
-
-// Pack entries that one thread collects and then appends at once.
-struct EntryRun {
-  Bytes data;
-  std::vector<git::PackIndexEntry> entries;
-
-  // Indexes the bytes from `offset` to the end of `data` as the entry of `id`.
-  void finish_entry(const git::ObjectId& id, uint64_t offset);
-};
 
 // The packs of one blob fetch. A pack has one hash over all its bytes, so a large fetch writes
 // several, which are hashed and synced in parallel. Thread-safe.

@@ -4,6 +4,7 @@
 
 #include "client/fetch/progress.h"
 #include "client/transport/remote.h"
+#include "git/object.h"
 #include "wire/history.h"
 
 namespace weir::client {
@@ -18,13 +19,15 @@ struct HistoryFetchResult {
 // Stores everything that is reachable from `request.wants`, is not reachable from `request.haves`
 // and passes `request.filter`. The haves must be complete in `store`: pass the remote-tracking
 // refs. Nothing becomes visible in `store` until every object is verified and every commit and tree
-// that the new objects refer to, and that the filter keeps, is present. It changes no ref. Throws
+// that the new objects refer to, and that the filter keeps, is present. It changes no ref.
+// It sets `request.allows_tree_deltas` itself. Throws
 // expired or not_found if the cluster lacks a want.
-HistoryFetchResult fetch_history(Remote& remote, ObjectStore& store,
-                                 const wire::HistoryRequest& request, TransferProgress& progress);
+HistoryFetchResult fetch_history(Remote& remote, ObjectStore& store, wire::HistoryRequest request,
+                                 TransferProgress& progress);
 
 // Downloads and hashes the same objects without storing them or checking that they are complete.
-HistoryFetchResult stream_history(Remote& remote, const wire::HistoryRequest& request,
-                                  size_t thread_count);
+// `trees`, if not null, has every tree of the history, to serve as the bases of deltas.
+HistoryFetchResult stream_history(Remote& remote, wire::HistoryRequest request,
+                                  const git::ObjectReader* trees, size_t thread_count);
 
 }  // namespace weir::client

@@ -27,7 +27,10 @@ wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryReques
 
 void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,
                             Bytes& buffer, absl::FunctionRef<void(ByteView)> accept) {
-  RemoteRequest request{fmt::format("{}/{}", wire::kHistorySliceEndpoint, encode_hex(slice.key))};
+  const std::string_view endpoint = slice.kind == wire::SliceKind::tree_deltas
+                                        ? wire::kTreeDeltasEndpoint
+                                        : wire::kHistorySliceEndpoint;
+  RemoteRequest request{fmt::format("{}/{}", endpoint, encode_hex(slice.key))};
   if (is_one_of_many) {
     request.affinity = compute_checksum(slice.key);
   }
@@ -35,10 +38,15 @@ void download_history_slice(Remote& remote, const wire::HistorySlice& slice, boo
 }
 
 void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
-                           ByteView data, git::ResolvedObjectVisitor visit) {
+                           ByteView data, const TreeReader& read_tree,
+                           git::ResolvedObjectVisitor visit) {
+  git::ResolveOptions options{.algorithm = algorithm};
+  if (slice.kind == wire::SliceKind::tree_deltas) {
+    options.read_external_base = read_tree;
+  }
   const uint32_t count = parse_received([&] {
-    return git::resolve_run(data, {.algorithm = algorithm}, [&](const git::ResolvedObject& object) {
-      if ((object.type == git::ObjectType::blob) != slice.holds_blobs) {
+    return git::resolve_run(data, options, [&](const git::ResolvedObject& object) {
+      if ((object.type == git::ObjectType::blob) != (slice.kind == wire::SliceKind::blobs)) {
         throw Error(ErrorCode::corruption, "received an unexpected {} in a history slice",
                     git::to_string(object.type));
       }
@@ -64,7 +72,7 @@ std::vector<SliceGroup> group_slices(const std::vector<wire::HistorySlice>& slic
     SliceGroup group{.begin = begin, .end = begin};
     Bytes keys;
     for (uint64_t bytes = 0; group.end < slices.size() && bytes < target_bytes &&
-                             slices[group.end].holds_blobs == slices[begin].holds_blobs;
+                             slices[group.end].kind == slices[begin].kind;
          ++group.end) {
       bytes += slices[group.end].estimated_bytes;
       group.object_count += slices[group.end].object_count;

@@ -14,10 +14,14 @@ wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryReques
 void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,
                             Bytes& buffer, absl::FunctionRef<void(ByteView)> accept);
 
-// Builds and hashes each object of `data`. Throws corruption unless it is a valid run with the
-// count and the kind of objects that `slice` declares, or if `visit` throws invalid_input.
+using TreeReader = std::function<std::optional<git::Object>(const git::ObjectId&)>;
+
+// Builds and hashes each object of `data`. `read_tree` supplies the bases of tree deltas. Throws
+// corruption unless `data` is a valid run with the count and the kind of objects that `slice`
+// declares, or if `visit` throws invalid_input.
 void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
-                           ByteView data, git::ResolvedObjectVisitor visit);
+                           ByteView data, const TreeReader& read_tree,
+                           git::ResolvedObjectVisitor visit);
 
 // Consecutive slices of a plan that become one pack.
 struct SliceGroup {
@@ -29,7 +33,7 @@ struct SliceGroup {
 
 // A large plan gets several packs. They are hashed, indexed and synced in parallel, and are the
 // units in which an interrupted fetch resumes. The boundaries stay the same when later pushes add
-// slices at the end. Blobs never share a group with history.
+// slices at the end. The slices of a group are of one kind.
 std::vector<SliceGroup> group_slices(const std::vector<wire::HistorySlice>& slices);
 
 }  // namespace weir::client

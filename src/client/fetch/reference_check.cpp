@@ -4,15 +4,18 @@
 
 #include <algorithm>
 
+#include "git/filter.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
 
 namespace weir::client {
 
-RequiredTypes RequiredTypes::for_fetch(const git::ObjectFilter& filter, bool has_haves) {
+RequiredTypes RequiredTypes::for_request(const wire::HistoryRequest& request) {
+  const git::ObjectFilter filter =
+      request.filter.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(request.filter);
   return {.commits = filter.keeps_type(git::ObjectType::commit),
           .trees = filter.keeps_type(git::ObjectType::tree) && !filter.tree_depth_limit,
-          .blobs = filter.keeps_everything() && !has_haves};
+          .blobs = filter.keeps_everything() && request.haves.empty()};
 }
 
 bool RequiredTypes::includes(git::ObjectType type) const {

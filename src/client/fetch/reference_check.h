@@ -6,7 +6,7 @@
 
 #include "client/store/object_store.h"
 #include "git/delta_resolver.h"
-#include "git/filter.h"
+#include "wire/history.h"
 
 namespace weir::client {
 
@@ -17,7 +17,7 @@ struct RequiredTypes {
   bool blobs = false;
 
   // Blobs are required of a first, unfiltered fetch only: later, older ones may have been evicted.
-  static RequiredTypes for_fetch(const git::ObjectFilter& filter, bool has_haves);
+  static RequiredTypes for_request(const wire::HistoryRequest& request);
   bool includes(git::ObjectType type) const;
 };
 

@@ -7,7 +7,6 @@
 
 #include <atomic>
 
-#include "client/store/staged_file.h"
 #include "git/checksummed_writer.h"
 #include "git/commit.h"
 
@@ -65,16 +64,24 @@ uint32_t encode_time_offset(uint64_t offset, Bytes& large_offsets) {
 
 }  // namespace
 
-void CommitGraphWriter::add_commit(const git::ObjectId& id, ByteView content) {
-  const git::Commit commit = git::parse_commit(algorithm_, content);
-  const uint64_t commit_time = commit.get_commit_time() & kCommitTimeMask;
+void CommitGraphWriter::add_commits(std::span<const std::pair<git::ObjectId, Bytes>> commits) {
+  std::vector<CommitRecord> records;
+  std::vector<git::ObjectId> parent_ids;
+  for (const auto& [id, content] : commits) {
+    const git::Commit commit = git::parse_commit(algorithm_, content);
+    records.push_back({id, commit.tree, static_cast<uint32_t>(commit.parents.size()),
+                       parent_ids.size(), commit.get_commit_time() & kCommitTimeMask});
+    parent_ids.insert(parent_ids.end(), commit.parents.begin(), commit.parents.end());
+  }
   const std::scoped_lock lock(mutex_);
-  commits_.push_back({id, commit.tree, static_cast<uint32_t>(commit.parents.size()),
-                      parent_ids_.size(), commit_time});
-  parent_ids_.insert(parent_ids_.end(), commit.parents.begin(), commit.parents.end());
+  for (CommitRecord& record : records) {
+    record.first_parent_index += parent_ids_.size();
+  }
+  commits_.insert(commits_.end(), records.begin(), records.end());
+  parent_ids_.insert(parent_ids_.end(), parent_ids.begin(), parent_ids.end());
 }
 
-bool CommitGraphWriter::write(const Path& objects_directory) {
+bool CommitGraphWriter::stage(const Path& objects_directory) {
   tbb::parallel_sort(commits_.begin(), commits_.end(),
                      [](const auto& left, const auto& right) { return left.id < right.id; });
   commits_.erase(std::ranges::unique(commits_, {}, &CommitRecord::id).begin(), commits_.end());
@@ -82,12 +89,18 @@ bool CommitGraphWriter::write(const Path& objects_directory) {
     return false;
   }
   // Staged among the packs, where remove_stale_pack_files() finds it after a crash.
-  StagedFile file(objects_directory / "pack", 0444);
-  write_chunks(file.get_file());
-  file.get_file().sync();
-  create_directories_durably(objects_directory / "info");
-  file.rename_to(objects_directory / "info/commit-graph");
+  objects_directory_ = objects_directory;
+  File& file = file_.emplace(objects_directory / "pack", 0444).get_file();
+  write_chunks(file);
+  file.sync();
+  commits_ = std::vector<CommitRecord>();
+  parent_ids_ = std::vector<git::ObjectId>();
   return true;
+}
+
+void CommitGraphWriter::publish() {
+  create_directories_durably(objects_directory_ / "info");
+  file_->rename_to(objects_directory_ / "info/commit-graph");
 }
 
 bool CommitGraphWriter::resolve_parents() {

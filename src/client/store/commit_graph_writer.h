@@ -3,8 +3,8 @@
 #include <mutex>
 #include <vector>
 
+#include "client/store/staged_file.h"
 #include "git/object_id.h"
-#include "util/file.h"
 
 namespace weir::client {
 
@@ -14,13 +14,16 @@ class CommitGraphWriter {
  public:
   explicit CommitGraphWriter(git::HashAlgorithm algorithm) : algorithm_(algorithm) {}
 
-  // Takes commits in any order; a repeated one is ignored. Thread-safe.
-  void add_commit(const git::ObjectId& id, ByteView content);
+  // Takes ids with their content, in any order; a repeated commit is ignored. Thread-safe.
+  void add_commits(std::span<const std::pair<git::ObjectId, Bytes>> commits);
 
-  // Replaces `objects_directory`/info/commit-graph atomically. Every added commit must be stored
-  // durably by now. Returns false, and writes nothing, if no commit was added or a parent is not
-  // among the added commits. Call it once, after every add_commit() has returned.
-  bool write(const Path& objects_directory);
+  // Writes the graph to a temporary file. Returns false, and writes nothing, if no commit was added
+  // or a parent is not among the added commits. Call it once, after every add_commits() has
+  // returned.
+  bool stage(const Path& objects_directory);
+  // Makes the staged file info/commit-graph, atomically. Every added commit must be stored durably
+  // by now.
+  void publish();
 
  private:
   struct CommitRecord {
@@ -45,6 +48,8 @@ class CommitGraphWriter {
   std::vector<CommitRecord> commits_;
   std::vector<git::ObjectId> parent_ids_;
   std::vector<uint32_t> parent_positions_;  // Indexes into the sorted `commits_`.
+  Path objects_directory_;
+  std::optional<StagedFile> file_;
 };
 
 }  // namespace weir::client

@@ -7,6 +7,8 @@ namespace weir::server {
 namespace {
 
 constexpr storage::HistoryRunLimits kRunLimits;
+// This many commits go first, so that the client builds its commit-graph while the trees arrive.
+constexpr uint64_t kMinSeparateCommitCount = 10'000;
 
 // A key is the concatenation of its runs.
 Bytes encode_run(const storage::HistoryRun& run) {
@@ -25,7 +27,7 @@ Bytes encode_run(const storage::HistoryRun& run) {
 
 // Joins the small runs of small pushes, so that they do not cost a request each.
 void add_slices(const storage::ObjectReader& reader, const storage::ObjectSet& objects,
-                bool holds_blobs, wire::HistoryPlan& plan) {
+                wire::SliceKind kind, wire::HistoryPlan& plan) {
   wire::HistorySlice* slice = nullptr;
   uint64_t content_bytes = 0;
   for (const storage::HistoryRun& run : storage::cut_history_runs(reader, objects, kRunLimits)) {
@@ -33,7 +35,7 @@ void add_slices(const storage::ObjectReader& reader, const storage::ObjectSet& o
     if (slice == nullptr || slice->key.size() + key.size() > wire::kMaxSliceKeyBytes ||
         slice->estimated_bytes + run.stored_bytes > kRunLimits.target_stored_bytes ||
         content_bytes + run.content_bytes > kRunLimits.target_content_bytes) {
-      slice = &plan.slices.emplace_back(wire::HistorySlice{.holds_blobs = holds_blobs});
+      slice = &plan.slices.emplace_back(wire::HistorySlice{.kind = kind});
       content_bytes = 0;
     }
     slice->key += key;
@@ -48,22 +50,33 @@ void add_slices(const storage::ObjectReader& reader, const storage::ObjectSet& o
 wire::HistoryPlan plan_history(const storage::ObjectReader& reader,
                                const storage::ObjectSet& objects) {
   wire::HistoryPlan plan{.algorithm = reader.get_algorithm()};
-  storage::ObjectSet small_blobs;
+  storage::ObjectSetBuilder commit_builder;
+  storage::ObjectSetBuilder small_blob_builder;
   storage::ObjectSet large_blobs;
   for (const storage::Ordinal ordinal : objects) {
     const storage::Entry& entry = reader.locate(ordinal).get_entry();
+    if (entry.type == git::ObjectType::commit) {
+      commit_builder.add(ordinal);
+    }
     if (entry.type != git::ObjectType::blob) {
       continue;
     }
     if (entry.content_size < wire::kLargeBlobBytes) {
-      small_blobs.add(ordinal);
+      small_blob_builder.add(ordinal);
     } else {
       large_blobs.add(ordinal);
       plan.large_blobs.push_back({.id = reader.get_id(ordinal), .size = entry.content_size});
     }
   }
-  add_slices(reader, objects - small_blobs - large_blobs, false, plan);
-  add_slices(reader, small_blobs, true, plan);
+  const storage::ObjectSet commits = commit_builder.finish();
+  const storage::ObjectSet small_blobs = small_blob_builder.finish();
+  storage::ObjectSet history = objects - small_blobs - large_blobs;
+  if (commits.cardinality() >= kMinSeparateCommitCount) {
+    add_slices(reader, commits, wire::SliceKind::commits, plan);
+    history -= commits;
+  }
+  add_slices(reader, history, wire::SliceKind::history, plan);
+  add_slices(reader, small_blobs, wire::SliceKind::blobs, plan);
   return plan;
 }
 

@@ -12,6 +12,7 @@
 #include "server/native/history_plan.h"
 #include "server/native/record_encoder.h"
 #include "server/native/ref_listing.h"
+#include "server/native/tree_deltas.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
 #include "util/text.h"
@@ -52,8 +53,9 @@ class NativeService {
       : services_(services),
         ref_listing_(
             std::chrono::duration_cast<std::chrono::seconds>(services.config.replica.retention)),
-        diffs_(services.config.storage.slice_cache_bytes / 4),
+        diffs_(services.config.storage.slice_cache_bytes / 8),
         records_(services.config.storage.slice_cache_bytes / 4 * 3, services.metrics),
+        tree_deltas_(services.config.storage.slice_cache_bytes / 8, diffs_),
         preparer_(services, diffs_, records_, services.config.storage.slice_cache_bytes / 2) {}
 
   void serve_refs(Repository& repository, net::Request& request, net::Response& response) {
@@ -100,9 +102,22 @@ class NativeService {
     }
     const auto ticket =
         services_.admission.admit(selection.haves.empty() ? CostClass::bulk : CostClass::small);
-    const storage::ObjectSet objects =
-        graph::select_objects(reader, repository.get_history(), selection);
-    response.send(wire::kContentType, plan_history(reader, objects).encode());
+    storage::ObjectSet objects = graph::select_objects(reader, repository.get_history(), selection);
+    std::vector<wire::HistorySlice> tree_deltas;
+    if (query.allows_tree_deltas && !selection.haves.empty()) {
+      tree_deltas = tree_deltas_.extract_slices(repository, reader, objects);
+    }
+    wire::HistoryPlan plan = plan_history(reader, objects);
+    std::ranges::move(tree_deltas, std::back_inserter(plan.slices));
+    response.send(wire::kContentType, plan.encode());
+  }
+
+  void serve_tree_deltas(Repository& repository, net::Request& request, net::Response& response) {
+    const auto key = TreeDeltaKey::decode(repository.get_algorithm(), read_slice_key(request));
+    const storage::ObjectReader reader =
+        open_tree_reader(repository, std::array{key.trees.base, key.trees.target});
+    const auto ticket = services_.admission.admit(CostClass::bulk);
+    response.send(wire::kContentType, *tree_deltas_.get_slice(repository.get_id(), reader, key));
   }
 
   void serve_history_slice(Repository& repository, net::Request& request, net::Response& response) {
@@ -170,6 +185,7 @@ class NativeService {
   RefListing ref_listing_;
   DiffCache diffs_;
   RecordCache records_;
+  TreeDeltaCache tree_deltas_;
   StormPreparer preparer_;
 };
 
@@ -192,6 +208,7 @@ void register_native_routes(Router& router, Services& services) {
   add("GET", wire::kNodesEndpoint, "", &NativeService::serve_nodes);
   add("POST", wire::kHistoryPlanEndpoint, "", &NativeService::serve_history_plan);
   add("GET", wire::kHistorySliceEndpoint, "/{key}", &NativeService::serve_history_slice);
+  add("GET", wire::kTreeDeltasEndpoint, "/{key}", &NativeService::serve_tree_deltas);
   add("POST", wire::kCheckoutPlanEndpoint, "", &NativeService::serve_checkout_plan);
   add("GET", wire::kCheckoutSliceEndpoint, "/{key}", &NativeService::serve_checkout_slice);
   add("POST", wire::kObjectsEndpoint, "", &NativeService::serve_objects);

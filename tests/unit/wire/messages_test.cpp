@@ -38,7 +38,7 @@ class MessagesTest : public testing::TestWithParam<git::HashAlgorithm> {
 
 TEST_P(MessagesTest, RequestsRoundTripAndRejectAnyOtherLength) {
   expect_exact_decoding(RefsRequest{{"refs/heads/", ""}, 7}, ErrorCode::invalid_input);
-  expect_exact_decoding(HistoryRequest{GetParam(), {make_id("a")}, {make_id("b")}, "tree:0"},
+  expect_exact_decoding(HistoryRequest{GetParam(), {make_id("a")}, {make_id("b")}, "tree:0", true},
                         ErrorCode::invalid_input);
   expect_exact_decoding(CheckoutRequest{make_id("a"), make_id("b"), {{"x/y"}}, false},
                         ErrorCode::invalid_input);
@@ -55,7 +55,8 @@ TEST_P(MessagesTest, ResponsesRoundTripAndDetectEveryFlippedBit) {
       .head_target = "refs/heads/main",
       .refs = {{"refs/heads/main", make_id("a")}, {"refs/tags/v", make_id("b"), make_id("a")}}});
   expect_checked_response(NodeList{{"http://a:1", "http://b:2"}});
-  expect_checked_response(HistoryPlan{GetParam(), {{"key", 5, 900, true}}, {{make_id("a"), 1}}});
+  expect_checked_response(
+      HistoryPlan{GetParam(), {{"key", 5, 900, SliceKind::blobs}}, {{make_id("a"), 1}}});
   expect_checked_response(
       CheckoutPlan{GetParam(), {{"key", 77, 5, 900}}, {{make_id("a"), 5 * kGibibyte}}});
 }

@@ -13,7 +13,7 @@ constexpr uint64_t kCostPerBlobBytes = 8 * kKibibyte;
 // Enough slices to keep every core of a client busy to the end, and few enough that requests cost
 // little. A slice ends once it reaches the target cost, so it is below twice the target.
 constexpr uint64_t kTargetSliceCount = 96;
-constexpr uint64_t kMinTargetCostBytes = 2 * kMebibyte;
+constexpr uint64_t kMinTargetCostBytes = 4 * kMebibyte;
 constexpr uint64_t kMaxTargetCostBytes = 16 * kMebibyte;
 
 uint64_t get_cost(uint64_t blob_count, uint64_t content_bytes) {

@@ -169,20 +169,22 @@ TEST_P(ObjectStoreTest, WritesTheSameCommitGraphAsStockGit) {
     commit.parents.assign(ids.rbegin(), ids.rbegin() + std::min(index, 1 + index % 4));
     content = git::build_commit(commit);
     ids.push_back(append_object(writer, ObjectType::commit, content));
-    graph.add_commit(ids.back(), content);
+    graph.add_commits({{{ids.back(), content}}});
   }
-  graph.add_commit(ids.back(), content);
+  graph.add_commits({{{ids.back(), content}}});
   writer.commit();
   const Path path = store.get_directory() / "info/commit-graph";
   git.run({"commit-graph", "write", "--stdin-commits"}, ids.back().to_hex());
   const Bytes expected = read_file(path);
   std::filesystem::remove(path);
-  ASSERT_TRUE(graph.write(store.get_directory()));
+  ASSERT_TRUE(graph.stage(store.get_directory()));
+  EXPECT_FALSE(exists(path));
+  graph.publish();
   EXPECT_TRUE(read_file(path) == expected);
 
   CommitGraphWriter incomplete(GetParam());
-  incomplete.add_commit(ids.back(), content);
-  EXPECT_FALSE(incomplete.write(store.get_directory()));
+  incomplete.add_commits({{{ids.back(), content}}});
+  EXPECT_FALSE(incomplete.stage(store.get_directory()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Algorithms, ObjectStoreTest,

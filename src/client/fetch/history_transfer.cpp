@@ -1,0 +1,203 @@
+#include "client/fetch/history_transfer.h"
+
+#include <algorithm>
+
+#include "client/fetch/workers.h"
+#include "client/large_files/download.h"
+
+namespace weir::client {
+namespace {
+
+constexpr size_t kLargeBlobThreadCount = 8;
+
+}  // namespace
+
+HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
+                                 const wire::HistoryRequest& request, const wire::HistoryPlan& plan,
+                                 const IncomingPacks& incoming, TransferProgress& progress)
+    : remote_(remote),
+      store_(store),
+      request_(request),
+      plan_(plan),
+      incoming_(incoming),
+      progress_(progress),
+      required_(RequiredTypes::for_request(request)),
+      references_(plan.slices.size()) {
+  if (request.haves.empty() && !plan.slices.empty() &&
+      !std::filesystem::exists(store.get_directory() / "info" / "commit-graph")) {
+    commit_graph_.emplace(store.get_algorithm());
+    commit_slice_kind_ = plan.slices.front().kind;
+    pending_commit_slice_count_ =
+        std::ranges::count(plan.slices, commit_slice_kind_, &wire::HistorySlice::kind);
+  }
+}
+
+HistoryFetchResult HistoryTransfer::run(size_t thread_count) {
+  open_packs();
+  // The bases of tree deltas must be readable, so the other packs are finished first.
+  const size_t first_tree_delta =
+      std::ranges::find(plan_.slices, wire::SliceKind::tree_deltas, &wire::HistorySlice::kind) -
+      plan_.slices.begin();
+  process_slices(0, first_tree_delta, thread_count);
+  process_slices(first_tree_delta, plan_.slices.size(), thread_count);
+  fetch_large_blobs();
+
+  std::vector<const Pack*> packs;
+  for (const IncomingPack& pack : packs_) {
+    packs.push_back(pack.store.get_packs().at(0));
+  }
+  check_complete(packs);
+  // Git takes a tip in a promisor pack as proof of its history, so tips become visible last.
+  std::ranges::stable_partition(packs, [&](const Pack* pack) {
+    return std::ranges::none_of(request_.wants, [&](const git::ObjectId& id) {
+      return pack->get_index().find_position(id).has_value();
+    });
+  });
+  incoming_.publish(packs);
+  if (is_commit_graph_staged_.valid() && is_commit_graph_staged_.get()) {
+    commit_graph_->publish();
+  }
+  return {.object_count = object_count_, .byte_count = byte_count_};
+}
+
+void HistoryTransfer::open_packs() {
+  std::vector<std::string> resumed_names;
+  for (const SliceGroup& group : group_slices(plan_.slices)) {
+    IncomingPack& pack = packs_.emplace_back(group, incoming_.get_objects_directory(group.name),
+                                             store_.get_algorithm());
+    // An interrupted publish() has moved the .promisor file first.
+    pack.is_resumed = std::ranges::any_of(pack.store.get_packs(), &Pack::is_promisor);
+    if (pack.is_resumed) {
+      resumed_names.push_back(group.name);
+    }
+    progress_.add_expected(TransferPhase::history, group.object_count);
+  }
+  incoming_.keep_only(resumed_names);
+  for (IncomingPack& pack : packs_) {
+    if (!pack.is_resumed) {
+      pack.writer = std::make_unique<PackWriter>(
+          pack.store, PackWriterOptions{.expected_entry_count = pack.slices.object_count});
+    }
+  }
+}
+
+// Slices are taken in order, so few packs are unfinished at any time.
+void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_count) {
+  run_on_workers<Bytes>(end - begin, thread_count, [&](size_t task, Bytes& buffer) {
+    const size_t index = begin + task;
+    IncomingPack& pack = *std::ranges::upper_bound(
+        packs_, index, {}, [](const IncomingPack& candidate) { return candidate.slices.end; });
+    if (pack.is_resumed) {
+      if (index == pack.slices.begin) {
+        reread_pack(pack);
+      }
+      return;
+    }
+    download_history_slice(remote_, plan_.slices[index], end - begin > 1, buffer,
+                           [&](ByteView data) { receive_slice(index, pack, data); });
+    if (--pack.pending_count == 0) {
+      pack.writer->commit();
+      pack.writer.reset();
+    }
+  });
+}
+
+void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView data) {
+  const wire::HistorySlice& slice = plan_.slices[index];
+  // A pack on disk must hold the bases of its deltas, so these trees are stored whole. Trees are
+  // mostly ids, and compressing them would save an eighth.
+  const bool is_encoded_again = slice.kind == wire::SliceKind::tree_deltas;
+  Summary summary(required_);
+  EntryRun& run = summary.run;
+  resolve_history_slice(
+      store_.get_algorithm(), slice, data,
+      [&](const git::ObjectId& id) { return read_base_tree(id); },
+      [&](const git::ResolvedObject& object) {
+        summarize(object, summary);
+        if (is_encoded_again) {
+          const uint64_t offset = run.data.size();
+          git::append_object_entry(run.data, object.type, object.content, git::kNoCompression);
+          run.finish_entry(object.id, offset);
+        } else {
+          run.entries.push_back({object.id, git::compute_entry_crc(object.entry), object.offset});
+        }
+      });
+  pack.writer->append_run(is_encoded_again ? run.data : data, run.entries);
+  record_summary(summary, index, 1, data.size());
+}
+
+// The references and commits of a resumed pack were not saved, so they are derived again.
+void HistoryTransfer::reread_pack(const IncomingPack& pack) {
+  const Pack& file = *pack.store.get_packs().front();
+  Summary summary(required_);
+  git::resolve_run(file.get_data().substr(git::kPackHeaderSize),
+                   {.algorithm = store_.get_algorithm()}, [&](const git::ResolvedObject& object) {
+                     if (!file.get_index().find_position(object.id)) {
+                       throw Error(ErrorCode::corruption, "{} is damaged",
+                                   file.get_path().string());
+                     }
+                     summarize(object, summary);
+                     summary.run.entries.push_back({.id = object.id});
+                   });
+  record_summary(summary, pack.slices.begin, pack.slices.end - pack.slices.begin, 0);
+}
+
+std::optional<git::Object> HistoryTransfer::read_base_tree(const git::ObjectId& id) const {
+  for (const IncomingPack& pack : packs_) {
+    if (plan_.slices[pack.slices.begin].kind == wire::SliceKind::history &&
+        pack.store.contains(id)) {
+      return pack.store.try_read(id);
+    }
+  }
+  return store_.try_read(id);
+}
+
+void HistoryTransfer::summarize(const git::ResolvedObject& object, Summary& summary) const {
+  summary.references.add_object(object);
+  if (commit_graph_ && object.type == git::ObjectType::commit) {
+    summary.commits.emplace_back(object.id, object.content);
+  }
+}
+
+void HistoryTransfer::record_summary(Summary& summary, size_t first_slice, size_t slice_count,
+                                     uint64_t byte_count) {
+  references_[first_slice] = summary.references.take_unresolved(summary.run.entries);
+  if (commit_graph_ && plan_.slices[first_slice].kind == commit_slice_kind_) {
+    commit_graph_->add_commits(summary.commits);
+    if ((pending_commit_slice_count_ -= slice_count) == 0) {
+      is_commit_graph_staged_ = std::async(
+          std::launch::async, [this] { return commit_graph_->stage(store_.get_directory()); });
+    }
+  }
+  object_count_ += summary.run.entries.size();
+  byte_count_ += byte_count;
+  progress_.add_received(TransferPhase::history, summary.run.entries.size(), byte_count);
+}
+
+// A blob refers to nothing, so it can be visible at once.
+void HistoryTransfer::fetch_large_blobs() {
+  LargeBlobDownloader downloader(remote_, &store_, progress_);
+  progress_.add_expected(TransferPhase::blobs, plan_.large_blobs.size());
+  run_on_threads(plan_.large_blobs.size(), kLargeBlobThreadCount, [&](size_t index) {
+    const wire::LargeBlob& blob = plan_.large_blobs[index];
+    if (!store_.contains(blob.id)) {
+      downloader.download({blob});
+      ++object_count_;
+    }
+    progress_.add_received(TransferPhase::blobs, 1, 0);
+  });
+}
+
+void HistoryTransfer::check_complete(const std::vector<const Pack*>& packs) {
+  Bytes& wants = references_.emplace_back();
+  for (const git::ObjectId& id : request_.wants) {
+    wants.append(id.get_bytes());
+  }
+  if (const std::optional<git::ObjectId> id = find_absent_reference(references_, packs, store_)) {
+    throw Error(ErrorCode::corruption, "the received history is incomplete: it lacks object {}",
+                *id);
+  }
+  references_ = {};
+}
+
+}  // namespace weir::client

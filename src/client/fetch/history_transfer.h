@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "client/fetch/entry_run.h"
+#include "client/fetch/history_fetch.h"
+#include "client/fetch/history_slices.h"
+#include "client/fetch/incoming_packs.h"
+#include "client/fetch/reference_check.h"
+#include "client/store/commit_graph_writer.h"
+#include "client/store/pack_writer.h"
+
+namespace weir::client {
+
+// Executes one history plan: each slice is downloaded, verified and appended to its pack by one
+// thread, and the packs are published once the history is proved complete.
+class HistoryTransfer {
+ public:
+  // The arguments must outlive the transfer.
+  HistoryTransfer(Remote& remote, ObjectStore& store, const wire::HistoryRequest& request,
+                  const wire::HistoryPlan& plan, const IncomingPacks& incoming,
+                  TransferProgress& progress);
+
+  // Call it once. Throws not_found if the cluster no longer has a slice, and corruption or
+  // invalid_input if the history is incomplete or a resumed pack is damaged.
+  HistoryFetchResult run(size_t thread_count);
+
+ private:
+  struct IncomingPack {
+    IncomingPack(const SliceGroup& slices, const Path& directory, git::HashAlgorithm algorithm)
+        : slices(slices), store(directory, algorithm), pending_count(slices.end - slices.begin) {}
+
+    const SliceGroup slices;
+    const ObjectStore store;
+    std::unique_ptr<PackWriter> writer;  // Null once the pack is finished.
+    bool is_resumed = false;             // An earlier fetch finished it.
+    std::atomic<size_t> pending_count;   // Of its slices.
+  };
+
+  // What is kept of the objects of a slice, or of a resumed pack.
+  struct Summary {
+    explicit Summary(RequiredTypes required) : references(required) {}
+
+    EntryRun run;  // Its data is empty unless the entries had to be encoded again.
+    ReferenceCollector references;
+    std::vector<std::pair<git::ObjectId, Bytes>> commits;
+  };
+
+  void open_packs();
+  void process_slices(size_t begin, size_t end, size_t thread_count);
+  void receive_slice(size_t index, IncomingPack& pack, ByteView data);
+  void reread_pack(const IncomingPack& pack);
+  std::optional<git::Object> read_base_tree(const git::ObjectId& id) const;
+  void summarize(const git::ResolvedObject& object, Summary& summary) const;
+  void record_summary(Summary& summary, size_t first_slice, size_t slice_count,
+                      uint64_t byte_count);
+  void fetch_large_blobs();
+  void check_complete(const std::vector<const Pack*>& packs);
+
+  Remote& remote_;
+  ObjectStore& store_;
+  const wire::HistoryRequest& request_;
+  const wire::HistoryPlan& plan_;
+  const IncomingPacks& incoming_;
+  TransferProgress& progress_;
+  const RequiredTypes required_;
+
+  std::deque<IncomingPack> packs_;
+  std::vector<Bytes> references_;  // By slice.
+  std::atomic<uint64_t> object_count_ = 0;
+  std::atomic<uint64_t> byte_count_ = 0;
+
+  // For a clone only. The graph is built as soon as the slices that hold commits are in.
+  std::optional<CommitGraphWriter> commit_graph_;
+  wire::SliceKind commit_slice_kind_ = wire::SliceKind::history;
+  std::atomic<size_t> pending_commit_slice_count_ = 0;
+  std::future<bool> is_commit_graph_staged_;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,59 @@
+// The trees of one large commit, as deltas against the trees of its first parent.
+//
+// A push is stored self-contained, so the thousands of trees that a large merge changes are stored
+// whole, and for an agent with a small profile they outweigh its files. The deltas depend only on
+// the commit, so the whole fleet shares them whatever its bases.
+
+#pragma once
+
+#include "server/native/checkout/tree_differ.h"
+#include "server/repository/repository.h"
+#include "wire/history.h"
+
+namespace weir::server {
+
+// The name of one slice of the deltas. It depends on no state of a node.
+struct TreeDeltaKey {
+  TreePair trees;
+  uint64_t slice_index = 0;
+
+  Bytes encode() const;
+  // Throws invalid_input.
+  static TreeDeltaKey decode(git::HashAlgorithm algorithm, ByteView key);
+};
+
+// Thread-safe. Concurrent misses share one computation.
+class TreeDeltaCache {
+ public:
+  // `diffs` must outlive the cache.
+  TreeDeltaCache(uint64_t capacity_bytes, DiffCache& diffs)
+      : diffs_(diffs), deltas_(capacity_bytes, 1) {}
+
+  // If the trees of one commit make up most of `objects`, removes them from `objects` and returns
+  // the slices that carry them. Otherwise it returns none.
+  std::vector<wire::HistorySlice> extract_slices(Repository& repository,
+                                                 const storage::ObjectReader& reader,
+                                                 storage::ObjectSet& objects);
+
+  // The trees of `key` must be present in `reader`. Throws invalid_input if there is no such slice.
+  std::shared_ptr<const Bytes> get_slice(replication::RepositoryId repository,
+                                         const storage::ObjectReader& reader,
+                                         const TreeDeltaKey& key);
+
+ private:
+  struct Deltas {
+    storage::ObjectSet trees;
+    std::vector<wire::HistorySlice> slices;
+    std::vector<Bytes> bodies;  // Parallel to `slices`.
+  };
+
+  std::shared_ptr<const Deltas> get_deltas(const DiffCache::Key& key,
+                                           const storage::ObjectReader& reader);
+  Deltas build_deltas(const DiffCache::Key& key, const storage::ObjectReader& reader) const;
+
+  DiffCache& diffs_;
+  LruCache<DiffCache::Key, Deltas> deltas_;
+  SingleFlight<DiffCache::Key, std::shared_ptr<const Deltas>> builds_;
+};
+
+}  // namespace weir::server
