@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <future>
@@ -24,15 +25,19 @@ class SingleFlight {
       lock.unlock();
       return result.get();
     }
-    std::packaged_task<Value()> task(std::ref(compute));
+    // The key is erased before the result is published. A caller that loops until its own condition
+    // holds would otherwise spin on the finished result while this thread waits for the mutex.
+    std::packaged_task<Value()> task([&] {
+      const absl::Cleanup erase_key = [&] {
+        const std::scoped_lock erase_lock(mutex_);
+        results_.erase(key);
+      };
+      return compute();
+    });
     const std::shared_future<Value> result = task.get_future().share();
     results_.emplace(key, result);
     lock.unlock();
-
     task();
-    lock.lock();
-    results_.erase(key);
-    lock.unlock();
     return result.get();
   }
 

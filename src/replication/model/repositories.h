@@ -10,6 +10,7 @@ inline constexpr size_t kMaxRepositoryNameLength = 200;
 
 // Changes whenever garbage collection may remove objects. See model/segments.h.
 using Epoch = uint64_t;
+inline constexpr Epoch kFirstEpoch = 1;
 
 struct Repository {
   RepositoryId id = 0;
@@ -18,7 +19,7 @@ struct Repository {
   std::string default_branch;  // A full ref name, which need not exist.
   // False until a push creates main or master, or an administrator names the default branch.
   bool is_default_branch_final = false;
-  Epoch epoch = 1;
+  Epoch epoch = kFirstEpoch;
   bool is_sweeping = false;               // Between BeginSweep and CommitSweep or AbortSweep.
   uint64_t refs_version = 0;              // Increases when a ref or the default branch changes.
   uint64_t last_segment_index = 0;        // The index of the newest segment ever committed.

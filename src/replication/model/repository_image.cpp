@@ -31,6 +31,11 @@ void check_restore_target(const Repository& target, const RepositoryImage& image
   if (target.last_segment_index != 0) {
     throw Error(ErrorCode::conflict, "repository {} is not empty", target.name);
   }
+  if (target.epoch != kFirstEpoch) {
+    throw Error(ErrorCode::conflict,
+                "garbage collection has run on repository {}; delete it and restore again",
+                target.name);
+  }
   if (target.hash_algorithm != image.record.hash_algorithm) {
     throw Error(ErrorCode::invalid_input, "repository {} has object format {}, and the backup {}",
                 target.name, git::to_string(target.hash_algorithm),
@@ -61,7 +66,6 @@ RepositoryImage make_repository_image(const State& state, RepositoryId repositor
 
 Empty RestoreRepository::apply(State& state) const {
   const Repository target = get_repository(state, repository_id);
-  target.check_epoch(epoch);
   check_restore_target(target, image);
 
   state.erase_prefix(make_repository_prefix(repository_id));
@@ -73,7 +77,7 @@ Empty RestoreRepository::apply(State& state) const {
   Repository restored = image.record;
   restored.id = target.id;
   restored.name = target.name;
-  restored.epoch = std::max(target.epoch, restored.epoch) + 1;
+  ++restored.epoch;
   restored.refs_version = std::max(target.refs_version, restored.refs_version) + 1;
   restored.removed_segment_count = target.removed_segment_count;
   restored.is_sweeping = false;

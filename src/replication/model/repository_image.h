@@ -31,19 +31,19 @@ RepositoryImage make_repository_image(const State& state, RepositoryId repositor
 // Fills an empty repository from an image, which may come from another cluster. The repository
 // keeps its id and name. The retention period of superseded values and pins starts again.
 //
-// The submitter has stored the image's segments on a majority of the voters, starting under
-// `epoch`. Throws conflict if the repository does not accept `epoch` or has ever had objects, and
-// invalid_input if its object format differs.
+// The submitter has stored the image's segments on a majority of the voters. They may be of any
+// epoch, so only in a repository's first epoch is it certain that no node has found them abandoned.
+// Throws conflict if the repository has left that epoch or has ever had objects, and invalid_input
+// if its object format differs.
 struct RestoreRepository {
   static constexpr std::string_view kName = "restore_repository";
 
   RepositoryId repository_id = 0;
-  Epoch epoch = 0;
   RepositoryImage image;
 
   Empty apply(State& state) const;
   static auto get_fields(auto& self) {
-    return std::tie(self.repository_id, self.epoch, self.image);
+    return std::tie(self.repository_id, self.image);
   }
 };
 

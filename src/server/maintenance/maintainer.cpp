@@ -85,6 +85,10 @@ void Maintainer::compact_repositories(Lane& lane) {
 }
 
 void Maintainer::collect_if_due(Repository& repository) {
+  // A repository that is being restored is empty, and a new epoch would fail the restore.
+  if (repository.get_objects().open_reader().get_ordinal_limit() == 0) {
+    return;
+  }
   const Deadline now = Clock::now();
   const Schedule first_schedule{now + collection_interval_, now};
   Schedule& schedule = schedules_.try_emplace(repository.get_id(), first_schedule).first->second;

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 // Lets a burst of pushes share one pass over the repositories.
 constexpr Milliseconds kCatalogPassInterval = 10ms;
-// A catalog that failed to load is tried again after this time, even if the log is idle.
+// A catalog that failed to load is tried again after this time, whether the log is busy or idle.
 constexpr Milliseconds kCatalogRetryInterval = 1s;
 // Each change of a catalog also wakes the task.
 constexpr Milliseconds kHistoryUpdateInterval = 10s;
@@ -79,6 +79,12 @@ void RepositoryRegistry::follow_catalogs(const std::stop_token& stop_token) {
 }
 
 bool RepositoryRegistry::apply_catalog(const RefSnapshot& refs) {
+  if (const auto retry = retry_deadlines_.find(refs.record.id); retry != retry_deadlines_.end()) {
+    if (Clock::now() < retry->second) {
+      return false;
+    }
+    retry_deadlines_.erase(retry);
+  }
   try {
     const RepositoryPointer repository = open_repository(refs.record);
     if (repository->has_catalog(refs.record)) {
@@ -88,6 +94,7 @@ bool RepositoryRegistry::apply_catalog(const RefSnapshot& refs) {
     return true;
   } catch (const Error& error) {
     spdlog::warn("the catalog of repository {} is not applied: {}", refs.record.name, error.what());
+    retry_deadlines_[refs.record.id] = get_deadline_after(kCatalogRetryInterval);
     return false;
   }
 }

@@ -48,6 +48,9 @@ class RepositoryRegistry {
   std::mutex mutex_;  // Guards `repositories_`.
   std::map<replication::RepositoryId, RepositoryPointer> repositories_;
 
+  // When to try again the catalogs that failed to load. Used by `catalog_task_` only.
+  std::map<replication::RepositoryId, Deadline> retry_deadlines_;
+
   PeriodicTask history_task_;
   PeriodicTask catalog_task_;
 };

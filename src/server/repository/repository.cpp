@@ -92,8 +92,14 @@ std::vector<storage::SegmentId> Repository::take_retired_segments() {
 }
 
 bool Repository::is_borrowing_segment(const storage::SegmentId& id) const {
+  // A segment goes from the catalog to the database to the retired ones. Reading them in that order
+  // cannot miss one that moves on meanwhile.
+  const bool is_in_catalog = find_segment(*replica_.get_state(), id_, id.get_bytes()).has_value();
   if (const storage::SegmentPointer segment = objects_.open_reader().find_segment(id)) {
     return segment->get_local_part() == storage::SegmentPart::tail;
+  }
+  if (is_in_catalog) {
+    return true;
   }
   const std::scoped_lock lock(mutex_);
   const auto retired = retired_tails_.find(id);

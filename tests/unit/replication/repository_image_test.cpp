@@ -37,7 +37,7 @@ class RepositoryImageTest : public testing::Test {
 };
 
 TEST_F(RepositoryImageTest, RestoresRefsCatalogAndRetainedValues) {
-  RestoreRepository{target.id, target.epoch, image}.apply(state);
+  RestoreRepository{target.id, image}.apply(state);
   EXPECT_EQ(get_repository(state, "copy").id, target.id);
   EXPECT_EQ(find_ref(state, target.id, "refs/tags/topic")->value, kSecond);
   EXPECT_EQ(list_segments(state, target.id).size(), 2);
@@ -45,20 +45,23 @@ TEST_F(RepositoryImageTest, RestoresRefsCatalogAndRetainedValues) {
 }
 
 TEST_F(RepositoryImageTest, UsesTheClockAndIdsOfTheNewCluster) {
-  RestoreRepository{target.id, target.epoch, image}.apply(state);
+  RestoreRepository{target.id, image}.apply(state);
   const RefChange restored = *find_latest_ref_change(state, target.id, "refs/tags/topic");
   EXPECT_EQ(restored.retention_clock_ms, get_retention_clock_ms(state));
   move_topic(state, target.id, kSecond, kFirst);
   EXPECT_GT(find_latest_ref_change(state, target.id, "refs/tags/topic")->id, restored.id);
 }
 
-TEST_F(RepositoryImageTest, RefusesAStaleEpochAndARepositoryWithObjects) {
-  const auto restore_in = [&](Epoch epoch) {
-    RestoreRepository{target.id, epoch, image}.apply(state);
-  };
-  EXPECT_THAT([&] { restore_in(target.epoch + 1); }, ThrowsError(ErrorCode::conflict, "epoch"));
+TEST_F(RepositoryImageTest, RefusesARepositoryWithObjects) {
   move_topic(state, target.id, {}, kFirst);
-  EXPECT_THAT([&] { restore_in(target.epoch); }, ThrowsError(ErrorCode::conflict, "not empty"));
+  const RestoreRepository command{target.id, image};
+  EXPECT_THAT([&] { command.apply(state); }, ThrowsError(ErrorCode::conflict, "not empty"));
+}
+
+TEST_F(RepositoryImageTest, RefusesARepositoryInWhichTheSegmentsWouldBeAbandoned) {
+  AbortSweep{target.id, BeginSweep{target.id, target.epoch}.apply(state)}.apply(state);
+  const RestoreRepository command{target.id, image};
+  EXPECT_THAT([&] { command.apply(state); }, ThrowsError(ErrorCode::conflict, "restore again"));
 }
 
 }  // namespace

@@ -73,13 +73,12 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
   console.print_result({{"snapshots", snapshots}}, format_table(rows));
 }
 
-// Returns the epoch of the empty repository `name`. One that exists is used only if it is empty,
-// which lets an interrupted restore run again.
-uint64_t prepare_repository(AdminClient& client, const std::string& name,
-                            const nlohmann::json& object_format) {
+// A repository that exists is used if it is empty, which lets an interrupted restore run again.
+void prepare_repository(AdminClient& client, const std::string& name,
+                        const nlohmann::json& object_format) {
   try {
-    return client.call("POST", "repositories", {{"name", name}, {"object_format", object_format}})
-        .at("epoch");
+    client.call("POST", "repositories", {{"name", name}, {"object_format", object_format}});
+    return;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::conflict) {
       throw;
@@ -91,7 +90,6 @@ uint64_t prepare_repository(AdminClient& client, const std::string& name,
                 "repository {} exists and is not empty; choose others with --repo, or use --as",
                 quote_text(name));
   }
-  return existing.at("epoch");
 }
 
 void upload_file(AdminClient& client, const Path& path, const std::string& target) {
@@ -106,7 +104,7 @@ void upload_file(AdminClient& client, const Path& path, const std::string& targe
 }
 
 void restore_repository(AdminClient& client, const BackupDirectory& directory,
-                        const nlohmann::json& repository, const std::string& name, uint64_t epoch) {
+                        const nlohmann::json& repository, const std::string& name) {
   const std::string prefix = "restores/" + net::encode_url_component(name);
   const nlohmann::json& segments = repository.at("segments");
   run_on_threads(segments.size(), kMaxParallelUploads, [&](size_t index) {
@@ -116,7 +114,7 @@ void restore_repository(AdminClient& client, const BackupDirectory& directory,
                             std::filesystem::file_size(path)));
   });
   upload_file(client, directory.get_file_path(repository.at("state")),
-              fmt::format("{}/state?epoch={}", prefix, epoch));
+              prefix + "/state");
 }
 
 // Returns the repositories to restore, after checking that their files are present.
@@ -147,8 +145,8 @@ void restore_backup(AdminClient& client, Console& console, const BackupOptions& 
   for (const nlohmann::json& repository : select_repositories(directory, snapshot, options)) {
     const std::string name =
         options.new_name.empty() ? repository.at("name").get<std::string>() : options.new_name;
-    const uint64_t epoch = prepare_repository(client, name, repository.at("object_format"));
-    restore_repository(client, directory, repository, name, epoch);
+    prepare_repository(client, name, repository.at("object_format"));
+    restore_repository(client, directory, repository, name);
     names.push_back(name);
   }
   console.print_result(
