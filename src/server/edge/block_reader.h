@@ -17,16 +17,17 @@ class BlockReader final : public storage::RemoteRangeReader {
                   absl::FunctionRef<bool()> is_intact) override;
 
  private:
-  // The part of a range that lies in one block.
+  // The part of a range that lies in one block. `buffer` is empty for a block that is read ahead.
   struct Piece {
-    std::string block_target;
+    uint64_t block_index = 0;
     uint64_t offset_in_block = 0;
     MutableByteView buffer;
   };
 
-  std::vector<Piece> split_range(const storage::SegmentId& id, uint64_t offset,
-                                 MutableByteView buffer) const;
-  void read_pieces(const std::vector<Piece>& pieces);
+  static std::vector<Piece> split_range(uint64_t offset, MutableByteView buffer);
+  std::string make_block_target(const storage::SegmentId& id, uint64_t block_index) const;
+  void add_read_ahead(const storage::SegmentId& id, std::vector<Piece>& misses) const;
+  void fill_piece(const storage::SegmentId& id, const Piece& piece);
 
   EdgeCache& cache_;
   VoterRangeReader voters_;

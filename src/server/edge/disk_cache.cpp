@@ -52,6 +52,12 @@ DiskCache::DiskCache(Path directory, uint64_t capacity_bytes)
   }
 }
 
+bool DiskCache::contains(ByteView key) const {
+  const std::string file_name = get_file_name(key);
+  const std::scoped_lock lock(mutex_);
+  return positions_.contains(file_name);
+}
+
 std::optional<Bytes> DiskCache::find(ByteView key) {
   const std::string file_name = get_file_name(key);
   if (!touch_entry(file_name)) {

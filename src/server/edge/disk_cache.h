@@ -18,6 +18,7 @@ class DiskCache {
   // Creates `directory`, or adopts the files in it.
   DiskCache(Path directory, uint64_t capacity_bytes);
 
+  bool contains(ByteView key) const;
   // Verifies the checksum.
   std::optional<Bytes> find(ByteView key);
   // Fills `buffer` from `offset` of the value, unverified. Returns false on a miss.

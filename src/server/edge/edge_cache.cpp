@@ -34,7 +34,10 @@ EdgeCache::ValuePointer EdgeCache::get_value(const std::string& target) {
       hit_count_.Increment();
     } else {
       value = fetch_value(target);
-      files_.insert(target, *value);
+      // A block past the end of its segment is empty, and not worth a file.
+      if (!value->empty()) {
+        files_.insert(target, *value);
+      }
     }
     return std::make_shared<const Bytes>(std::move(*value));
   });

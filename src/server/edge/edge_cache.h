@@ -27,6 +27,8 @@ class EdgeCache {
   // Fills `buffer` from `offset` of the cached body, unverified. Returns false on a miss.
   bool read_cached_range(const std::string& target, uint64_t offset, MutableByteView buffer);
 
+  bool is_cached(const std::string& target) const { return files_.contains(target); }
+
   // Drops a body that proved to be damaged.
   void erase_value(const std::string& target) { files_.erase(target); }
 

@@ -61,11 +61,10 @@ void send_range(Services& /*services*/, Repository& repository, net::Request& re
                 net::Response& response) {
   const storage::SegmentPointer segment = get_local_segment(repository, get_segment_id(request));
   const uint64_t size = segment->get_info().size;
-  const uint64_t offset = request.get_unsigned_parameter("offset");
+  const uint64_t offset = std::min(request.get_unsigned_parameter("offset"), size);
   const uint64_t length = request.get_unsigned_parameter("length");
-  if (offset > size || length > kMaxRangeBytes) {
-    throw Error(ErrorCode::invalid_input, "offset {} is past {} or length {} is past {}", offset,
-                size, length, kMaxRangeBytes);
+  if (length > kMaxRangeBytes) {
+    throw Error(ErrorCode::limit_exceeded, "length {} is past {}", length, kMaxRangeBytes);
   }
   Bytes buffer(std::min(length, size - offset), '\0');
   segment->read_local_range(offset, buffer);
