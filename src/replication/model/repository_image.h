@@ -42,9 +42,7 @@ struct RestoreRepository {
   RepositoryImage image;
 
   Empty apply(State& state) const;
-  static auto get_fields(auto& self) {
-    return std::tie(self.repository_id, self.image);
-  }
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.image); }
 };
 
 }  // namespace weir::replication

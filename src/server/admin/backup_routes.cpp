@@ -136,9 +136,8 @@ void restore_state(Services& services, net::Request& request, net::Response& res
       services.repositories.get_repository(request.get_parameter("name"));
   const Bytes body = request.read_body(replication::kMaxCommandBytes);
   const replication::RestoreRepository command{
-      repository->get_id(), 
-      replication::deserialize<replication::RepositoryImage>(
-          replication::unwrap_envelope(body, "repository state"))};
+      repository->get_id(), replication::deserialize<replication::RepositoryImage>(
+                                replication::unwrap_envelope(body, "repository state"))};
   // A catalog that named a segment which no node has would make the repository unreadable.
   storage::SegmentStore& store = repository->get_segment_store();
   for (const replication::Segment& listed : command.image.list_segments()) {

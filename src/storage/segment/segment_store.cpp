@@ -10,6 +10,7 @@ namespace weir::storage {
 namespace {
 
 constexpr std::string_view kStagedPrefix = "staged-";
+constexpr size_t kSegmentsPerThread = 8;
 constexpr size_t kMinPruneThreshold = 1024;
 
 void check_entries(const File& file, const EntryTable& table, SegmentPart part) {
@@ -105,7 +106,9 @@ SegmentPointer SegmentStore::find_segment(const SegmentId& id) {
 
 std::vector<SegmentPointer> SegmentStore::find_segments(std::span<const SegmentId> ids) {
   std::vector<SegmentPointer> segments(ids.size());
-  run_on_threads(ids.size(), get_core_count(), [&](size_t index) {
+  // Starting a thread costs more than opening a few small segments.
+  const size_t thread_count = std::min(get_core_count(), 1 + (ids.size() / kSegmentsPerThread));
+  run_on_threads(ids.size(), thread_count, [&](size_t index) {
     try {
       segments[index] = find_segment(ids[index]);
     } catch (const Error& error) {

@@ -49,7 +49,8 @@ PortRange reserve_ports(const Path& directory, const DevClusterOptions& options)
   if (!std::filesystem::exists(first_path)) {
     return options.base_port ? PortRange::reserve_at(*options.base_port) : PortRange::reserve_any();
   }
-  const uint16_t base_port = net::Url::parse(server::load_node_config(first_path).replica.self.url).address.port;
+  const uint16_t base_port =
+      net::Url::parse(server::load_node_config(first_path).replica.self.url).address.port;
   if (options.base_port.value_or(base_port) != base_port) {
     throw Error(ErrorCode::invalid_input, "--base-port is {}, but the cluster in {} uses {}",
                 *options.base_port, directory.string(), base_port);

@@ -113,8 +113,7 @@ void restore_repository(AdminClient& client, const BackupDirectory& directory,
                 fmt::format("{}/segments/{}?size={}", prefix, path.stem().string(),
                             std::filesystem::file_size(path)));
   });
-  upload_file(client, directory.get_file_path(repository.at("state")),
-              prefix + "/state");
+  upload_file(client, directory.get_file_path(repository.at("state")), prefix + "/state");
 }
 
 // Returns the repositories to restore, after checking that their files are present.
