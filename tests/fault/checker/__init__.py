@@ -1,0 +1,1 @@
+"""Checks a record against the guarantees. It needs no cluster."""

@@ -1,0 +1,68 @@
+"""Runs every check and summarizes the record."""
+
+import collections
+from typing import Any
+
+from fault.checker.locks import check_locks
+from fault.checker.ref_history import RefHistory
+from fault.checker.refs import check_atomicity, check_quorum, check_real_time_order
+from fault.checker.responses import check_outcomes, check_retention
+from fault.checker.timing import measure_max_visibility_seconds
+from fault.checker.violation import Violation
+from fault.record import Kind, Record
+
+_MAX_EXAMPLES_PER_GUARANTEE = 8
+
+
+def find_violations(record: Record) -> list[Violation]:
+    history = RefHistory(record)
+    return [
+        *history.violations,
+        *check_real_time_order(record, history),
+        *check_quorum(record),
+        *check_atomicity(record, history),
+        *check_retention(record, history),
+        *check_outcomes(record),
+        *check_locks(record),
+    ]
+
+
+def make_report(record: Record) -> dict[str, Any]:
+    """Returns counts of operations, faults and violations, and the first violations in full."""
+    outcome_counts: dict[str, collections.Counter[str]] = collections.defaultdict(
+        collections.Counter
+    )
+    for event in record.events:
+        if event.tool:
+            outcome_counts[f"{event.tool} {event.kind}"][event.outcome] += 1
+    violation_counts: collections.Counter[str] = collections.Counter()
+    examples = []
+    for violation in find_violations(record):
+        violation_counts[violation.guarantee] += 1
+        if violation_counts[violation.guarantee] <= _MAX_EXAMPLES_PER_GUARANTEE:
+            examples.append(violation.describe())
+    return {
+        "duration_seconds": round(max((event.end for event in record.events), default=0)),
+        "operations": dict(sorted(outcome_counts.items())),
+        "faults": collections.Counter(fault.action for fault in record.select(Kind.FAULT)),
+        "max_visibility_seconds": measure_max_visibility_seconds(record, RefHistory(record)),
+        "violations": violation_counts,
+        "examples": examples,
+    }
+
+
+def format_report(report: dict[str, Any]) -> str:
+    def format_counts(counts: dict[str, int]) -> str:
+        return ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) or "none"
+
+    visibility_seconds = report["max_visibility_seconds"]
+    visibility = "not measured" if visibility_seconds is None else f"{visibility_seconds:.2f} s"
+    lines = [
+        *report["examples"],
+        f"Duration: {report['duration_seconds']} s",
+        *(f"{name}: {format_counts(counts)}" for name, counts in report["operations"].items()),
+        f"Faults: {format_counts(report['faults'])}",
+        f"Longest push-to-visible time on a healthy node: {visibility}",
+        f"Violations: {format_counts(report['violations'])}",
+    ]
+    return "\n".join(lines)

@@ -1,0 +1,42 @@
+"""Checks each operation's outcome against the retention period and the faults in force."""
+
+from typing import Iterator
+
+from fault.checker.ref_history import RefHistory
+from fault.checker.violation import Guarantee, Violation
+from fault.record import Event, Kind, Outcome, Record
+
+
+def is_affected_by_fault(event: Event, faults: list[Event]) -> bool:
+    """Returns whether, during `event`, its node had a fault or the cluster had no quorum."""
+    overlapping = (f for f in faults if f.start <= event.end and event.start <= f.end)
+    return any(fault.is_outage or event.node in fault.nodes for fault in overlapping)
+
+
+def check_retention(record: Record, history: RefHistory) -> Iterator[Violation]:
+    """Every requested object is reachable from a served value, so it exists or has expired."""
+    for event in record.events:
+        if event.outcome == Outcome.NOT_FOUND:
+            yield Violation(Guarantee.FETCHABLE, "a served object is reported as unknown", [event])
+        elif event.outcome == Outcome.EXPIRED:
+            # An operation with no root reads a ref itself, after its start.
+            served = history.get_last_current_time(event.root_id) if event.root_id else event.start
+            if event.end - served < record.retention_seconds:
+                message = f"an object expired {event.end - served:.1f} s after its ref was served"
+                yield Violation(Guarantee.FETCHABLE, message, [event])
+
+
+def check_outcomes(record: Record) -> Iterator[Violation]:
+    faults = record.select(Kind.FAULT)
+    for event in record.events:
+        if event.outcome == Outcome.OK:
+            continue
+        if event.kind in (Kind.ASSERTION, Kind.FAULT):
+            yield Violation(Guarantee.RECOVERY, f"{event.action} did not complete", [event])
+        elif event.outcome == Outcome.CORRUPT or event.kind == Kind.VERIFY:
+            yield Violation(Guarantee.VERIFIED, "content is wrong or missing", [event])
+        elif event.outcome == Outcome.TRUNCATED and not is_affected_by_fault(event, faults):
+            yield Violation(Guarantee.NEVER_TRUNCATED, "a healthy node cut a response", [event])
+        elif event.outcome == Outcome.FAILED and event.tool == "weir":
+            if not is_affected_by_fault(event, faults):
+                yield Violation(Guarantee.FAILOVER, f"weir {event.action} failed", [event])

@@ -1,0 +1,48 @@
+"""Measures delays. They depend on the machine's load, so they are reported and not asserted."""
+
+import bisect
+import collections
+import itertools
+from typing import Optional
+
+from fault.checker.ref_history import RefHistory
+from fault.checker.responses import is_affected_by_fault
+from fault.record import Event, Kind, Outcome, Record
+
+
+def measure_max_visibility_seconds(record: Record, history: RefHistory) -> Optional[float]:
+    """Returns the longest time from a push's acknowledgement until a healthy node has served it.
+
+    It is an upper bound: it includes the pause between two polls.
+    """
+    faults = record.select(Kind.FAULT)
+    polls_by_node = collections.defaultdict(list)
+    for read in record.select(Kind.READ):
+        if read.outcome == Outcome.OK and read.client.startswith("poller"):
+            polls_by_node[read.node].append(read)
+    delays = []
+    for node, polls in polls_by_node.items():
+        for ref in polls[0].refs:
+            observed = (history.get_position(ref, poll.refs[ref]) or 0 for poll in polls)
+            positions = list(itertools.accumulate(observed, max))
+            for position, (_, push) in enumerate(history.chains[ref], 1):
+                index = bisect.bisect_left(positions, position)
+                if push.outcome == Outcome.OK and 0 < index < len(polls):
+                    delays.append(Event(Kind.READ, push.end, polls[index].end, node=node))
+    delays.sort(key=lambda delay: delay.start - delay.end)
+    return next((d.end - d.start for d in delays if not is_affected_by_fault(d, faults)), None)
+
+
+def measure_max_gap_seconds(record: Record, kind: Kind, fault: Event) -> float:
+    """Returns the longest time during `fault` in which a healthy node completed no `kind`.
+
+    A rejected compare-and-swap counts as no progress.
+    """
+    times_by_node: dict[str, list[float]] = collections.defaultdict(list)
+    for event in record.select(kind):
+        if event.node and event.node not in fault.nodes:
+            times = times_by_node[event.node]
+            if event.outcome == Outcome.OK and fault.start < event.end < fault.end:
+                times.append(event.end)
+    bounds = ([fault.start, *sorted(times), fault.end] for times in times_by_node.values())
+    return max(end - start for times in bounds for start, end in itertools.pairwise(times))

@@ -1,0 +1,28 @@
+"""The result of a check."""
+
+from dataclasses import dataclass
+from enum import StrEnum, auto
+
+from fault.record import Event
+
+
+class Guarantee(StrEnum):
+    SAVED = auto()
+    NEVER_BACKWARDS = auto()
+    FETCHABLE = auto()
+    VERIFIED = auto()
+    NEVER_TRUNCATED = auto()
+    EXCLUSIVE_LOCKS = auto()
+    FAILOVER = auto()  # No `weir` command fails while a majority of the voters works.
+    RECOVERY = auto()  # The cluster recovers unattended, and the run completes.
+
+
+@dataclass
+class Violation:
+    guarantee: Guarantee
+    message: str
+    events: list[Event]
+
+    def describe(self) -> str:
+        lines = [f"{self.guarantee}: {self.message}", *(event.describe() for event in self.events)]
+        return "\n    ".join(lines)

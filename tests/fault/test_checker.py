@@ -1,0 +1,181 @@
+"""The checker against hand-made records: it must report each violation, and nothing else."""
+
+import pytest
+
+from fault.checker.ref_history import RefHistory
+from fault.checker.report import find_violations
+from fault.checker.timing import measure_max_gap_seconds, measure_max_visibility_seconds
+from fault.checker.violation import Guarantee
+from fault.record import Event, Kind, Outcome, Record, Recorder, Update, load_record
+from support.packs import ZERO_ID
+
+RETENTION_SECONDS = 30
+FAILED, REJECTED, EXPIRED = Outcome.FAILED, Outcome.REJECTED, Outcome.EXPIRED
+
+
+def make_push(
+    start: float, end: float, old: str, new: str, outcome: Outcome = Outcome.OK, refs: str = "x"
+) -> Event:
+    return Event(Kind.PUSH, start, end, outcome, updates=[Update(ref, old, new) for ref in refs])
+
+
+def make_read(start: float, end: float, **refs: str) -> Event:
+    return Event(Kind.READ, start, end, refs=refs)
+
+
+def make_fetch(end: float, outcome: Outcome, tool: str = "light", node: str = "n1") -> Event:
+    return Event(Kind.FETCH, end - 1, end, outcome, tool=tool, node=node, root_id="a")
+
+
+def make_lock_event(kind: Kind, start: float, client: str, outcome: Outcome = Outcome.OK) -> Event:
+    return Event(kind, start, start + 1, outcome, client, path="art")
+
+
+def make_record(events: list[Event]) -> Record:
+    """Refs x and y have the value "a" from time 1 on."""
+    return Record(RETENTION_SECONDS, [make_push(0, 1, ZERO_ID, "a", refs="xy"), *events])
+
+
+NODE_FAULT = Event(Kind.FAULT, 5, 20, nodes=["n1"])
+OUTAGE = Event(Kind.FAULT, 5, 20, is_outage=True)
+
+VALID_RECORDS = {
+    "reads during a push see either value": [
+        make_push(2, 9, "a", "b"),
+        make_read(3, 7, x="b"),
+        make_read(4, 8, x="a"),
+    ],
+    "a push with no answer takes effect late": [
+        make_push(2, 3, "a", "b", FAILED),
+        make_read(4, 5, x="a"),
+        make_read(6, 7, x="b"),
+    ],
+    "a push with no answer loses": [make_push(2, 3, "a", "b", FAILED), make_push(4, 5, "a", "c")],
+    "a ref is absent before and after its life": [
+        make_read(2, 3, z=ZERO_ID),
+        make_push(4, 5, ZERO_ID, "b", refs="z"),
+        make_push(6, 7, "b", ZERO_ID, FAILED, refs="z"),
+        make_read(8, 9, z=ZERO_ID),
+    ],
+    "an object expires after the retention period": [
+        make_push(10, 11, "a", "b", refs="xy"),
+        make_fetch(41, EXPIRED),
+    ],
+    "a faulty node cuts a response": [NODE_FAULT, make_fetch(10, Outcome.TRUNCATED)],
+    "weir fails in an outage": [OUTAGE, make_fetch(10, FAILED, "weir", node="")],
+    "stock Git is refused": [make_fetch(10, FAILED, "git")],
+    "a lock is handed over during its release": [
+        make_lock_event(Kind.LOCK, 2, "ada"),
+        make_lock_event(Kind.LOCK, 4, "bob", REJECTED),
+        make_lock_event(Kind.PUSH, 4, "ada"),
+        make_lock_event(Kind.UNLOCK, 6, "ada", FAILED),
+        make_lock_event(Kind.LOCK, 5.5, "bob"),
+    ],
+}
+
+INVALID_RECORDS = {
+    Guarantee.SAVED: {
+        "two swaps of one value": [make_push(2, 3, "a", "b"), make_push(4, 5, "a", "c")],
+        "a fork that only a later push reveals": [
+            make_push(2, 3, "a", "b"),
+            make_push(2, 3, "a", "c", FAILED),
+            make_push(4, 5, "c", "d"),
+        ],
+        "a rejected push is visible": [make_push(2, 3, "a", "b", REJECTED), make_read(4, 5, x="b")],
+        "a value that nobody pushed": [make_read(2, 3, x="b")],
+        "half of an atomic push takes effect": [
+            make_push(2, 3, "a", "b", FAILED, refs="xy"),
+            make_read(4, 5, x="b"),
+        ],
+        "a read sees half of an atomic push": [
+            make_push(2, 9, "a", "b", refs="xy"),
+            make_read(4, 5, x="b", y="a"),
+        ],
+        "the audit lacks an acknowledged push": [
+            make_push(2, 3, "a", "b"),
+            Event(Kind.READ, 8, 9, client="audit", refs={"x": "a"}),
+        ],
+        "a push is acknowledged without a quorum": [
+            Event(Kind.NO_QUORUM, 2, 9),
+            make_push(3, 4, "a", "b"),
+        ],
+    },
+    Guarantee.NEVER_BACKWARDS: {
+        "a read misses an acknowledged push": [make_push(2, 3, "a", "b"), make_read(4, 5, x="a")],
+        "a read is behind an earlier read": [
+            make_push(2, 3, "a", "b", FAILED),
+            make_read(4, 5, x="b"),
+            make_read(6, 7, x="a"),
+        ],
+        "a ref vanishes": [make_read(2, 3, x=ZERO_ID)],
+        "a deleted ref returns": [
+            make_push(2, 3, "a", ZERO_ID, FAILED),
+            make_read(4, 5, x=ZERO_ID),
+            make_read(6, 7, x="a"),
+        ],
+        "a ref is read without a quorum": [Event(Kind.NO_QUORUM, 2, 9), make_read(3, 4, x="a")],
+    },
+    Guarantee.FETCHABLE: {
+        "early expiry": [make_push(10, 11, "a", "b", refs="xy"), make_fetch(39, EXPIRED)],
+        "expiry of a current value": [make_fetch(50, EXPIRED), make_read(60, 61, x="a")],
+        "an unknown object, even in an outage": [OUTAGE, make_fetch(10, Outcome.NOT_FOUND)],
+    },
+    Guarantee.VERIFIED: {
+        "wrong bytes, even in an outage": [OUTAGE, make_fetch(10, Outcome.CORRUPT)]
+    },
+    Guarantee.NEVER_TRUNCATED: {
+        "by a healthy node": [NODE_FAULT, make_fetch(10, Outcome.TRUNCATED, node="n2")],
+        "after the fault": [NODE_FAULT, make_fetch(30, Outcome.TRUNCATED)],
+    },
+    Guarantee.FAILOVER: {"with one node down": [NODE_FAULT, make_fetch(10, FAILED, "weir", "")]},
+    Guarantee.RECOVERY: {"a fault never ends": [Event(Kind.FAULT, 2, 9, FAILED)]},
+    Guarantee.EXCLUSIVE_LOCKS: {
+        "two owners": [
+            make_lock_event(Kind.LOCK, 2, "ada"),
+            make_lock_event(Kind.LOCK, 2.5, "bob"),
+        ],
+        "an edit by another client": [
+            make_lock_event(Kind.LOCK, 2, "ada"),
+            make_lock_event(Kind.PUSH, 4, "bob"),
+            make_lock_event(Kind.UNLOCK, 6, "ada"),
+        ],
+    },
+}
+
+
+@pytest.mark.parametrize("name", VALID_RECORDS)
+def test_valid_record_has_no_violation(name: str) -> None:
+    assert find_violations(make_record(VALID_RECORDS[name])) == []
+
+
+@pytest.mark.parametrize(
+    "guarantee, name", [(key, name) for key, cases in INVALID_RECORDS.items() for name in cases]
+)
+def test_violation_is_reported(guarantee: Guarantee, name: str) -> None:
+    violations = find_violations(make_record(INVALID_RECORDS[guarantee][name]))
+    assert {violation.guarantee for violation in violations} == {guarantee}
+
+
+def test_visibility_ignores_a_node_with_a_fault() -> None:
+    def make_poll(end: float, node: str, value: str) -> Event:
+        return Event(Kind.READ, end - 1, end, client="poller", node=node, refs={"x": value})
+
+    polls = [make_poll(3, "n1", "a"), make_poll(19, "n1", "b")]
+    polls += [make_poll(3, "n2", "a"), make_poll(9, "n2", "b")]
+    record = make_record([NODE_FAULT, make_push(6, 7, "a", "b"), *polls])
+    assert measure_max_visibility_seconds(record, RefHistory(record)) == 2
+
+
+def test_gap_is_the_longest_on_any_healthy_node() -> None:
+    reads = [Event(Kind.READ, end - 1, end, node="n2") for end in (6, 13, 18)]
+    record = make_record([*reads, Event(Kind.READ, 1, 2, node="n1")])
+    assert measure_max_gap_seconds(record, Kind.READ, NODE_FAULT) == 7
+
+
+def test_record_survives_a_round_trip(tmp_path_factory: pytest.TempPathFactory) -> None:
+    path = tmp_path_factory.mktemp("record") / "record.jsonl"
+    record = make_record([OUTAGE, make_read(2, 3, x="a"), make_fetch(4, EXPIRED)])
+    recorder = Recorder(path, RETENTION_SECONDS)
+    for event in record.events:
+        recorder.append(event)
+    assert load_record(path) == record

@@ -1,0 +1,106 @@
+"""A client that runs stock Git, against a randomly chosen node each time."""
+
+import re
+from typing import Callable
+
+from fault.record import Event, Kind, Outcome, Update
+from fault.workload.connection import RequestError, classify_fetch_error
+from fault.workload.context import SHARED_REFS
+from fault.workload.process_client import ProcessClient, get_branch_name
+from support.packs import ZERO_ID
+
+_CORRUPTION = re.compile("did not send all|inflate|corrupt|fsck error|unresolved delta|collision")
+_TRUNCATION = re.compile("early EOF")
+_CLIENT_TIMEOUT = re.compile("Operation too slow")
+
+
+class GitClient(ProcessClient):
+    tool = "git"
+
+    def get_operation_weights(self) -> dict[Callable[[], object], float]:
+        return {
+            self.list_refs: 3,
+            self.fetch_served_value: 3,
+            self.push_change: 3,
+            self.clone_partially: 1,
+        }
+
+    def run_git(self, *arguments: str) -> str:
+        self.directory.mkdir(exist_ok=True)
+        result = self.run_process(["git", *arguments])
+        if result.returncode == 0:
+            return result.stdout.decode()
+        message = (result.stdout + result.stderr).decode(errors="replace")
+        outcome = classify_fetch_error(message)
+        if re.search(r"\[(remote )?rejected\]", message) and "may or may not" not in message:
+            outcome = Outcome.REJECTED
+        elif _CORRUPTION.search(message):
+            outcome = Outcome.CORRUPT
+        elif _TRUNCATION.search(message) and not _CLIENT_TIMEOUT.search(message):
+            outcome = Outcome.TRUNCATED if "retry" not in message else outcome
+        raise RequestError(outcome, message)
+
+    def list_refs(self) -> None:
+        version = self.random.choice([0, 2])
+        with self.record(Kind.READ, action="ls-remote", node=self.choose_node()) as event:
+            url = self.context.get_repository_url(event.node)
+            output = self.run_git("-c", f"protocol.version={version}", "ls-remote", url)
+            listed = {line.split()[1]: line.split()[0] for line in output.splitlines()}
+            event.refs = {ref: listed.get(ref, ZERO_ID) for ref in SHARED_REFS}
+
+    def fetch_served_value(self) -> None:
+        commit_id = self.context.choose_served_value(self.random)
+        node = self.choose_node()
+        self._initialize_repository()
+        with self.record(Kind.FETCH, action="fetch", node=node, root_id=commit_id):
+            self.run_git("fetch", self.context.get_repository_url(node), f"+{commit_id}:refs/last")
+
+    def push_change(self) -> None:
+        ref = self.random.choice(SHARED_REFS)
+        self._initialize_repository()
+        with self.record(Kind.READ, action="fetch", node=self.choose_node()) as event:
+            self.run_git("fetch", self.context.get_repository_url(event.node), f"+{ref}:refs/last")
+            event.refs = {ref: self.run_local_git("rev-parse", "refs/last")}
+        if event.outcome != Outcome.OK:
+            return
+        self.run_local_git("checkout", "--quiet", "--force", "--detach", "refs/last")
+        update = Update(ref, event.refs[ref], self.commit_change())
+        with self.record(Kind.PUSH, node=self.choose_node(), updates=[update]) as event:
+            lease = f"--force-with-lease={ref}:{update.old_id}"
+            url = self.context.get_repository_url(event.node)
+            self.run_git("push", "--porcelain", lease, url, f"HEAD:{ref}")
+
+    def clone_partially(self) -> None:
+        """Clones without blobs from one node, and fetches them lazily from another."""
+        ref = self.random.choice(SHARED_REFS)
+        options = ["--filter=blob:none", "--no-checkout", "--single-branch"]
+        self.remove_clone()
+        with self.record(Kind.READ, action="clone", node=self.choose_node()) as event:
+            url = self.context.get_repository_url(event.node)
+            self.run_git("clone", *options, "--branch", get_branch_name(ref), url, ".")
+            event.refs = {ref: self.run_local_git("rev-parse", "HEAD")}
+        if event.outcome == Outcome.OK and self._check_out(event.refs[ref]).outcome == Outcome.OK:
+            self.verify_working_tree()
+        self.remove_clone()
+
+    def clone_mirror(self, node: str) -> bool:
+        """Clones every ref with its whole history, and returns whether that succeeded."""
+        self.remove_clone()
+        with self.record(Kind.FETCH, action="clone", node=node) as event:
+            self.run_git("clone", "--mirror", self.context.get_repository_url(node), ".")
+        if event.outcome == Outcome.OK:
+            self.verify_repository()
+        self.remove_clone()
+        return event.outcome == Outcome.OK
+
+    def _check_out(self, commit_id: str) -> Event:
+        node = self.choose_node()
+        self.run_local_git("remote", "set-url", "origin", self.context.get_repository_url(node))
+        with self.record(Kind.FETCH, action="checkout", node=node, root_id=commit_id) as event:
+            self.run_git("reset", "--quiet", "--hard")
+        return event
+
+    def _initialize_repository(self) -> None:
+        if not (self.directory / ".git").exists():
+            self.directory.mkdir(exist_ok=True)
+            self.run_local_git("init", "--quiet", "--template=")

@@ -1,0 +1,111 @@
+"""What the clients that run `git` and `weir` have in common."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+from typing import Optional, Sequence
+
+from fault.record import Kind, Outcome
+from fault.workload.client import Client
+from fault.workload.connection import RequestError
+from fault.workload.context import Context
+from support.packs import GitObject
+from support.programs import make_environment
+
+# Longer than the 2 minutes for which `weir` waits for a quorum.
+COMMAND_TIMEOUT_SECONDS = 300.0
+_LARGE_FILE_PROBABILITY = 0.15
+
+
+def get_branch_name(ref: str) -> str:
+    return ref.removeprefix("refs/heads/")
+
+
+class ProcessClient(Client):
+    """Owns one clone, in `directory`."""
+
+    interval_factor = 2.0
+
+    def __init__(self, context: Context, name: str) -> None:
+        super().__init__(context, name)
+        options = context.options
+        self.directory = options.scratch_directory / name
+        settings = {
+            "http.extraHeader": f"Authorization: Bearer {self.token}",
+            "http.lowSpeedLimit": "1",
+            "http.lowSpeedTime": str(round(options.timeout_seconds)),
+            "transfer.fsckObjects": "true",
+            "gc.auto": "0",
+            "maintenance.auto": "false",
+            "advice.detachedHead": "false",
+        }
+        variables = {"GIT_CONFIG_COUNT": str(len(settings))}
+        for index, (key, value) in enumerate(settings.items()):
+            variables |= {f"GIT_CONFIG_KEY_{index}": key, f"GIT_CONFIG_VALUE_{index}": value}
+        variables |= {"WEIR_TOKEN": self.token} if self.token else {}
+        variables |= {"GIT_SSL_CAINFO": str(options.ca_file)} if options.ca_file else {}
+        self._environment = make_environment(variables)
+
+    def run_process(
+        self,
+        arguments: Sequence[str],
+        directory: Optional[Path] = None,
+        timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
+    ) -> subprocess.CompletedProcess[bytes]:
+        """After `timeout_seconds`, sends SIGKILL to the process and its children."""
+        with subprocess.Popen(
+            arguments,
+            cwd=directory or self.directory,
+            env=self._environment,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            start_new_session=True,
+        ) as process:
+            try:
+                output = process.communicate(timeout=timeout_seconds)
+            except subprocess.TimeoutExpired:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+                output = process.communicate()
+        return subprocess.CompletedProcess(arguments, process.returncode, *output)
+
+    def run_local_git(self, *arguments: str) -> str:
+        """Runs a command that needs no server, so that a failure means a damaged clone."""
+        result = self.run_process(["git", *arguments])
+        if result.returncode != 0:
+            output = (result.stdout + result.stderr).decode(errors="replace")
+            raise RuntimeError(f"git {' '.join(arguments)} failed in {self.directory}: {output}")
+        return result.stdout.decode().strip()
+
+    def remove_clone(self) -> None:
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def commit_change(self) -> str:
+        """Commits new content of the file "data" on HEAD, and returns the commit's id."""
+        is_large = self.random.random() < _LARGE_FILE_PROBABILITY
+        content = self.context.make_content(self.random, is_large)
+        (self.directory / "data").write_bytes(content)
+        self.run_local_git("-c", "core.compression=0", "commit", "--quiet", "-m", "Edit", "data")
+        commit_id = self.run_local_git("rev-parse", "HEAD")
+        self.context.blob_ids[commit_id] = GitObject("blob", content).id
+        return commit_id
+
+    def verify_working_tree(self) -> None:
+        """Compares the checked-out files with HEAD's tree, without relying on the index."""
+        with self.record(Kind.VERIFY, action="files"):
+            entries = [line.split() for line in self.run_local_git("ls-tree", "HEAD").splitlines()]
+            expected = {name: blob_id for _, _, blob_id, name in entries}
+            paths = [path for path in self.directory.iterdir() if path.name != ".git"]
+            actual = {path.name: GitObject("blob", path.read_bytes()).id for path in paths}
+            if actual != expected:
+                raise RequestError(Outcome.CORRUPT, f"files are {actual}, expected {expected}")
+
+    def verify_repository(self) -> None:
+        with self.record(Kind.VERIFY, action="fsck"):
+            result = self.run_process(["git", "fsck", "--no-dangling"])
+            if result.returncode != 0:
+                raise RequestError(Outcome.CORRUPT, (result.stdout + result.stderr).decode())

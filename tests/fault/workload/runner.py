@@ -1,0 +1,80 @@
+"""Prepares a repository, runs the clients on threads, and audits every node afterwards."""
+
+import threading
+from typing import Callable
+
+from fault.record import Event, Kind, Outcome, Recorder, Update
+from fault.workload.client import Client
+from fault.workload.context import MAIN_REF, SHARED_REFS, Context, WorkloadOptions
+from fault.workload.git_client import GitClient
+from fault.workload.light_client import LightClient, PollingClient
+from fault.workload.weir_client import WeirClient
+from support.packs import ZERO_ID
+from support.waiting import wait_until
+
+RECOVERY_TIMEOUT_SECONDS = 180.0
+# The types of each ten clients.
+_CLIENT_TYPES = [LightClient, WeirClient, GitClient, LightClient, WeirClient] + [LightClient] * 5
+
+
+class Workload:
+    """As a context manager, runs the clients for the duration of the block.
+
+    The repository must not exist yet. When the block ends, every fault must have been undone.
+    """
+
+    def __init__(self, options: WorkloadOptions, recorder: Recorder) -> None:
+        self.context = Context(options, recorder)
+        self._threads: list[threading.Thread] = []
+
+    def __enter__(self) -> "Workload":
+        self.create_repository()
+        options = self.context.options
+        for index in range(options.client_count):
+            client_type = _CLIENT_TYPES[index % len(_CLIENT_TYPES)]
+            self.start_client(client_type(self.context, f"client-{index}"))
+        for node in options.node_urls:
+            self.start_polling(node)
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.context.stop_event.set()
+        for thread in self._threads:
+            thread.join()
+        for node in self.context.options.node_urls:
+            self._audit_node(node)
+
+    def create_repository(self) -> None:
+        options = self.context.options
+        options.scratch_directory.mkdir(parents=True, exist_ok=True)
+        admin = WeirClient(self.context, "admin")
+        admin.run_weir("admin", "--url", options.node_urls[0], "repo", "create", options.repository)
+        client = LightClient(self.context, "setup")
+        objects = client.make_objects(None)
+        refs = [MAIN_REF, *SHARED_REFS]
+        event = client.push_objects([Update(ref, ZERO_ID, objects[0].id) for ref in refs], objects)
+        if event.outcome != Outcome.OK:
+            raise RuntimeError(f"the first push failed: {event.describe()}")
+        wait_until(lambda: client.read_refs(refs), "the first ref read")
+
+    def start_client(self, client: Client) -> None:
+        self._threads.append(threading.Thread(target=client.run, name=client.name, daemon=True))
+        self._threads[-1].start()
+
+    def start_polling(self, node: str) -> None:
+        self.start_client(PollingClient(self.context, f"poller-{len(self._threads)}", node))
+
+    def _audit_node(self, node: str) -> None:
+        """Requires that `node` serves every ref that was ever pushed, and all that they reach."""
+        reader = LightClient(self.context, "audit")
+        names = sorted(self.context.pushed_refs)
+        self._require_success("audit-refs", node, lambda: reader.read_refs(names, node, ["refs/"]))
+        cloner = GitClient(self.context, "audit")
+        self._require_success("audit-objects", node, lambda: cloner.clone_mirror(node))
+
+    def _require_success(self, action: str, node: str, attempt: Callable[[], object]) -> None:
+        with self.context.recorder.record(Event(Kind.ASSERTION, action=action, node=node)) as event:
+            try:
+                wait_until(attempt, action, RECOVERY_TIMEOUT_SECONDS)
+            except TimeoutError as error:
+                event.outcome, event.detail = Outcome.FAILED, str(error)

@@ -1,0 +1,108 @@
+"""A client that runs `weir`. Only `clone` is given a node; the other commands fail over."""
+
+import signal
+from typing import Callable, Optional
+
+from fault.record import Kind, Outcome, Update
+from fault.workload.connection import RequestError
+from fault.workload.context import MAIN_REF, SHARED_REFS
+from fault.workload.process_client import ProcessClient, get_branch_name
+from support.packs import GitObject
+from support.programs import find_program
+
+_OUTCOMES_BY_EXIT_CODE = {4: Outcome.NOT_FOUND, 5: Outcome.EXPIRED, 8: Outcome.CORRUPT}
+_CONFLICT_EXIT_CODE = 3
+_MAX_KILL_DELAY_SECONDS = 0.15
+
+
+class WeirClient(ProcessClient):
+    tool = "weir"
+
+    def get_operation_weights(self) -> dict[Callable[[], object], float]:
+        operations: dict[Callable[[], object], float] = {
+            self.sync_shared_ref: 6,
+            self.sync_served_value: 2,
+            self.read_blob: 4,
+            self.push_change: 4,
+            self.kill_sync: 1,
+            self.verify_workspace: 1,
+            self.remove_clone: 0.5,
+        }
+        return {self._require_clone(operation): weight for operation, weight in operations.items()}
+
+    def run_weir(self, *arguments: str) -> bytes:
+        self.directory.mkdir(exist_ok=True)
+        result = self.run_process([str(find_program("weir")), *arguments])
+        if result.returncode == 0:
+            return result.stdout
+        outcome = _OUTCOMES_BY_EXIT_CODE.get(result.returncode, Outcome.FAILED)
+        if arguments[0] == "push" and result.returncode == _CONFLICT_EXIT_CODE:
+            outcome = Outcome.REJECTED
+        message = result.stderr.decode(errors="replace")
+        raise RequestError(outcome, f"{message} (exit code {result.returncode})")
+
+    def clone_workspace(self) -> bool:
+        with self.record(Kind.READ, action="clone", node=self.choose_node()) as event:
+            self.run_weir("clone", self.context.get_repository_url(event.node), ".")
+            event.refs = {MAIN_REF: self.run_local_git("rev-parse", "HEAD")}
+        if event.outcome == Outcome.OK:
+            self.verify_working_tree()
+        else:
+            self.remove_clone()
+        return event.outcome == Outcome.OK
+
+    def sync_shared_ref(self, ref: str = "") -> Optional[str]:
+        """Returns the ref's value, or None if the command fails."""
+        ref = ref or self.random.choice(SHARED_REFS)
+        with self.record(Kind.READ, action="sync") as event:
+            self.run_weir("sync", f"origin/{get_branch_name(ref)}")
+            event.refs = {ref: self.run_local_git("rev-parse", "HEAD")}
+        if event.outcome == Outcome.OK:
+            self.verify_working_tree()
+        return event.refs.get(ref)
+
+    def sync_served_value(self) -> None:
+        commit_id = self.context.choose_served_value(self.random)
+        with self.record(Kind.FETCH, action="sync", root_id=commit_id) as event:
+            self.run_weir("sync", commit_id)
+            if (head_id := self.run_local_git("rev-parse", "HEAD")) != commit_id:
+                raise RequestError(Outcome.CORRUPT, f"HEAD is {head_id}, expected {commit_id}")
+        if event.outcome in (Outcome.OK, Outcome.EXPIRED):
+            self.verify_working_tree()
+
+    def read_blob(self) -> None:
+        commit_id = self.context.choose_served_value(self.random)
+        blob_id = self.context.blob_ids[commit_id]
+        with self.record(Kind.FETCH, action="cat", root_id=commit_id):
+            if (actual_id := GitObject("blob", self.run_weir("cat", blob_id)).id) != blob_id:
+                raise RequestError(Outcome.CORRUPT, f"the output is {actual_id}, not {blob_id}")
+
+    def push_change(self) -> None:
+        ref = self.random.choice(SHARED_REFS)
+        if parent_id := self.sync_shared_ref(ref):
+            # No later value of the ref is an ancestor of `parent_id`, so a fast-forward push is a
+            # compare-and-swap from it.
+            update = Update(ref, parent_id, self.commit_change())
+            with self.record(Kind.PUSH, action="push", updates=[update], root_id=parent_id):
+                self.run_weir("push", f"HEAD:{ref}")
+
+    def kill_sync(self) -> None:
+        """Sends SIGKILL to a sync, then checks the workspace and repeats the command."""
+        ref = self.random.choice(SHARED_REFS)
+        arguments = [str(find_program("weir")), "sync", f"origin/{get_branch_name(ref)}"]
+        delay_seconds = self.random.uniform(0, _MAX_KILL_DELAY_SECONDS)
+        result = self.run_process(arguments, timeout_seconds=delay_seconds)
+        if result.returncode == -signal.SIGKILL:
+            with self.record(Kind.FETCH, action="sync", outcome=Outcome.KILLED):
+                self.verify_workspace()
+            self.sync_shared_ref(ref)
+
+    def verify_workspace(self) -> None:
+        self.verify_repository()
+        with self.record(Kind.VERIFY, action="verify"):
+            self.run_weir("verify", "--clean")
+
+    def _require_clone(self, operation: Callable[[], object]) -> Callable[[], object]:
+        return (
+            lambda: ((self.directory / ".git").exists() or self.clone_workspace()) and operation()
+        )
