@@ -6,6 +6,7 @@
 #include "cli/server/administrator_token.h"
 #include "cli/server/dev_cluster/dev_cluster.h"
 #include "cli/server/init_cluster.h"
+#include "cli/server/recover.h"
 #include "cli/server/stop_signal.h"
 #include "server/node/node.h"
 
@@ -99,12 +100,25 @@ void add_token_command(CLI::App& app) {
   });
 }
 
+void add_recover_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand(
+      "recover", "Make a stopped voter the only voter, after a permanent loss of the quorum");
+  auto options = std::make_shared<RecoverOptions>();
+  command->add_option("--config", options->config_path, "The voter's TOML configuration")
+      ->type_name("FILE")
+      ->required();
+  command->add_flag("--accept-data-loss", options->is_confirmed,
+                    "Recover; without this, only say what would be kept and what may be lost");
+  command->callback([options] { recover_cluster(*options); });
+}
+
 int run(int argument_count, char** arguments) {
   CLI::App app("Weir: a replicated Git server", "weir-server");
   try {
     app.set_version_flag("--version", "weir-server " WEIR_VERSION);
     add_run_command(app);
     add_dev_cluster_command(app);
+    add_recover_command(app);
     add_init_command(app);
     add_token_command(app);
     app.require_subcommand(1);

@@ -110,6 +110,9 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
   const bool has_log = controller_.get_report().has_log;
   lock.unlock();
 
+  if (decision.action == RejoinAction::survey_again) {
+    return std::nullopt;
+  }
   if (decision.action == RejoinAction::wait) {
     set_problem(decision.reason);
     return std::nullopt;
@@ -171,7 +174,11 @@ EtcdBootstrap EtcdSupervisor::replace_member(const Survey& survey,
   // The old data is deleted only now: a quorum without this member has committed its removal.
   const std::scoped_lock lock(mutex_);
   marker_file_.remove();
-  std::filesystem::remove_all(get_etcd_directory(options_));
+  const Path directory = get_etcd_directory(options_);
+  std::filesystem::remove_all(directory);
+  create_directories_durably(directory);
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  write_file_atomically(get_joining_flag_path(directory), "");
   controller_.complete_replacement();
   failed_start_count_ = 0;
   return bootstrap;
@@ -241,7 +248,12 @@ void EtcdSupervisor::set_problem(const std::string& problem) {
 }
 
 void EtcdSupervisor::observe_member() {
-  controller_.observe(wal_reader_->refresh(), has_quorum());
+  const DiskStatus& disk = wal_reader_->refresh();
+  controller_.observe(disk, has_quorum());
+  if (disk.is_joining && controller_.is_trusted()) {
+    std::filesystem::remove(get_joining_flag_path(get_etcd_directory(options_)));
+    sync_directory(get_etcd_directory(options_));
+  }
   if (const std::optional<ContinuityMarker> marker = controller_.get_marker()) {
     marker_file_.write(*marker);
   }

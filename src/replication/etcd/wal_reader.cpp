@@ -82,11 +82,15 @@ uint32_t update_crc(uint32_t crc, ByteView data) {
 
 }  // namespace
 
+Path get_joining_flag_path(const Path& etcd_directory) {
+  return etcd_directory / "joining";
+}
+
 WalReader::WalReader(const Path& etcd_directory, EntryVisitor visitor)
-    : wal_directory_(etcd_directory / "member" / "wal"), visitor_(std::move(visitor)) {}
+    : etcd_directory_(etcd_directory), visitor_(std::move(visitor)) {}
 
 const DiskStatus& WalReader::refresh() {
-  const std::map<Path, Bytes> files = list_wal_files(wal_directory_);
+  const std::map<Path, Bytes> files = list_wal_files(etcd_directory_ / "member" / "wal");
   auto current =
       std::ranges::find_if(files, [&](const auto& file) { return file.second == file_identity_; });
   if (current == files.end()) {
@@ -102,6 +106,7 @@ const DiskStatus& WalReader::refresh() {
     }
     read_frames();
   }
+  status_.is_joining = std::filesystem::exists(get_joining_flag_path(etcd_directory_));
   status_.file_identities.clear();
   for (const auto& [path, identity] : files) {
     status_.file_identities.push_back(identity);

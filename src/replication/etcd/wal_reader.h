@@ -14,6 +14,9 @@
 
 namespace weir::replication {
 
+// The file whose presence means DiskStatus::is_joining.
+Path get_joining_flag_path(const Path& etcd_directory);
+
 // Not thread-safe.
 class WalReader {
  public:
@@ -34,7 +37,7 @@ class WalReader {
   bool read_frame();
   bool apply_record(ByteView encoded_record);
 
-  const Path wal_directory_;
+  const Path etcd_directory_;
   const EntryVisitor visitor_;
   DiskStatus status_;
   std::optional<File> file_;

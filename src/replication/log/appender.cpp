@@ -13,10 +13,6 @@ constexpr size_t kBytesPerMillisecond = 1'000;
 
 }  // namespace
 
-uint64_t generate_nonce() {
-  return load_big_endian<uint64_t>(generate_random_bytes(sizeof(uint64_t)).data());
-}
-
 Appender::Appender(Log& log, Milliseconds attempt_timeout)
     : log_(log),
       attempt_timeout_(attempt_timeout),

@@ -48,6 +48,4 @@ class Appender {
   std::jthread thread_;
 };
 
-uint64_t generate_nonce();
-
 }  // namespace weir::replication

@@ -9,12 +9,6 @@ namespace {
 
 constexpr Table<Membership> kMembership{TableId::membership};
 
-void put_membership(State& state, Membership membership) {
-  ++membership.version;
-  std::ranges::sort(membership.members, {}, &Member::name);
-  state.put(kMembership.make_key(), membership);
-}
-
 [[noreturn]] void throw_change_in_progress(const Member& member) {
   throw Error(ErrorCode::conflict, "voter {} is still {}; change one voter at a time",
               quote_text(member.name), to_string(member.phase));
@@ -67,6 +61,12 @@ std::vector<Member> Membership::list_active_voters() const {
 
 Membership get_membership(const State& state) {
   return state.find(kMembership.make_key()).value_or(Membership{});
+}
+
+void put_membership(State& state, Membership membership) {
+  ++membership.version;
+  std::ranges::sort(membership.members, {}, &Member::name);
+  state.put(kMembership.make_key(), membership);
 }
 
 Empty InitializeMembership::apply(State& state) const {

@@ -51,6 +51,9 @@ constexpr size_t get_majority(size_t voter_count) {
 
 Membership get_membership(const State& state);
 
+// For commands and recovery: stores `membership` under the version after its own.
+void put_membership(State& state, Membership membership);
+
 // Records the founding voters. Does nothing if the membership has been initialized.
 struct InitializeMembership {
   static constexpr std::string_view kName = "initialize_membership";

@@ -1,7 +1,5 @@
 #include "replication/peer/remote_log.h"
 
-#include "replication/log/appender.h"
-
 namespace weir::replication {
 namespace {
 

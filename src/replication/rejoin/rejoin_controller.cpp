@@ -11,13 +11,15 @@ namespace {
 // etcd writes the founding members as entries of term 1. Elected leaders begin with term 2.
 constexpr uint64_t kBootstrapTerm = 1;
 
+constexpr uint64_t kMaxTimeoutFactor = 30;
+
 // Founding entries count as an empty log, so that voters can found a cluster in any order.
 RaftPosition get_position(const DiskStatus& disk) {
-  return disk.position.term > kBootstrapTerm ? disk.position : RaftPosition{};
+  return disk.position.term > kBootstrapTerm && !disk.is_joining ? disk.position : RaftPosition{};
 }
 
 uint64_t get_commit_index(const DiskStatus& disk) {
-  return std::min(disk.commit_index, get_position(disk).index);
+  return disk.position.term > kBootstrapTerm ? std::min(disk.commit_index, disk.position.index) : 0;
 }
 
 bool has_file(const DiskStatus& disk, const Bytes& identity) {
@@ -28,15 +30,18 @@ bool may_run(const VoterReport& report) {
   return report.standing == Standing::assisting || report.standing == Standing::trusted;
 }
 
-// The order in which voters take the slots of rule 4.
-auto get_assist_rank(const VoterReport& report) {
-  return std::tie(report.failed_assist_count, report.name);
+// The order in which voters take the slots of rule 4. A later position goes first, because that
+// voter is less likely to have been rolled back, and so to have forgotten a term.
+bool precedes(const VoterReport& left, const VoterReport& right) {
+  return std::tie(left.failed_assist_count, right.position, left.name) <
+         std::tie(right.failed_assist_count, left.position, right.name);
 }
 
 }  // namespace
 
 void RejoinController::begin(const DiskStatus& disk, const std::optional<ContinuityMarker>& marker,
                              bool has_applied_entries) {
+  failed_assist_count_ += standing_ == Standing::assisting ? 1 : 0;
   disk_ = disk;
   has_quorum_ = false;
   is_disk_swapped_ = false;
@@ -60,7 +65,7 @@ RejoinDecision RejoinController::decide(const Survey& survey) {
     commit_index = std::max(commit_index, report.known_commit_index);
   }
   const bool have_all_reported = survey.silent_voter_names.empty();
-  const bool is_most_advanced = have_all_reported && self.position == latest;
+  const bool is_most_advanced = have_all_reported && self.position == latest && !disk_.is_joining;
 
   if (std::ranges::any_of(survey.reports, &VoterReport::has_quorum) &&
       (is_disk_suspect_ || !is_most_advanced)) {
@@ -78,39 +83,39 @@ RejoinDecision RejoinController::decide(const Survey& survey) {
             "no voter has all committed log entries. Restore a voter's newest data directory, or "
             "see `weir-server recover`"};
   }
-  if (is_most_advanced) {
-    standing_ = Standing::trusted;
-    return {RejoinAction::start, "no voter has a later log position"};
-  }
-  return decide_assistance(survey, latest, has_claimed);
-}
-
-RejoinDecision RejoinController::decide_assistance(const Survey& survey, RaftPosition latest,
-                                                   bool has_claimed) {
-  const VoterReport self = get_report();
-  size_t lagging_count = 1;  // This voter, and those that may run or have precedence over it.
-  for (const VoterReport& report : survey.reports) {
-    const bool has_precedence = report.has_log && get_assist_rank(report) < get_assist_rank(self);
-    if (report.position < latest &&
-        (may_run(report) || report.standing == Standing::claiming || has_precedence)) {
-      ++lagging_count;
-    }
-  }
-  if (!self.has_log || lagging_count >= survey.majority) {
+  if (!is_most_advanced && !can_assist(survey, latest)) {
     return {RejoinAction::wait, "waiting for voters with later log positions to form a quorum"};
   }
   if (!has_claimed) {
     standing_ = Standing::claiming;
-    return {RejoinAction::wait, "about to help the most advanced voter form a quorum"};
+    return {RejoinAction::survey_again};
+  }
+  if (is_most_advanced) {
+    standing_ = Standing::trusted;
+    return {RejoinAction::start, "no voter has a later log position"};
   }
   standing_ = Standing::assisting;
   target_position_ = latest;
   return {RejoinAction::start, "helping the most advanced voter form a quorum"};
 }
 
+bool RejoinController::can_assist(const Survey& survey, RaftPosition latest) const {
+  const VoterReport self = get_report();
+  size_t lagging_count = 1;  // This voter, and those that may run or have precedence over it.
+  for (const VoterReport& report : survey.reports) {
+    const bool has_precedence = report.has_log && precedes(report, self);
+    if (report.position < latest &&
+        (may_run(report) || report.standing == Standing::claiming || has_precedence)) {
+      ++lagging_count;
+    }
+  }
+  return self.has_log && lagging_count < survey.majority;
+}
+
 void RejoinController::complete_replacement() {
   standing_ = Standing::assisting;
-  disk_ = {};
+  disk_ = {.is_joining = true};
+  known_commit_index_ = 0;
   target_position_ = {};
   is_disk_suspect_ = false;
   is_disk_swapped_ = false;
@@ -129,12 +134,10 @@ void RejoinController::observe(const DiskStatus& disk, bool has_quorum) {
   }
 }
 
-bool RejoinController::should_stop(Milliseconds run_time) {
-  if (standing_ == Standing::assisting && run_time > kAssistTimeout * (failed_assist_count_ + 1)) {
-    ++failed_assist_count_;
-    return true;
-  }
-  return is_disk_swapped_;
+bool RejoinController::should_stop(Milliseconds run_time) const {
+  // The timeout grows, so that a member with much to catch up on gets enough time in the end.
+  const Milliseconds timeout = kAssistTimeout * std::min(failed_assist_count_ + 1, kMaxTimeoutFactor);
+  return is_disk_swapped_ || (standing_ == Standing::assisting && run_time > timeout);
 }
 
 std::optional<ContinuityMarker> RejoinController::get_marker() const {

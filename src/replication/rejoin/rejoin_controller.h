@@ -12,8 +12,8 @@
 //   4. Assistance. Every voter has reported, and the voters that are behind the latest position and
 //      may run, this one included, are fewer than a majority.
 //
-// Safety argument. Assume that at most a minority of the voters have lost data and not yet caught
-// up. A committed entry was synced on a majority, so some voter still has it. By Raft's election
+// Safety argument. Assume that at any time at most a minority of the voters have lost data or are
+// being replaced, and that a disk only returns to an earlier state of its present history. A committed entry was synced on a majority, so some voter still has it. By Raft's election
 // restriction, a log whose last position is not before that voter's has the entry too. Hence the
 // latest position among *all* voters belongs to a log with every committed entry.
 //
@@ -22,9 +22,13 @@
 // helped to commit. Under rule 4 the member may have forgotten entries, but every quorum includes a
 // voter at the latest position, and that voter elects no leader that is behind it.
 //
-// Rule 4 counts other voters, so two of them must not both take the last slot. A voter publishes
-// `claiming` before the survey on which it starts; of two claimants, the later sees the earlier.
+// A survey is not atomic, so a voter that starts by rule 2 or 4 may be behind by then, and rule 4
+// must count it. It therefore publishes `claiming` before the survey on which it starts; of two
+// claimants, the later sees the earlier.
 // An assistant counts against the limit until it has caught up, and gets no marker before then.
+//
+// A member that is still joining may be a learner, which cannot vote. It reports an empty position,
+// so that no quorum has to include it.
 
 #pragma once
 
@@ -48,6 +52,8 @@ struct DiskStatus {
   uint64_t commit_index = 0;
   // One for each log file, oldest first. An identity changes with a copy and with a reboot.
   std::vector<Bytes> file_identities;
+  // The log was started by a replacement, and its member has not been trusted yet.
+  bool is_joining = false;
 
   bool is_empty() const { return file_identities.empty(); }
 };
@@ -65,7 +71,7 @@ struct ContinuityMarker {
 
 enum class Standing : uint8_t {
   waiting = 0,    // Stopped, and will not start without publishing another standing.
-  claiming = 1,   // Stopped, and about to start by rule 4.
+  claiming = 1,   // Stopped, and about to start by rule 2 or 4.
   assisting = 2,  // Started by rule 3 or 4, and has not caught up.
   trusted = 3,    // Has every entry that it ever acknowledged, as far as that was committed.
 };
@@ -93,7 +99,7 @@ struct Survey {
   size_t majority = 0;  // Not more than etcd's quorum size.
 };
 
-enum class RejoinAction { wait, start, request_replacement };
+enum class RejoinAction { wait, survey_again, start, request_replacement };
 
 struct RejoinDecision {
   RejoinAction action = RejoinAction::wait;
@@ -120,7 +126,8 @@ class RejoinController {
   // While the member is stopped and not trusted.
   RejoinDecision decide(const Survey& survey);
 
-  // The replacement is committed and the disk has been emptied. The member starts as a learner.
+  // The replacement is committed and the disk has been emptied. The member starts as a learner,
+  // and the caller reports DiskStatus::is_joining until is_trusted().
   void complete_replacement();
 
   // The member cannot run on this disk. From the next begin() on, replacement is preferred.
@@ -130,13 +137,13 @@ class RejoinController {
   void observe(const DiskStatus& disk, bool has_quorum);
 
   // While the member runs. If the result is true, stop the member and call begin().
-  bool should_stop(Milliseconds run_time);
+  bool should_stop(Milliseconds run_time) const;
 
   std::optional<ContinuityMarker> get_marker() const;
   VoterReport get_report() const;
 
  private:
-  RejoinDecision decide_assistance(const Survey& survey, RaftPosition latest, bool has_claimed);
+  bool can_assist(const Survey& survey, RaftPosition latest) const;
 
   const std::string name_;
   Standing standing_ = Standing::waiting;

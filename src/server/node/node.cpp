@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/admin/backup_routes.h"
+#include "server/admin/member_routes.h"
 #include "server/admin/ref_routes.h"
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
@@ -111,6 +112,7 @@ void Node::register_routes() {
   register_repository_routes(router_, services_);
   register_status_routes(router_, services_);
   register_maintenance_routes(router_, services_, maintainer_);
+  register_member_routes(router_, services_);
   register_ref_routes(router_, services_);
   register_token_routes(router_, services_);
   register_promise_routes(router_, services_);

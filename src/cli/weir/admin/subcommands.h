@@ -26,6 +26,7 @@ auto make_action_adder(CLI::App& parent, const AdminClientPointer& client, Conso
 void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_gc_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_ref_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_member_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_status_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_token_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);

@@ -15,6 +15,7 @@ void add_admin_command(CLI::App& app, Console& console) {
   add_ref_subcommand(*admin, client, console);
   add_token_subcommand(*admin, client, console);
   add_status_subcommand(*admin, client, console);
+  add_member_subcommand(*admin, client, console);
   add_gc_subcommand(*admin, client, console);
   add_backup_subcommand(*admin, client, console);
 }

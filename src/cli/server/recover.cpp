@@ -1,0 +1,63 @@
+#include "cli/server/recover.h"
+
+#include <fmt/chrono.h>
+
+#include "replication/model/refs.h"
+#include "replication/rejoin/recovery.h"
+#include "server/node/config.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr std::string_view kRisks = R"(
+What may be lost:
+  - Every change after those above, even if it was acknowledged: pushes, locks, and the creation or
+    revocation of tokens. Refs can move backwards, and clients must push those commits again.
+  - File contents that only the other voters had stored.
+A voter that is only down is better waited for: the cluster then recovers by itself and loses nothing.
+)";
+
+constexpr std::string_view kNextSteps = R"(
+Recovered. Next:
+  1. Stop all other nodes. Old voters that keep running can form a second cluster.
+  2. Start this node.
+  3. On each other voter that still exists, delete the directory etcd in its data directory and keep
+     the rest. Start it, then run `weir admin member add` with its URL.
+  4. Start the edges.
+)";
+
+std::string describe_last_change(const replication::State& state, replication::RepositoryId id) {
+  std::string description = "no ref change within the retention period";
+  replication::visit_ref_changes(state, id, 0, [&](const replication::RefChange& change) {
+    description = fmt::format("last ref change {:%F %T} UTC, {} by {}",
+                              fmt::gmtime(static_cast<time_t>(change.unix_time)),
+                              escape_text(change.name), escape_text(change.author));
+    return true;
+  });
+  return description;
+}
+
+}  // namespace
+
+void recover_cluster(const RecoverOptions& options) {
+  const server::NodeConfig config = server::load_node_config(options.config_path);
+  replication::Recovery recovery(config.replica);
+  const replication::State& state = recovery.get_state();
+  fmt::print("Voter {} has the log up to entry {}:\n", config.replica.self.name,
+             state.get_position().sequence);
+  for (const replication::Repository& repository : list_repositories(state)) {
+    fmt::print("  {}: {}\n", repository.name, describe_last_change(state, repository.id));
+  }
+  fmt::print("{}", kRisks);
+  if (!options.is_confirmed) {
+    std::fflush(stdout);
+    throw Error(ErrorCode::invalid_input,
+                "nothing was changed; add --accept-data-loss to make {} the only voter",
+                config.replica.self.name);
+  }
+  recovery.execute();
+  fmt::print("{}", kNextSteps);
+}
+
+}  // namespace weir::cli

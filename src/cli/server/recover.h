@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+namespace weir::cli {
+
+struct RecoverOptions {
+  std::string config_path;
+  bool is_confirmed = false;
+};
+
+// Prints what a recovery from this voter keeps and may lose, and carries it out if it is confirmed.
+// Throws invalid_input if it is not.
+void recover_cluster(const RecoverOptions& options);
+
+}  // namespace weir::cli

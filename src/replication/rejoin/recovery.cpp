@@ -1,0 +1,144 @@
+#include "replication/rejoin/recovery.h"
+
+#include <algorithm>
+#include <map>
+
+#include "replication/etcd/etcd_process.h"
+#include "replication/etcd/wal_reader.h"
+#include "replication/peer/peer_client.h"
+#include "replication/rejoin/marker_file.h"
+#include "replication/state/state_machine.h"
+
+namespace weir::replication {
+namespace {
+
+// Sequences, ids and the membership version jump by more than the lost voters can have been ahead.
+// No number is used twice, and every other node sees a trimmed log and installs a snapshot.
+constexpr uint64_t kRecoveryGap = uint64_t{1} << 32;
+
+constexpr std::chrono::seconds kEtcdStartTimeout{60};
+
+File lock_stopped_voter(const ReplicaOptions& options) {
+  if (options.self.role != Role::voter || !std::filesystem::exists(get_state_directory(options))) {
+    throw Error(ErrorCode::invalid_input, "node {} is not a voter with replicated state in {}",
+                options.self.name, options.data_directory.string());
+  }
+  std::optional<File> lock = try_lock_etcd_directory(options);
+  if (!lock) {
+    throw Error(ErrorCode::conflict, "node {} is running; stop it first", options.self.name);
+  }
+  return std::move(*lock);
+}
+
+// Log entries by Raft index. A Raft entry that is not a log entry is empty.
+using RaftEntries = std::map<uint64_t, Bytes>;
+
+// Returns the Raft index that corresponds to `position`, unless `entries` does not reach back to it.
+std::optional<uint64_t> find_applied_index(const RaftEntries& entries, const LogPosition& position) {
+  for (const auto& [index, entry] : entries) {
+    if (entry.empty()) {
+      continue;
+    }
+    if (position.sequence == 0) {
+      // A log that was founded by a recovery does not start from the empty state.
+      const bool is_first_ever = decode_entry(entry).at(0).request_id.base_sequence == 0;
+      return is_first_ever ? std::optional<uint64_t>(0) : std::nullopt;
+    }
+    if (compute_checksum(entry) == position.entry_checksum) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Recovery::Recovery(ReplicaOptions options)
+    : options_(std::move(options)),
+      directory_lock_(lock_stopped_voter(options_)),
+      store_(get_state_directory(options_)),
+      state_(store_.load()) {
+  check_other_voters();
+  replay_write_ahead_log();
+  if (state_.get_position().sequence == 0) {
+    throw Error(ErrorCode::invalid_input, "voter {} has no replicated state; recover another voter",
+                options_.self.name);
+  }
+}
+
+void Recovery::check_other_voters() const {
+  const RaftPosition position = WalReader(get_etcd_directory(options_)).refresh().position;
+  const AppliedState applied_state(state_, 0);
+  PeerClient peers(options_, applied_state);
+  for (const std::optional<VoterStatus>& status : peers.read_statuses(peers.list_other_voters(), {})) {
+    if (status && status->report.has_quorum) {
+      throw Error(ErrorCode::conflict,
+                  "voter {} has a quorum, so there is nothing to recover; start this node",
+                  status->report.name);
+    }
+    if (status && status->report.position > position) {
+      throw Error(ErrorCode::conflict, "voter {} has a later log position; recover that one instead",
+                  status->report.name);
+    }
+  }
+}
+
+// Uncommitted entries are applied too. Any of them may have been acknowledged, and each is a valid
+// request whose submitter was told that it may take effect.
+void Recovery::replay_write_ahead_log() {
+  RaftEntries entries;
+  WalReader(get_etcd_directory(options_), [&](uint64_t index, ByteView data) {
+    entries.erase(entries.lower_bound(index), entries.end());
+    entries.emplace(index, extract_log_entry(data));
+  }).refresh();
+
+  const std::optional<uint64_t> applied_index = find_applied_index(entries, state_.get_position());
+  if (!applied_index) {
+    return;
+  }
+  for (uint64_t index = *applied_index + 1; entries.contains(index); ++index) {
+    if (!entries[index].empty()) {
+      apply_entry(state_, entries[index]);
+    }
+  }
+}
+
+void Recovery::execute() {
+  Membership membership = get_membership(state_);
+  std::erase_if(membership.members, [](const Member& member) { return member.role == Role::voter; });
+  membership.members.push_back(options_.self);
+  membership.version += kRecoveryGap;
+  put_membership(state_, std::move(membership));
+  state_.skip_ids(kRecoveryGap);
+  state_.set_position({state_.get_position().sequence + kRecoveryGap, generate_nonce()});
+  store_.save(state_);
+
+  MarkerFile(options_.runtime_directory, options_.data_directory).remove();
+  const Path etcd_directory = get_etcd_directory(options_);
+  if (std::filesystem::exists(etcd_directory)) {
+    const Path old_directory = etcd_directory.string() + ".before-recovery";
+    std::filesystem::remove_all(old_directory);
+    rename_file(etcd_directory, old_directory);
+  }
+  found_etcd_cluster();
+}
+
+void Recovery::found_etcd_cluster() const {
+  // A new token gives a new cluster id, so the old members cannot talk to this one.
+  const EtcdBootstrap bootstrap{.is_new_cluster = true,
+                                .cluster_token = std::to_string(generate_nonce())};
+  EtcdProcess process(options_, bootstrap, directory_lock_);
+  EtcdClient etcd(options_);
+  while (!process.check_exit() && process.get_run_time() < kEtcdStartTimeout) {
+    try {
+      etcd.set_origin(state_.get_position());
+      return;
+    } catch (const Error&) {
+      sleep_unless_stopped({}, kRetryDelay);
+    }
+  }
+  throw Error(ErrorCode::io_failure, "the new etcd member did not start; see {}, then recover again",
+              get_etcd_log_path(options_).string());
+}
+
+}  // namespace weir::replication

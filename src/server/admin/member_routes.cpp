@@ -1,0 +1,229 @@
+#include "server/admin/member_routes.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "net/address.h"
+#include "server/admin/json_body.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+using replication::Member;
+using replication::MemberPhase;
+using replication::Role;
+
+constexpr std::string_view kSelfPath = "/peer/v1/member";
+constexpr std::string_view kHoldingsPath = "/peer/v1/holdings";
+constexpr Milliseconds kPollInterval{200};
+constexpr std::chrono::seconds kPeerTimeout{5};
+constexpr std::chrono::days kMaxRemovalDuration{7};
+
+// A prefix of one repository's segment catalog.
+struct CatalogPrefix {
+  replication::RepositoryId repository_id = 0;
+  uint64_t last_segment_index = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.last_segment_index); }
+};
+using CatalogPrefixes = std::vector<CatalogPrefix>;
+
+template <typename Value>
+void send_value(net::Response& response, const Value& value) {
+  response.send(net::kBinaryContentType, replication::wrap_in_envelope(replication::serialize(value)));
+}
+
+template <typename Value>
+Value call_peer(Services& services, const Peer& peer, std::string_view path, ByteView body = {}) {
+  net::ClientRequest request = services.peers.make_request(peer, "POST", path);
+  request.body = body;
+  request.deadline = get_deadline_after(kPeerTimeout);
+  const Bytes response = services.peers.send(peer, request).body;
+  return replication::deserialize<Value>(replication::unwrap_envelope(response, "peer response"));
+}
+
+CatalogPrefixes read_catalog_prefixes(Services& services) {
+  CatalogPrefixes prefixes;
+  for (const auto& repository : list_repositories(*services.replica.read_current_state())) {
+    prefixes.push_back({repository.id, repository.last_segment_index});
+  }
+  return prefixes;
+}
+
+// A later segment needs no check: it was stored on a majority when it was committed.
+bool holds_prefix(Repository& repository, uint64_t last_segment_index) {
+  const Snapshot snapshot = repository.read_snapshot();
+  return std::ranges::all_of(
+      list_segments(*snapshot.state, repository.get_id()), [&](const replication::Segment& record) {
+        const auto segment = snapshot.objects.find_segment(storage::SegmentId::from_bytes(record.id));
+        return record.index > last_segment_index ||
+               (segment && segment->get_local_part() == storage::SegmentPart::whole);
+      });
+}
+
+// Answers whether this voter is current and has every segment of the prefixes in the request.
+void send_holdings(Services& services, net::Request& request, net::Response& response) {
+  const Bytes body = request.read_body(16 * kMebibyte);
+  const auto prefixes =
+      replication::deserialize<CatalogPrefixes>(replication::unwrap_envelope(body, "peer request"));
+  const replication::StatePtr state = services.replica.read_current_state(kPeerTimeout / 2);
+  send_value(response, std::ranges::all_of(prefixes, [&](const CatalogPrefix& prefix) {
+               const auto record = find_repository(*state, prefix.repository_id);
+               return !record || holds_prefix(*services.repositories.get_repository(record->name),
+                                              prefix.last_segment_index);
+             }));
+}
+
+// One change of the membership, on behalf of a caller that waits for it.
+class MemberChange {
+ public:
+  MemberChange(Services& services, const net::Response& response)
+      : services_(services), response_(response) {}
+
+  void add_member(const Member& member) {
+    services_.replica.submit(replication::AddMember{member});
+    if (member.role == Role::voter) {
+      wait_until([&] { return find_phase(member.name) != MemberPhase::joining; });
+      wait_for_data({member}, 1);
+    }
+  }
+
+  void remove_member(const std::string& name, bool waits_for_data) {
+    std::vector<Member> remaining =
+        get_membership(*services_.replica.read_current_state()).list_active_voters();
+    waits_for_data &= std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0;
+    waits_for_data &= !remaining.empty();  // RemoveMember refuses that.
+    if (waits_for_data) {
+      wait_for_data(remaining, replication::get_majority(remaining.size()));
+    }
+    services_.replica.submit(replication::RemoveMember{name});
+    wait_until([&] { return find_phase(name) != MemberPhase::leaving; });
+    if (waits_for_data) {
+      wait_for_data(remaining, replication::get_majority(remaining.size()));
+    }
+  }
+
+ private:
+  std::optional<MemberPhase> find_phase(const std::string& name) const {
+    const replication::Membership membership = get_membership(*services_.replica.read_current_state());
+    const Member* member = membership.find_member(name);
+    return member != nullptr ? std::optional(member->phase) : std::nullopt;
+  }
+
+  void wait_until(absl::FunctionRef<bool()> condition) const {
+    while (!condition()) {
+      if (!response_.is_client_connected()) {
+        throw Error(ErrorCode::unavailable, "the caller has disconnected");
+      }
+      sleep_unless_stopped({}, kPollInterval);
+    }
+  }
+
+  // Waits until `required_count` of `voters` hold every segment that is committed now. Throws
+  // unavailable if too few have answered for replication::kDefaultTimeout.
+  void wait_for_data(const std::vector<Member>& voters, size_t required_count) const {
+    const Bytes body =
+        replication::wrap_in_envelope(replication::serialize(read_catalog_prefixes(services_)));
+    Deadline deadline = get_deadline_after(replication::kDefaultTimeout);
+    wait_until([&] {
+      std::atomic<size_t> holder_count = 0;
+      std::vector<std::string> failures(voters.size());
+      run_on_threads(voters.size(), voters.size(), [&](size_t index) {
+        try {
+          holder_count += call_peer<bool>(services_, voters[index], kHoldingsPath, body) ? 1 : 0;
+        } catch (const Error& error) {
+          failures[index] = fmt::format("{}: {}", voters[index].name, error.what());
+        }
+      });
+      std::erase(failures, "");
+      if (voters.size() - failures.size() >= required_count) {
+        deadline = get_deadline_after(replication::kDefaultTimeout);
+      } else if (Clock::now() > deadline) {
+        throw Error(ErrorCode::unavailable, "{} of the {} voters that must hold the data answer ({})",
+                    voters.size() - failures.size(), required_count, fmt::join(failures, "; "));
+      }
+      return holder_count >= required_count;
+    });
+  }
+
+  Services& services_;
+  const net::Response& response_;
+};
+
+void send_members(net::Response& response, const replication::State& state) {
+  nlohmann::json members = nlohmann::json::array();
+  for (const Member& member : get_membership(state).members) {
+    members.push_back({{"name", member.name},
+                       {"role", to_string(member.role)},
+                       {"phase", to_string(member.phase)},
+                       {"url", member.url}});
+  }
+  send_json(response, {{"members", members}});
+}
+
+void handle_list(Services& services, net::Request& /*request*/, net::Response& response) {
+  send_members(response, *services.replica.read_current_state());
+}
+
+// The node describes itself, which proves that it runs and that this cluster trusts it.
+void handle_add(Services& services, net::Request& request, net::Response& response) {
+  const std::string url = net::Url::parse(get_string_field(read_json_object(request), "url")).get_origin();
+  Member member;
+  try {
+    member = call_peer<Member>(services, {.name = url, .url = url}, kSelfPath);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::invalid_input, "no node answers at {}; start it first ({})",
+                quote_text(url), error.what());
+  }
+  MemberChange(services, response).add_member(member);
+  send_members(response, *services.replica.get_state());
+}
+
+// A voter stops following the log before its removal is complete, so another voter takes the call.
+void forward_own_removal(Services& services, const net::Request& request, net::Response& response) {
+  Error last_error(ErrorCode::conflict, "{} is the last active voter", services.peers.get_self().name);
+  for (const Peer& voter : services.replica.get_membership().list_active_voters()) {
+    try {
+      if (voter.name != services.peers.get_self().name) {
+        net::ClientRequest forwarded = services.peers.make_request(voter, request.method, request.target);
+        forwarded.stall_timeout = kMaxRemovalDuration;
+        response.send(net::kJsonContentType, services.peers.send(voter, forwarded).body);
+        return;
+      }
+    } catch (const Error& error) {
+      last_error = error;
+    }
+  }
+  throw Error(last_error);
+}
+
+void handle_remove(Services& services, net::Request& request, net::Response& response) {
+  const std::string& name = request.get_parameter("name");
+  if (name == services.peers.get_self().name && !services.peers.is_edge()) {
+    forward_own_removal(services, request, response);
+    return;
+  }
+  MemberChange(services, response).remove_member(name, !request.parameters.contains("force"));
+  send_members(response, *services.replica.get_state());
+}
+
+void send_self(Services& services, net::Request& /*request*/, net::Response& response) {
+  send_value(response, services.config.replica.self);
+}
+
+}  // namespace
+
+void register_member_routes(Router& router, Services& services) {
+  const auto add_route = [&](const char* method, std::string_view path, Access access, auto* handle) {
+    router.add_route({method, std::string(path), access, std::bind_front(handle, std::ref(services))});
+  };
+  add_route("GET", "/admin/v1/members", Access::admin, handle_list);
+  add_route("POST", "/admin/v1/members", Access::admin, handle_add);
+  add_route("DELETE", "/admin/v1/members/{name}", Access::admin, handle_remove);
+  add_route("POST", kSelfPath, Access::peer, send_self);
+  add_route("POST", kHoldingsPath, Access::peer, send_holdings);
+}
+
+}  // namespace weir::server

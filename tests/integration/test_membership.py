@@ -1,0 +1,74 @@
+"""Adding, removing and replacing nodes while pushes continue."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from support.packs import ZERO_ID, push_change
+from support.programs import run_command, run_weir
+from support.voters import find_leader, read_ref, start_new_voter
+
+REF = "refs/heads/topic"
+
+
+def run_member(node, *arguments):
+    """Returns the names of the members after `weir admin member`, which must all be active."""
+    result = run_weir("--json", "admin", "--url", node.url, "member", *arguments)
+    members = json.loads(result.stdout)["members"]
+    assert {member["phase"] for member in members} == {"active"}
+    return {member["name"] for member in members}
+
+
+def push_until(url, is_done):
+    value = ZERO_ID
+    while not is_done.wait(0.01):
+        value = push_change(url, REF, value.encode(), value)[0].id
+    return value
+
+
+def test_all_founding_voters_are_replaced_and_no_push_fails(start_cluster, tmp_path):
+    cluster = start_cluster(edges=1)
+    founders = cluster.voters
+    (edge,) = cluster.edges
+    repository = cluster.create_repository()
+    is_done = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        pusher = pool.submit(push_until, edge.get_repository_url(repository), is_done)
+        try:
+            for _ in range(2):
+                names = run_member(edge, "add", start_new_voter(cluster).url)
+            assert len(names) == 6
+            for node in sorted(founders[:2], key=lambda node: node is not find_leader(cluster)):
+                assert node.name not in run_member(node, "remove", node.name)
+                node.stop()
+            names = run_member(edge, "replace", founders[2].name, start_new_voter(cluster).url)
+            founders[2].stop()
+        finally:
+            is_done.set()
+    successors = cluster.voters[3:]
+    assert names == {node.name for node in [*successors, edge]}
+
+    successors[0].kill()
+    assert read_ref(successors[1], repository, REF) == pusher.result()
+    clone = tmp_path / "clone.git"
+    run_command(["git", "clone", "--mirror", successors[2].get_repository_url(repository), clone])
+    run_command(["git", "fsck", "--full"], cwd=clone)
+
+
+def test_dead_nodes_are_removed_but_never_at_the_cost_of_the_quorum(start_cluster):
+    cluster = start_cluster(edges=1)
+    a, b, c = cluster.voters
+    (edge,) = cluster.edges
+    c.kill()
+    edge.kill()
+    for arguments, expected_error in [
+        (["remove", b.name], c.name),
+        (["remove", "stranger"], "no member 'stranger'"),
+        (["add", c.url], "start it first"),
+    ]:
+        result = run_weir("admin", "--url", a.url, "member", *arguments, check=False)
+        assert result.returncode != 0 and expected_error in result.stderr
+    assert run_member(a, "list") == {node.name for node in cluster.nodes}
+
+    run_member(a, "remove", edge.name)
+    assert run_member(a, "replace", c.name, start_new_voter(cluster).url) == {a.name, b.name, "voter4"}

@@ -1,0 +1,78 @@
+"""Helpers for tests that stop voters, damage their disks and change the membership."""
+
+import re
+import shutil
+from pathlib import Path
+from typing import Optional
+
+from support.cluster import Cluster, Node
+from support.waiting import wait_until
+
+
+def read_ref(node: Node, repository: str, ref: str) -> Optional[str]:
+    """Returns the value that `node` advertises, or None if it refuses to answer."""
+    response = node.send_request("GET", f"/{repository}.git/info/refs?service=git-upload-pack")
+    if response.status == 503:
+        return None
+    match = re.search(rb"([0-9a-f]{40}) " + re.escape(ref.encode()) + rb"\b", response.body)
+    assert match, f"{node.name} lacks {ref}: {response.status} {response.body!r}"
+    return match[1].decode()
+
+
+def find_leader(cluster: Cluster) -> Node:
+    def get_leader() -> Optional[Node]:
+        running = next(node for node in cluster.voters if node.pid is not None)
+        names = [n["name"] for n in running.call_admin("GET", "status")["nodes"] if n.get("is_leader")]
+        return next((node for node in cluster.voters if node.name in names), None)
+
+    return wait_until(get_leader, "a voter leads")
+
+
+def wait_for_log_line(node: Node, text: str, offset: int = 0) -> None:
+    """Waits for `text` in the node's log after byte `offset`."""
+    wait_until(lambda: text.encode() in node.log.read_bytes()[offset:], f"{node.name} logs '{text}'")
+
+
+def copy_data_directory(node: Node, destination: Path) -> Path:
+    """Copies the data directory of a running node, as a file system snapshot would."""
+    node.pause()
+    try:
+        shutil.copytree(node.data_dir, destination)
+    finally:
+        node.resume()
+    return destination
+
+
+def replace_data_directory(node: Node, copy: Optional[Path], in_place: bool = False) -> None:
+    """Restores `copy`, or empties the directory. With `in_place`, the files keep their inodes."""
+    if not in_place:
+        shutil.rmtree(node.data_dir)
+    if copy is not None:
+        shutil.copytree(copy, node.data_dir, dirs_exist_ok=in_place)
+        shutil.rmtree(copy)
+
+
+def delete_markers(cluster: Cluster) -> None:
+    """Deletes the continuity markers of a stopped cluster, as a reboot does."""
+    shutil.rmtree(cluster.directory / "runtime")
+
+
+def start_new_voter(cluster: Cluster) -> Node:
+    """Starts a voter that is not a member yet, on the cluster's next free ports."""
+    first = cluster.nodes[0]
+    text = first.config.read_text()
+    own_settings, separator, voter_list = text.partition("[[voters]]")
+    node_port = int(first.url.rpartition(":")[2])
+    for match in set(re.findall(r"\b\d{5}\b", own_settings)):
+        step = len(cluster.nodes) if int(match) == node_port else 2 * len(cluster.voters)
+        own_settings = own_settings.replace(match, str(int(match) + step))
+    name = f"voter{len(cluster.voters) + 1}"
+    config = first.config.with_stem(name)
+    config.write_text(own_settings.replace(first.name, name) + separator + voter_list)
+    url = first.url.replace(str(node_port), str(node_port + len(cluster.nodes)))
+    data_directory = first.data_dir.with_name(name)
+    node = Node(dict(name=name, role="voter", url=url, pid=None, data_dir=data_directory, config=config))
+    cluster.nodes.append(node)
+    node.start(wait=False)
+    wait_for_log_line(node, "weir admin member add")
+    return node

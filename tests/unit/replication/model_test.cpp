@@ -1,0 +1,164 @@
+#include "replication/model/members.h"
+#include "replication/model/pins.h"
+#include "replication/model/retention_ticker.h"
+#include "replication/test_values.h"
+
+namespace weir::replication {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+auto Rejects(uint64_t update_index, const std::string& text) {
+  return testing::AllOf(Field(&RefRejection::update_index, update_index),
+                        Field(&RefRejection::reason, HasSubstr(text)));
+}
+
+class Model : public testing::Test {
+ protected:
+  Repository get_game() const { return get_repository(state, "game"); }
+  uint64_t get_ref(std::string_view name) const { return get_ref_number(state, game, name); }
+
+  std::vector<RefRejection> push(std::vector<RefUpdate> updates, bool is_atomic = false) {
+    UpdateRefs command = make_push(get_game(), std::move(updates));
+    command.is_atomic = is_atomic;
+    command.segments = {{fmt::format("segment-{}", ++push_count)}};
+    return command.apply(state).rejections;
+  }
+
+  void advance_clock(Milliseconds duration, Milliseconds retention) {
+    const auto tick_ms = static_cast<uint64_t>(get_tick_interval(retention).count());
+    for (uint64_t count = duration.count() / tick_ms; count > 0; --count) {
+      AdvanceRetentionClock{get_retention_clock_ms(state), tick_ms,
+                            static_cast<uint64_t>(retention.count())}
+          .apply(state);
+    }
+  }
+
+  State state;
+  const Repository game = CreateRepository{"game"}.apply(state);
+  size_t push_count = 0;
+};
+
+TEST_F(Model, ComparesEachRefBeforeSwappingIt) {
+  push({make_update("refs/heads/a", 0, 1), make_update("refs/heads/b", 0, 1)});
+  EXPECT_THAT(push({make_update("refs/heads/c", 1, 2), make_update("refs/heads/b", 1, 2),
+                    make_update("refs/heads/a", 0, 2)}),
+              ElementsAre(Rejects(0, "does not exist"), Rejects(2, "already exists")));
+  EXPECT_THAT(push({make_update("refs/heads/b", 1, 3)}), ElementsAre(Rejects(0, "stale info")));
+  EXPECT_EQ(get_ref("refs/heads/a"), 1);
+  EXPECT_EQ(get_ref("refs/heads/b"), 2);
+  EXPECT_EQ(list_segments(state, game.id).size(), 2);
+  EXPECT_THAT([&] { push({make_update("refs/heads/a", 1, 2), make_update("refs/heads/a", 2, 3)}); },
+              ThrowsError(ErrorCode::invalid_input, "more than once"));
+}
+
+TEST_F(Model, ChangesNothingWhenPartOfAnAtomicPushFails) {
+  EXPECT_THAT(push({make_update("refs/heads/a", 0, 1), make_update("refs/heads/b", 5, 1)}, true),
+              ElementsAre(Rejects(0, "atomic push failed"), Rejects(1, "stale info")));
+  EXPECT_EQ(get_ref("refs/heads/a"), 0);
+  EXPECT_THAT(list_segments(state, game.id), IsEmpty());
+  EXPECT_FALSE(find_latest_ref_change(state, game.id, "refs/heads/a"));
+}
+
+TEST_F(Model, AcknowledgesAResentPushOnlyWhileItIsTheLatestChange) {
+  push({make_update("refs/heads/a", 0, 1)});
+  const uint64_t refs_version = get_game().refs_version;
+  EXPECT_THAT(push({make_update("refs/heads/a", 0, 1)}), IsEmpty());
+  EXPECT_EQ(get_game().refs_version, refs_version);
+
+  UpdateRefs from_bob = make_push(game, {make_update("refs/heads/a", 0, 1)});
+  from_bob.author = "bob";
+  EXPECT_THAT(from_bob.apply(state).rejections, ElementsAre(Rejects(0, "stale info")));
+  push({make_update("refs/heads/a", 1, 2)});
+  EXPECT_THAT(push({make_update("refs/heads/a", 0, 1)}), ElementsAre(Rejects(0, "stale info")));
+}
+
+TEST_F(Model, RefusesARefThatIsADirectoryOfAnother) {
+  push({make_update("refs/heads/a/b", 0, 1)});
+  EXPECT_THAT(push({make_update("refs/heads/a", 0, 1), make_update("refs/heads/a/b/c", 0, 1),
+                    make_update("refs/heads/a/bc", 0, 1)}),
+              ElementsAre(Rejects(0, "refs/heads/a/b"), Rejects(1, "refs/heads/a/b")));
+  EXPECT_THAT(push({make_update("refs/heads/a/b/c", 0, 1), make_update("refs/heads/a/b", 1, 0)}), IsEmpty());
+}
+
+TEST_F(Model, AdoptsMasterAsTheDefaultBranchAndKeepsIt) {
+  push({make_update("refs/heads/topic", 0, 1)});
+  EXPECT_EQ(get_head_branch(state, get_game()), "refs/heads/topic");
+  push({make_update("refs/heads/master", 0, 1)});
+  push({make_update("refs/heads/main", 0, 1)});
+  EXPECT_EQ(get_head_branch(state, get_game()), "refs/heads/master");
+}
+
+TEST_F(Model, GivesARecreatedRepositoryANewIdAndNoRefs) {
+  push({make_update("refs/heads/a", 0, 1)});
+  DeleteRepository{game.id}.apply(state);
+  EXPECT_NE(CreateRepository{"game"}.apply(state).id, game.id);
+  EXPECT_THAT(list_gc_roots(state, game.id), IsEmpty());
+  for (const char* name : {"", "..", "a/b", "game.git", "-x"}) {
+    EXPECT_THAT([&] { CreateRepository{name}.apply(state); }, ThrowsError(ErrorCode::invalid_input));
+  }
+}
+
+TEST_F(Model, FencesPushesThatWereVerifiedBeforeOrDuringASweep) {
+  push({make_update("refs/heads/a", 0, 1)});
+  const UpdateRefs verified_before = make_push(get_game(), {make_update("refs/heads/b", 0, 1)});
+  const Epoch epoch = BeginSweep{game.id, game.epoch, {"staged"}}.apply(state);
+  const UpdateRefs verified_during = make_push(get_game(), {make_update("refs/heads/b", 0, 1)});
+  EXPECT_TRUE(verified_during.apply(state).is_epoch_stale);
+  EXPECT_FALSE(is_segment_abandoned(state, get_game(), "staged", game.epoch));
+  EXPECT_TRUE(is_segment_abandoned(state, get_game(), "uncommitted", game.epoch));
+
+  CommitSweep{game.id, epoch, {"segment-1"}, {{"staged"}}}.apply(state);
+  EXPECT_TRUE(verified_before.apply(state).is_epoch_stale);
+  EXPECT_TRUE(verified_during.apply(state).is_epoch_stale);
+  EXPECT_THAT(list_segments(state, game.id), ElementsAre(Field(&Segment::id, "staged")));
+  EXPECT_THAT(([&] { CommitSweep{game.id, epoch}.apply(state); }), ThrowsError(ErrorCode::conflict));
+}
+
+TEST_F(Model, KeepsSupersededValuesAndPinsForTheRetentionPeriod) {
+  constexpr Milliseconds kRetention = std::chrono::seconds(40);
+  push({make_update("refs/heads/a", 0, 1)});
+  advance_clock(2 * kRetention, kRetention);
+  push({make_update("refs/heads/a", 1, 2)});
+  RenewPins{game.id, game.epoch, "alice", {make_id(3), make_id(4)}}.apply(state);
+  advance_clock(kRetention, kRetention);
+  EXPECT_THAT(list_gc_roots(state, game.id), ElementsAre(make_id(1), make_id(2), make_id(3), make_id(4)));
+
+  RenewPins{game.id, game.epoch, "alice", {make_id(4)}}.apply(state);
+  advance_clock(2 * get_retention_margin(kRetention), kRetention);
+  EXPECT_THAT(list_gc_roots(state, game.id), ElementsAre(make_id(2), make_id(4)));
+}
+
+TEST_F(Model, BoundsTheEffectOfAClockJumpToOneTick) {
+  constexpr Milliseconds kRetention = std::chrono::days(14);
+  RetentionTicker ticker(kRetention);
+  EXPECT_FALSE(ticker.poll(state, {}));
+  const AdvanceRetentionClock tick = *ticker.poll(state, Clock::time_point(std::chrono::years(1)));
+  tick.apply(state);
+  tick.apply(state);
+  EXPECT_EQ(Milliseconds(get_retention_clock_ms(state)), 2 * get_tick_interval(kRetention));
+}
+
+TEST_F(Model, ChangesOneVoterAtATime) {
+  const auto make_voter = [](const std::string& name) {
+    return Member{name, Role::voter, "http://" + name + ":1", "http://" + name + ":2"};
+  };
+  InitializeMembership{{make_voter("a")}}.apply(state);
+  AddMember{make_voter("b")}.apply(state);
+  EXPECT_THAT([&] { AddMember{make_voter("c")}.apply(state); },
+              ThrowsError(ErrorCode::conflict, "still joining"));
+  EXPECT_THAT([&] { RemoveMember{"a"}.apply(state); }, ThrowsError(ErrorCode::conflict, "last active"));
+
+  CompleteMemberChange{"b", MemberPhase::joining}.apply(state);
+  RemoveMember{"a"}.apply(state);
+  EXPECT_EQ(get_membership(state).list_voters().size(), 2);
+  EXPECT_THAT(get_membership(state).list_active_voters(), ElementsAre(make_voter("b")));
+  CompleteMemberChange{"a", MemberPhase::leaving}.apply(state);
+  EXPECT_THAT(get_membership(state).members, ElementsAre(make_voter("b")));
+}
+
+}  // namespace
+}  // namespace weir::replication
