@@ -222,9 +222,14 @@ Membership Replica::get_membership() const {
 
 ReplicaStatus Replica::get_status() const {
   const Implementation& parts = *implementation_;
-  return {.applied_sequence = get_state()->get_position().sequence,
+  const StatePtr state = get_state();
+  const Membership membership = replication::get_membership(*state);
+  const Member* self = membership.find_member(parts.options.self.name);
+  return {.applied_sequence = state->get_position().sequence,
           .durable_sequence = parts.durable_sequence,
           .is_leader = parts.supervisor && parts.supervisor->is_leader(),
+          .has_joined = self != nullptr && self->phase == MemberPhase::active &&
+                        (!parts.supervisor || parts.supervisor->is_trusted()),
           .problem = parts.get_problem()};
 }
 

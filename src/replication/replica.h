@@ -24,6 +24,9 @@ struct ReplicaStatus {
   Sequence applied_sequence = 0;
   Sequence durable_sequence = 0;  // The state up to here is synced to this node's disk.
   bool is_leader = false;         // A hint that this voter's etcd member leads. Never exclusive.
+  // The membership lists this node as active. A voter has also finished any rejoin, so it would
+  // restart at once after a crash.
+  bool has_joined = false;
   // Why this node cannot follow the log now, for the operator. Empty if it knows of no reason.
   std::string problem;
 };

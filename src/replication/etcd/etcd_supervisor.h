@@ -23,6 +23,8 @@ class EtcdSupervisor {
   VoterReport get_report();
 
   bool is_leader() const;
+  // Whether the continuity marker vouches for the member's disk.
+  bool is_trusted() const;
 
   // Why the member is not running. Empty while it runs.
   std::string get_problem() const;

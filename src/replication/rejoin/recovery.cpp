@@ -33,8 +33,10 @@ File lock_stopped_voter(const ReplicaOptions& options) {
 // Log entries by Raft index. A Raft entry that is not a log entry is empty.
 using RaftEntries = std::map<uint64_t, Bytes>;
 
-// Returns the Raft index that corresponds to `position`, unless `entries` does not reach back to it.
-std::optional<uint64_t> find_applied_index(const RaftEntries& entries, const LogPosition& position) {
+// Returns the Raft index that corresponds to `position`, unless `entries` does not reach back to
+// it.
+std::optional<uint64_t> find_applied_index(const RaftEntries& entries,
+                                           const LogPosition& position) {
   for (const auto& [index, entry] : entries) {
     if (entry.empty()) {
       continue;
@@ -70,14 +72,16 @@ void Recovery::check_other_voters() const {
   const RaftPosition position = WalReader(get_etcd_directory(options_)).refresh().position;
   const AppliedState applied_state(state_, 0);
   PeerClient peers(options_, applied_state);
-  for (const std::optional<VoterStatus>& status : peers.read_statuses(peers.list_other_voters(), {})) {
+  for (const std::optional<VoterStatus>& status :
+       peers.read_statuses(peers.list_other_voters(), {})) {
     if (status && status->report.has_quorum) {
       throw Error(ErrorCode::conflict,
                   "voter {} has a quorum, so there is nothing to recover; start this node",
                   status->report.name);
     }
     if (status && status->report.position > position) {
-      throw Error(ErrorCode::conflict, "voter {} has a later log position; recover that one instead",
+      throw Error(ErrorCode::conflict,
+                  "voter {} has a later log position; recover that one instead",
                   status->report.name);
     }
   }
@@ -105,7 +109,8 @@ void Recovery::replay_write_ahead_log() {
 
 void Recovery::execute() {
   Membership membership = get_membership(state_);
-  std::erase_if(membership.members, [](const Member& member) { return member.role == Role::voter; });
+  std::erase_if(membership.members,
+                [](const Member& member) { return member.role == Role::voter; });
   membership.members.push_back(options_.self);
   membership.version += kRecoveryGap;
   put_membership(state_, std::move(membership));
@@ -137,7 +142,8 @@ void Recovery::found_etcd_cluster() const {
       sleep_unless_stopped({}, kRetryDelay);
     }
   }
-  throw Error(ErrorCode::io_failure, "the new etcd member did not start; see {}, then recover again",
+  throw Error(ErrorCode::io_failure,
+              "the new etcd member did not start; see {}, then recover again",
               get_etcd_log_path(options_).string());
 }
 

@@ -136,7 +136,8 @@ void RejoinController::observe(const DiskStatus& disk, bool has_quorum) {
 
 bool RejoinController::should_stop(Milliseconds run_time) const {
   // The timeout grows, so that a member with much to catch up on gets enough time in the end.
-  const Milliseconds timeout = kAssistTimeout * std::min(failed_assist_count_ + 1, kMaxTimeoutFactor);
+  const Milliseconds timeout =
+      kAssistTimeout * std::min(failed_assist_count_ + 1, kMaxTimeoutFactor);
   return is_disk_swapped_ || (standing_ == Standing::assisting && run_time > timeout);
 }
 

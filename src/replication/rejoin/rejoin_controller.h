@@ -13,7 +13,8 @@
 //      may run, this one included, are fewer than a majority.
 //
 // Safety argument. Assume that at any time at most a minority of the voters have lost data or are
-// being replaced, and that a disk only returns to an earlier state of its present history. A committed entry was synced on a majority, so some voter still has it. By Raft's election
+// being replaced, and that a disk only returns to an earlier state of its present history. A
+// committed entry was synced on a majority, so some voter still has it. By Raft's election
 // restriction, a log whose last position is not before that voter's has the entry too. Hence the
 // latest position among *all* voters belongs to a log with every committed entry.
 //

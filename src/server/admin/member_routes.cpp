@@ -26,13 +26,16 @@ struct CatalogPrefix {
   replication::RepositoryId repository_id = 0;
   uint64_t last_segment_index = 0;
 
-  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.last_segment_index); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.last_segment_index);
+  }
 };
 using CatalogPrefixes = std::vector<CatalogPrefix>;
 
 template <typename Value>
 void send_value(net::Response& response, const Value& value) {
-  response.send(net::kBinaryContentType, replication::wrap_in_envelope(replication::serialize(value)));
+  response.send(net::kBinaryContentType,
+                replication::wrap_in_envelope(replication::serialize(value)));
 }
 
 template <typename Value>
@@ -57,7 +60,8 @@ bool holds_prefix(Repository& repository, uint64_t last_segment_index) {
   const Snapshot snapshot = repository.read_snapshot();
   return std::ranges::all_of(
       list_segments(*snapshot.state, repository.get_id()), [&](const replication::Segment& record) {
-        const auto segment = snapshot.objects.find_segment(storage::SegmentId::from_bytes(record.id));
+        const auto segment =
+            snapshot.objects.find_segment(storage::SegmentId::from_bytes(record.id));
         return record.index > last_segment_index ||
                (segment && segment->get_local_part() == storage::SegmentPart::whole);
       });
@@ -93,7 +97,8 @@ class MemberChange {
   void remove_member(const std::string& name, bool waits_for_data) {
     std::vector<Member> remaining =
         get_membership(*services_.replica.read_current_state()).list_active_voters();
-    waits_for_data &= std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0;
+    waits_for_data &=
+        std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0;
     waits_for_data &= !remaining.empty();  // RemoveMember refuses that.
     if (waits_for_data) {
       wait_for_data(remaining, replication::get_majority(remaining.size()));
@@ -107,7 +112,8 @@ class MemberChange {
 
  private:
   std::optional<MemberPhase> find_phase(const std::string& name) const {
-    const replication::Membership membership = get_membership(*services_.replica.read_current_state());
+    const replication::Membership membership =
+        get_membership(*services_.replica.read_current_state());
     const Member* member = membership.find_member(name);
     return member != nullptr ? std::optional(member->phase) : std::nullopt;
   }
@@ -141,7 +147,8 @@ class MemberChange {
       if (voters.size() - failures.size() >= required_count) {
         deadline = get_deadline_after(replication::kDefaultTimeout);
       } else if (Clock::now() > deadline) {
-        throw Error(ErrorCode::unavailable, "{} of the {} voters that must hold the data answer ({})",
+        throw Error(ErrorCode::unavailable,
+                    "{} of the {} voters that must hold the data answer ({})",
                     voters.size() - failures.size(), required_count, fmt::join(failures, "; "));
       }
       return holder_count >= required_count;
@@ -169,7 +176,8 @@ void handle_list(Services& services, net::Request& /*request*/, net::Response& r
 
 // The node describes itself, which proves that it runs and that this cluster trusts it.
 void handle_add(Services& services, net::Request& request, net::Response& response) {
-  const std::string url = net::Url::parse(get_string_field(read_json_object(request), "url")).get_origin();
+  const std::string url =
+      net::Url::parse(get_string_field(read_json_object(request), "url")).get_origin();
   Member member;
   try {
     member = call_peer<Member>(services, {.name = url, .url = url}, kSelfPath);
@@ -183,11 +191,13 @@ void handle_add(Services& services, net::Request& request, net::Response& respon
 
 // A voter stops following the log before its removal is complete, so another voter takes the call.
 void forward_own_removal(Services& services, const net::Request& request, net::Response& response) {
-  Error last_error(ErrorCode::conflict, "{} is the last active voter", services.peers.get_self().name);
+  Error last_error(ErrorCode::conflict, "{} is the last active voter",
+                   services.peers.get_self().name);
   for (const Peer& voter : services.replica.get_membership().list_active_voters()) {
     try {
       if (voter.name != services.peers.get_self().name) {
-        net::ClientRequest forwarded = services.peers.make_request(voter, request.method, request.target);
+        net::ClientRequest forwarded =
+            services.peers.make_request(voter, request.method, request.target);
         forwarded.stall_timeout = kMaxRemovalDuration;
         response.send(net::kJsonContentType, services.peers.send(voter, forwarded).body);
         return;
@@ -216,8 +226,10 @@ void send_self(Services& services, net::Request& /*request*/, net::Response& res
 }  // namespace
 
 void register_member_routes(Router& router, Services& services) {
-  const auto add_route = [&](const char* method, std::string_view path, Access access, auto* handle) {
-    router.add_route({method, std::string(path), access, std::bind_front(handle, std::ref(services))});
+  const auto add_route = [&](const char* method, std::string_view path, Access access,
+                             auto* handle) {
+    router.add_route(
+        {method, std::string(path), access, std::bind_front(handle, std::ref(services))});
   };
   add_route("GET", "/admin/v1/members", Access::admin, handle_list);
   add_route("POST", "/admin/v1/members", Access::admin, handle_add);

@@ -31,6 +31,9 @@ std::optional<std::string> find_readiness_problem(Services& services) {
     const std::string problem = services.replica.get_status().problem;
     return problem.empty() ? error.what() : problem;
   }
+  if (!services.replica.get_status().has_joined) {
+    return "the node has not finished joining the cluster, or has been removed from it";
+  }
   if (!services.repositories.is_loaded()) {
     return "the node is loading its repositories";
   }

@@ -81,7 +81,8 @@ TEST_F(Model, RefusesARefThatIsADirectoryOfAnother) {
   EXPECT_THAT(push({make_update("refs/heads/a", 0, 1), make_update("refs/heads/a/b/c", 0, 1),
                     make_update("refs/heads/a/bc", 0, 1)}),
               ElementsAre(Rejects(0, "refs/heads/a/b"), Rejects(1, "refs/heads/a/b")));
-  EXPECT_THAT(push({make_update("refs/heads/a/b/c", 0, 1), make_update("refs/heads/a/b", 1, 0)}), IsEmpty());
+  EXPECT_THAT(push({make_update("refs/heads/a/b/c", 0, 1), make_update("refs/heads/a/b", 1, 0)}),
+              IsEmpty());
 }
 
 TEST_F(Model, AdoptsMasterAsTheDefaultBranchAndKeepsIt) {
@@ -98,7 +99,8 @@ TEST_F(Model, GivesARecreatedRepositoryANewIdAndNoRefs) {
   EXPECT_NE(CreateRepository{"game"}.apply(state).id, game.id);
   EXPECT_THAT(list_gc_roots(state, game.id), IsEmpty());
   for (const char* name : {"", "..", "a/b", "game.git", "-x"}) {
-    EXPECT_THAT([&] { CreateRepository{name}.apply(state); }, ThrowsError(ErrorCode::invalid_input));
+    EXPECT_THAT([&] { CreateRepository{name}.apply(state); },
+                ThrowsError(ErrorCode::invalid_input));
   }
 }
 
@@ -115,7 +117,8 @@ TEST_F(Model, FencesPushesThatWereVerifiedBeforeOrDuringASweep) {
   EXPECT_TRUE(verified_before.apply(state).is_epoch_stale);
   EXPECT_TRUE(verified_during.apply(state).is_epoch_stale);
   EXPECT_THAT(list_segments(state, game.id), ElementsAre(Field(&Segment::id, "staged")));
-  EXPECT_THAT(([&] { CommitSweep{game.id, epoch}.apply(state); }), ThrowsError(ErrorCode::conflict));
+  EXPECT_THAT(([&] { CommitSweep{game.id, epoch}.apply(state); }),
+              ThrowsError(ErrorCode::conflict));
 }
 
 TEST_F(Model, KeepsSupersededValuesAndPinsForTheRetentionPeriod) {
@@ -125,7 +128,8 @@ TEST_F(Model, KeepsSupersededValuesAndPinsForTheRetentionPeriod) {
   push({make_update("refs/heads/a", 1, 2)});
   RenewPins{game.id, game.epoch, "alice", {make_id(3), make_id(4)}}.apply(state);
   advance_clock(kRetention, kRetention);
-  EXPECT_THAT(list_gc_roots(state, game.id), ElementsAre(make_id(1), make_id(2), make_id(3), make_id(4)));
+  EXPECT_THAT(list_gc_roots(state, game.id),
+              ElementsAre(make_id(1), make_id(2), make_id(3), make_id(4)));
 
   RenewPins{game.id, game.epoch, "alice", {make_id(4)}}.apply(state);
   advance_clock(2 * get_retention_margin(kRetention), kRetention);
@@ -150,7 +154,8 @@ TEST_F(Model, ChangesOneVoterAtATime) {
   AddMember{make_voter("b")}.apply(state);
   EXPECT_THAT([&] { AddMember{make_voter("c")}.apply(state); },
               ThrowsError(ErrorCode::conflict, "still joining"));
-  EXPECT_THAT([&] { RemoveMember{"a"}.apply(state); }, ThrowsError(ErrorCode::conflict, "last active"));
+  EXPECT_THAT([&] { RemoveMember{"a"}.apply(state); },
+              ThrowsError(ErrorCode::conflict, "last active"));
 
   CompleteMemberChange{"b", MemberPhase::joining}.apply(state);
   RemoveMember{"a"}.apply(state);

@@ -24,21 +24,24 @@ TEST(RejoinController, CountsAVoterThatIsAboutToStartOnAnOutdatedSurvey) {
 
   EXPECT_EQ(c.decide(make_survey(outdated_a, rolled_back_b.get_report())).action,
             RejoinAction::survey_again);
-  EXPECT_EQ(rolled_back_b.decide(make_survey(current_a, c.get_report())).action, RejoinAction::wait);
+  EXPECT_EQ(rolled_back_b.decide(make_survey(current_a, c.get_report())).action,
+            RejoinAction::wait);
 }
 
 TEST(RejoinController, RefusesToStartWhenEveryDiskIsBehindAMarker) {
   RejoinController a("a");
-  a.begin({.position = {2, 10}, .file_identities = {"a"}}, ContinuityMarker{"a", {2, 20}, 20}, true);
-  const RejoinDecision decision = a.decide(
-      make_survey(begin_without_marker("b", 10).get_report(), begin_without_marker("c", 9).get_report()));
+  a.begin({.position = {2, 10}, .file_identities = {"a"}}, ContinuityMarker{"a", {2, 20}, 20},
+          true);
+  const RejoinDecision decision = a.decide(make_survey(begin_without_marker("b", 10).get_report(),
+                                                       begin_without_marker("c", 9).get_report()));
   EXPECT_EQ(decision.action, RejoinAction::wait);
   EXPECT_THAT(decision.reason, testing::HasSubstr("weir-server recover"));
 }
 
 TEST(RejoinController, StopsAndWritesNoMarkerIfTheDiskIsSwappedWhileTheMemberRuns) {
   RejoinController a("a");
-  a.begin({.position = {2, 10}, .file_identities = {"file"}}, ContinuityMarker{"file", {2, 10}}, true);
+  a.begin({.position = {2, 10}, .file_identities = {"file"}}, ContinuityMarker{"file", {2, 10}},
+          true);
   ASSERT_TRUE(a.is_trusted());
   a.observe({.position = {2, 5}, .file_identities = {"copy"}}, true);
   EXPECT_TRUE(a.should_stop(Milliseconds(0)));

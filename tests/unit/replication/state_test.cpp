@@ -50,7 +50,8 @@ RC_GTEST_PROP(OrderedMap, MatchesStdMapAndKeepsCopiesIndependent, ()) {
     Reference replayed = reference;
     write_random_run(map, reference);
     RC_ASSERT(to_reference(previous_map) == replayed);
-    RC_ASSERT(to_reference(map, "11500") == Reference(reference.lower_bound("11500"), reference.end()));
+    RC_ASSERT(to_reference(map, "11500") ==
+              Reference(reference.lower_bound("11500"), reference.end()));
     RC_ASSERT(map.find("11500").has_value() == reference.contains("11500"));
 
     map.visit_changes_since(previous_map, [&](ByteView key, std::optional<ByteView> value) {
@@ -123,8 +124,15 @@ TEST_F(StateMachine, StopsAtADamagedEntryOrAnUnknownCommand) {
 }
 
 TEST_F(StateMachine, KeepsTheEntryFormat) {
-  EXPECT_EQ(encode_hex(encode_entry(7, make_request(5, DeleteRepository{3})).substr(sizeof(uint64_t))),
-            "01" "0000000000000007" "01" "00050001" "13" "11" + encode_hex("delete_repository") + "03");
+  EXPECT_EQ(
+      encode_hex(encode_entry(7, make_request(5, DeleteRepository{3})).substr(sizeof(uint64_t))),
+      "01"
+      "0000000000000007"
+      "01"
+      "00050001"
+      "13"
+      "11" +
+          encode_hex("delete_repository") + "03");
 }
 
 class StateStoreTest : public testing::Test {
@@ -134,7 +142,8 @@ class StateStoreTest : public testing::Test {
     const Repository removed = CreateRepository{"removed"}.apply(state);
     store.save(state);
     DeleteRepository{removed.id}.apply(state);
-    make_push(CreateRepository{"game"}.apply(state), {make_update("refs/heads/a", 0, 1)}).apply(state);
+    make_push(CreateRepository{"game"}.apply(state), {make_update("refs/heads/a", 0, 1)})
+        .apply(state);
     store.save(state);
   }
 
@@ -145,7 +154,8 @@ class StateStoreTest : public testing::Test {
 TEST_F(StateStoreTest, ReturnsTheLastSavedState) {
   save_two_states();
   EXPECT_EQ(encode_snapshot(StateStore(directory.get_path()).load()), encode_snapshot(state));
-  EXPECT_EQ(to_reference(decode_snapshot(encode_snapshot(state)).get_map()), to_reference(state.get_map()));
+  EXPECT_EQ(to_reference(decode_snapshot(encode_snapshot(state)).get_map()),
+            to_reference(state.get_map()));
 }
 
 TEST_F(StateStoreTest, DiscardsADamagedDatabase) {

@@ -45,7 +45,8 @@ nlohmann::json remove_member(AdminClient& client, const MemberOptions& options) 
 
 nlohmann::json replace_member(AdminClient& client, const MemberOptions& options) {
   const nlohmann::json members = list_members(client, options).at("members");
-  if (std::ranges::none_of(members, [&](const auto& member) { return member.at("name") == options.name; })) {
+  if (std::ranges::none_of(members,
+                           [&](const auto& member) { return member.at("name") == options.name; })) {
     throw Error(ErrorCode::not_found, "the cluster has no member {}", quote_text(options.name));
   }
   add_member(client, options);
@@ -70,7 +71,8 @@ void add_member_subcommand(CLI::App& admin, const AdminClientPointer& client, Co
                       "Do not wait until a majority of the other voters holds all data");
   };
   const auto add_node_url = [&](CLI::App* command) {
-    command->add_option("NODE_URL", options->node_url, "The new node, which is running")->required();
+    command->add_option("NODE_URL", options->node_url, "The new node, which is running")
+        ->required();
   };
 
   add_action("list", "List the members", list_members);

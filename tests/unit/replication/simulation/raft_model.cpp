@@ -7,9 +7,11 @@
 namespace weir::replication {
 namespace {
 
-size_t count_common_entries(const std::vector<RaftEntry>& left, const std::vector<RaftEntry>& right) {
+size_t count_common_entries(const std::vector<RaftEntry>& left,
+                            const std::vector<RaftEntry>& right) {
   // Raft compares terms only, and so does the model: equal terms with different content go unseen.
-  return std::ranges::mismatch(left, right, {}, &RaftEntry::term, &RaftEntry::term).in1 - left.begin();
+  return std::ranges::mismatch(left, right, {}, &RaftEntry::term, &RaftEntry::term).in1 -
+         left.begin();
 }
 
 void check_prefix(const std::vector<RaftEntry>& log, const std::vector<RaftEntry>& committed,
@@ -90,14 +92,16 @@ void RaftModel::replicate(size_t leader_index, size_t follower_index, size_t max
   const size_t match_index = std::min(log.size(), common_count + max_entry_count);
   if (match_index > common_count) {
     follower.disk.log.resize(common_count);
-    follower.disk.log.insert(follower.disk.log.end(), log.begin() + common_count, log.begin() + match_index);
+    follower.disk.log.insert(follower.disk.log.end(), log.begin() + common_count,
+                             log.begin() + match_index);
   }
   size_t& recorded_index = leader.match_indexes[follower.disk.id];
   recorded_index = std::max(recorded_index, match_index);
   advance_commit_index(leader);
   follower.disk.commit_index =
       std::max(follower.disk.commit_index, std::min(leader.disk.commit_index, match_index));
-  check_prefix(follower.disk.log, committed_, std::min(follower.disk.commit_index, committed_.size()));
+  check_prefix(follower.disk.log, committed_,
+               std::min(follower.disk.commit_index, committed_.size()));
 }
 
 void RaftModel::advance_commit_index(RaftMember& leader) {
@@ -140,7 +144,8 @@ bool RaftModel::can_change_configuration(const RaftMember& leader) const {
          committed.learner == last.learner;
 }
 
-uint64_t RaftModel::propose_replacement(size_t leader_index, size_t replaced_index, MemberId learner) {
+uint64_t RaftModel::propose_replacement(size_t leader_index, size_t replaced_index,
+                                        MemberId learner) {
   RaftMember& leader = members[leader_index];
   if (!can_change_configuration(leader)) {
     return 0;

@@ -18,7 +18,10 @@ constexpr Milliseconds kStepDuration{20};
 }  // namespace
 
 RejoinSimulation::RejoinSimulation(uint64_t seed, RejoinDefect defect)
-    : defect_(defect), random_(seed), raft_(seed % 3 == 0 ? 5 : 3), machines_(raft_.members.size()) {}
+    : defect_(defect),
+      random_(seed),
+      raft_(seed % 3 == 0 ? 5 : 3),
+      machines_(raft_.members.size()) {}
 
 void RejoinSimulation::run() {
   for (size_t fault = 0; fault < kFaultCount; ++fault) {
@@ -37,8 +40,10 @@ DiskStatus RejoinSimulation::read_disk(size_t index) const {
     return {};
   }
   const Machine& machine = machines_[index];
-  return {disk.get_position(), disk.commit_index,
-          {fmt::format("{} {}", machine.boot_number, machine.file_number)}, disk.is_joining};
+  return {disk.get_position(),
+          disk.commit_index,
+          {fmt::format("{} {}", machine.boot_number, machine.file_number)},
+          disk.is_joining};
 }
 
 void RejoinSimulation::inject_fault() {
@@ -146,10 +151,11 @@ std::string RejoinSimulation::describe_voters() const {
   for (size_t index = 0; index < machines_.size(); ++index) {
     const RaftMember& member = raft_.members[index];
     const VoterReport report = machines_[index].process->controller.get_report();
-    text += fmt::format(" [id {} standing {} position {}.{} commit {} running {} leader {} voters {}]",
-                        member.disk.id, static_cast<int>(report.standing), report.position.term,
-                        report.position.index, report.known_commit_index, member.is_running, member.is_leader,
-                        member.disk.log.empty() ? std::set<MemberId>() : member.disk.log.back().voters);
+    text += fmt::format(
+        " [id {} standing {} position {}.{} commit {} running {} leader {} voters {}]",
+        member.disk.id, static_cast<int>(report.standing), report.position.term,
+        report.position.index, report.known_commit_index, member.is_running, member.is_leader,
+        member.disk.log.empty() ? std::set<MemberId>() : member.disk.log.back().voters);
   }
   return text;
 }
@@ -181,7 +187,8 @@ void RejoinSimulation::begin_rejoin(size_t index) {
   if (marker && defect_ == RejoinDefect::ignores_marker_position) {
     marker->position = {};
   }
-  machines_[index].process->controller.begin(read_disk(index), marker, /*has_applied_entries=*/false);
+  machines_[index].process->controller.begin(read_disk(index), marker,
+                                             /*has_applied_entries=*/false);
 }
 
 // One report per step, so that other voters act between the reports of one survey.
@@ -217,7 +224,8 @@ void RejoinSimulation::act_on_survey(size_t index) {
         std::stoul(std::ranges::find_if(survey.reports, &VoterReport::has_quorum)->name);
     if (const std::optional<size_t> leader = raft_.find_leader(sponsor)) {
       process.replacement_id = raft_.allocate_member_id(index);
-      process.replacement_serial = raft_.propose_replacement(*leader, index, process.replacement_id);
+      process.replacement_serial =
+          raft_.propose_replacement(*leader, index, process.replacement_id);
       machines_[index].is_impaired |= process.replacement_serial != 0;
     }
   }

@@ -63,7 +63,8 @@ void RetentionSimulation::deliver_request() {
 }
 
 void RetentionSimulation::catch_up(Node& node, size_t max_entry_count) {
-  for (; max_entry_count > 0 && node.state.get_position().sequence < log_.size(); --max_entry_count) {
+  for (; max_entry_count > 0 && node.state.get_position().sequence < log_.size();
+       --max_entry_count) {
     apply_entry(node.state, log_[node.state.get_position().sequence]);
   }
 }
@@ -85,9 +86,11 @@ void RetentionSimulation::run_node_step(Node& node) {
   } else if (action == 95 || action == 96) {
     node.stored_snapshot = encode_snapshot(node.state);
   } else if (action == 97) {
-    node = {decode_snapshot(node.stored_snapshot), node.stored_snapshot, RetentionTicker(kRetention)};
+    node = {decode_snapshot(node.stored_snapshot), node.stored_snapshot,
+            RetentionTicker(kRetention)};
   } else if (action == 98) {
-    submit(node, encode_command(AbortSweep{repository_id_, get_repository(head_, repository_id_).epoch}));
+    submit(node,
+           encode_command(AbortSweep{repository_id_, get_repository(head_, repository_id_).epoch}));
   }
 }
 
@@ -108,7 +111,8 @@ void RetentionSimulation::verify_push(Node& node) {
   const ObjectSet objects = list_objects(node.state);
   VerifiedPush push{.epoch = repository.epoch, .ref_name = fmt::format("refs/heads/{}", pick(2))};
   push.old_value = get_ref_number(node.state, repository, push.ref_name);
-  push.new_value = objects.empty() || pick(2) == 0 ? 0 : *std::next(objects.begin(), pick(objects.size()));
+  push.new_value =
+      objects.empty() || pick(2) == 0 ? 0 : *std::next(objects.begin(), pick(objects.size()));
   if (pick(3) != 0) {
     parents_.push_back(std::exchange(push.new_value, parents_.size()));
     push.segments = {write_segment(push.epoch, {push.new_value})};
@@ -131,8 +135,9 @@ void RetentionSimulation::submit_push(Node& node) {
 
 // A read barrier makes the answer that of the head.
 void RetentionSimulation::serve_refs() {
-  visit_refs(head_, repository_id_, "",
-             [&](std::string_view /*name*/, const Ref& ref) { serve_times_[to_number(ref.value)] = now_; });
+  visit_refs(head_, repository_id_, "", [&](std::string_view /*name*/, const Ref& ref) {
+    serve_times_[to_number(ref.value)] = now_;
+  });
 }
 
 void RetentionSimulation::begin_sweep(Node& node) {
@@ -170,8 +175,8 @@ void RetentionSimulation::end_sweep(Node& node) {
     submit(node, encode_command(AbortSweep{repository_id_, epoch}));
   } else {
     collected_count_ += sweep.condemned.size();
-    submit(node, encode_command(
-                     CommitSweep{repository_id_, epoch, sweep.marked_segment_ids, {sweep.live_segment}}));
+    submit(node, encode_command(CommitSweep{
+                     repository_id_, epoch, sweep.marked_segment_ids, {sweep.live_segment}}));
   }
 }
 
@@ -212,8 +217,9 @@ RetentionSimulation::ObjectSet RetentionSimulation::find_reachable(const ObjectS
 
 RetentionSimulation::ObjectSet RetentionSimulation::list_roots(const State& state) const {
   ObjectSet roots;
-  visit_refs(state, repository_id_, "",
-             [&](std::string_view /*name*/, const Ref& ref) { roots.insert(to_number(ref.value)); });
+  visit_refs(state, repository_id_, "", [&](std::string_view /*name*/, const Ref& ref) {
+    roots.insert(to_number(ref.value));
+  });
   if (defect_ != RetentionDefect::ignores_superseded_values) {
     for (const git::ObjectId& id : list_gc_roots(state, repository_id_)) {
       roots.insert(to_number(id));

@@ -59,8 +59,7 @@ TEST(RejoinSimulation, LosesNoCommittedEntryAndRecoversUnattended) {
     total.assistance_count += simulation.get_coverage().assistance_count;
     total.replacement_count += simulation.get_coverage().replacement_count;
   };
-  EXPECT_EQ(run_schedules<RejoinSimulation>(get_seed_count(), add_coverage),
-            kNoViolations);
+  EXPECT_EQ(run_schedules<RejoinSimulation>(get_seed_count(), add_coverage), kNoViolations);
   EXPECT_GT(total.assistance_count, get_seed_count());
   EXPECT_GT(total.replacement_count, get_seed_count());
 }
@@ -69,7 +68,8 @@ TEST(RejoinSimulation, FindsEachDefect) {
   for (const RejoinDefect defect :
        {RejoinDefect::starts_unconditionally, RejoinDefect::ignores_silent_voters,
         RejoinDefect::ignores_marker_position, RejoinDefect::allows_any_assistant}) {
-    EXPECT_TRUE(finds_violation<RejoinSimulation>(defect, "a committed entry was lost")) << static_cast<int>(defect);
+    EXPECT_TRUE(finds_violation<RejoinSimulation>(defect, "a committed entry was lost"))
+        << static_cast<int>(defect);
   }
 }
 
@@ -78,8 +78,7 @@ TEST(RetentionSimulation, KeepsServedObjectsAndAppliesEachPushAtMostOnce) {
   const auto add_coverage = [&](const RetentionSimulation& simulation) {
     collected_count += simulation.get_collected_count();
   };
-  EXPECT_EQ(run_schedules<RetentionSimulation>(get_seed_count() / 10, add_coverage),
-            kNoViolations);
+  EXPECT_EQ(run_schedules<RetentionSimulation>(get_seed_count() / 10, add_coverage), kNoViolations);
   EXPECT_GT(collected_count, get_seed_count() / 10);
 }
 
@@ -93,7 +92,8 @@ TEST(RetentionSimulation, FindsEachDefect) {
       {retries_with_new_request_id, "a push took effect twice"},
   };
   for (const auto& [defect, expected_text] : cases) {
-    EXPECT_TRUE(finds_violation<RetentionSimulation>(defect, expected_text)) << static_cast<int>(defect);
+    EXPECT_TRUE(finds_violation<RetentionSimulation>(defect, expected_text))
+        << static_cast<int>(defect);
   }
 }
 
