@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/clients/working_tree_check.h"
+#include "bench/import.h"
 #include "bench/measure/process_usage.h"
 
 namespace weir::bench {
@@ -32,10 +33,7 @@ class CloneBenchmark {
     result_["filter"] = options_.filter;
     result_["profile"] = profile_.name;
     result_["git_version"] = source_.run_git({"version"});
-    spdlog::info("uploading the source");
-    deployment_.create_repository(source_.get_algorithm());
-    source_.push_refs(deployment_.get_repository_url(0),
-                      {"refs/heads/*:refs/heads/*", "refs/tags/*:refs/tags/*"});
+    result_["import"] = import_source(deployment_, source_);
     spdlog::info("cloning");
     measure_clones();
     spdlog::info("verifying");

@@ -56,10 +56,13 @@ def make_server_command(options: argparse.Namespace, side: str, directory: Path)
 
 def run_benchmark(options: argparse.Namespace, side: str, bench_arguments: list[str]) -> Result:
     command = [options.bin / "weir-bench", options.benchmark, *bench_arguments]
+    # `poll` creates the refs that it needs.
+    if options.benchmark != "poll":
+        command += ["--source", options.source]
     if options.benchmark in ("storm", "clone"):
         kinds = options.client.split(",")
         client = ",".join(PEER_CLIENTS[kind] if side == "peer" else kind for kind in kinds)
-        command += ["--source", options.source, "--git", options.git, "--client", client]
+        command += ["--git", options.git, "--client", client]
     with tempfile.TemporaryDirectory(dir=options.server_dir) as parent:
         directory = Path(parent) / side
         cluster_file = directory / "cluster.json"

@@ -163,6 +163,8 @@ void add_push_command(CLI::App& app, Json& result) {
   auto [command, options] =
       add_benchmark(app, "push", "Push small commits to distinct refs", run_push, result);
   add_count_option(command, "--clients", options.client_count);
+  command.add_option("--source", options.source, "A bare repository to upload first")
+      ->check(CLI::ExistingDirectory);
   add_duration_option(command, "--duration", options.duration, "How long to push");
   command.add_option("--start-ref", options.start_ref, "Where the new branches start");
 }

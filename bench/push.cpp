@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/clients/branch_pusher.h"
+#include "bench/import.h"
 #include "bench/measure/process_usage.h"
 
 namespace weir::bench {
@@ -16,7 +17,6 @@ class PushBenchmark {
  public:
   PushBenchmark(const Deployment& deployment, const PushOptions& options)
       : deployment_(deployment), options_(options), ref_prefix_(make_unique_ref_prefix()) {
-    deployment.create_repository(git::HashAlgorithm::sha1);
     for (size_t node = 0; node < deployment.get_node_count(); ++node) {
       nodes_.emplace_back(deployment.get_http_client(), deployment.get_repository_url(node));
     }
@@ -105,6 +105,11 @@ class PushBenchmark {
 }  // namespace
 
 Json run_push(const Deployment& deployment, const PushOptions& options) {
+  if (options.source.empty()) {
+    deployment.create_repository(git::HashAlgorithm::sha1);
+  } else {
+    import_source(deployment, SourceRepository(options.source, "git"));
+  }
   return PushBenchmark(deployment, options).run_phases();
 }
 

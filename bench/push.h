@@ -5,6 +5,7 @@
 namespace weir::bench {
 
 struct PushOptions {
+  Path source;  // If set, this repository is uploaded first.
   size_t client_count = 64;
   Milliseconds duration{10'000};
   // New branches start here, or with a root commit if it does not exist.

@@ -51,6 +51,7 @@ class Storm {
     push_branch(scenario_.old_tip);
     spdlog::info("preparing {} agents", assignments_.size());
     prepare_agents();
+    deployment_.wait_until_idle();
     BackgroundLoad load(deployment_, options_.background_load,
                         uses_native_protocol(options_.client_kinds.front()),
                         list_shuffled_blobs(scenario_, options_.seed), kStormRef, failures_);

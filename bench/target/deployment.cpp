@@ -14,6 +14,11 @@
 namespace weir::bench {
 namespace {
 
+// One busy thread is above this, and the heartbeats of a small cluster are below it.
+constexpr double kIdleCoreCount = 0.5;
+constexpr Milliseconds kIdleWindow{1500};
+constexpr Milliseconds kIdleTimeout = std::chrono::minutes(15);
+
 constexpr std::string_view kRequestCountMetric = "weir_repository_requests_total ";
 constexpr std::string_view kSentBytesMetric = "weir_repository_sent_bytes_total ";
 
@@ -101,6 +106,17 @@ ServerUsage Deployment::read_usage() const {
     }
   }
   return usage;
+}
+
+void Deployment::wait_until_idle() const {
+  const Deadline deadline = get_deadline_after(kIdleTimeout);
+  double busy_core_count = 0;
+  do {
+    const Clock::time_point start = Clock::now();
+    const double cpu_before = read_cpu_seconds(pids_);
+    std::this_thread::sleep_for(kIdleWindow);
+    busy_core_count = (read_cpu_seconds(pids_) - cpu_before) / get_seconds_since(start);
+  } while (busy_core_count > kIdleCoreCount && Clock::now() < deadline);
 }
 
 void Deployment::add_weir_traffic(const std::string& node_url, ServerUsage& usage) const {

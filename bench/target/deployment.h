@@ -57,6 +57,10 @@ class Deployment {
   // CPU time includes etcd, or nginx, fcgiwrap and Git. Requests and bytes are those of clients.
   ServerUsage read_usage() const;
 
+  // Waits, for a bounded time, until local servers have finished their background work, such as
+  // indexing an upload.
+  void wait_until_idle() const;
+
   // Returns the start of a benchmark's result, which says what was measured.
   Json describe_benchmark(std::string_view name) const;
 

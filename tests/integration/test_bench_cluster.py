@@ -58,12 +58,14 @@ def test_clone_measures_bytes_and_cpu(cluster, repository, source, options):
     assert result["per_clone"]["client_cpu_seconds"] > 0
 
 
-def test_push_counts_the_commits_that_the_cluster_holds(cluster, repository, git, tmp_path):
-    result = run_benchmark(cluster, repository, "push", "--clients=4", "--duration=300ms")
+def test_push_counts_the_commits_that_the_cluster_holds(cluster, repository, source, git, tmp_path):
+    options = ["--source", source, "--clients=4", "--duration=300ms"]
+    result = run_benchmark(cluster, repository, "push", *options)
 
     mirror = git.clone(cluster.get_url(repository), tmp_path / "mirror.git", "--mirror")
     expected_count = result["push"]["count"] + result["push_to_visible"]["count"]
-    assert int(mirror.get_output("rev-list", "--all", "--count")) == expected_count
+    pushed_count = mirror.get_output("rev-list", "--count", "--branches=load/*", "^main")
+    assert int(pushed_count) == expected_count
 
 
 def test_poll_creates_the_refs_and_polls_on_every_connection(cluster, repository):
