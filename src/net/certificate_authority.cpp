@@ -139,16 +139,19 @@ TlsCredentials CertificateAuthority::get_node_files(const Path& directory) {
           .ca_file = directory / kAuthorityFileName};
 }
 
-TlsCredentials CertificateAuthority::issue_node_certificate(const std::string& host,
+TlsCredentials CertificateAuthority::issue_node_certificate(const std::vector<std::string>& hosts,
                                                             const Path& directory) const {
-  const Identity node = Identity::generate(
-      "Weir node",
-      {{NID_basic_constraints, "critical,CA:FALSE"},
-       {NID_key_usage, "critical,digitalSignature"},
-       {NID_ext_key_usage, "serverAuth,clientAuth"},
-       {NID_authority_key_identifier, "keyid"},
-       {NID_subject_alt_name, format_alternative_name(host) + ",IP:127.0.0.1,DNS:localhost"}},
-      identity_.get());
+  std::string names = "IP:127.0.0.1,DNS:localhost";
+  for (const std::string& host : hosts) {
+    names += "," + format_alternative_name(host);
+  }
+  const Identity node = Identity::generate("Weir node",
+                                           {{NID_basic_constraints, "critical,CA:FALSE"},
+                                            {NID_key_usage, "critical,digitalSignature"},
+                                            {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                            {NID_authority_key_identifier, "keyid"},
+                                            {NID_subject_alt_name, names}},
+                                           identity_.get());
   TlsCredentials files = get_node_files(directory);
   create_directories_durably(directory);
   node.write_key(files.key_file);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "net/tls_credentials.h"
 
@@ -18,8 +19,9 @@ class CertificateAuthority {
   static TlsCredentials get_node_files(const Path& directory);
 
   // Writes the files of get_node_files(`directory`). The certificate is valid
-  // as a server and as a client, for `host` (a DNS name or an IP address) and for loopback.
-  TlsCredentials issue_node_certificate(const std::string& host, const Path& directory) const;
+  // as a server and as a client, for `hosts` (DNS names or IP addresses) and for loopback.
+  TlsCredentials issue_node_certificate(const std::vector<std::string>& hosts,
+                                        const Path& directory) const;
 
  private:
   struct Identity;

@@ -109,7 +109,9 @@ void init_cluster(const InitOptions& options) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Path node_directory = directory / nodes[index].name;
     const std::string host = net::Url::parse(nodes[index].url).address.host;
-    authority.issue_node_certificate(host, node_directory);
+    std::vector<std::string> hosts = options.aliases;
+    hosts.push_back(host);
+    authority.issue_node_certificate(hosts, node_directory);
     write_file_atomically(node_directory / kConfigFileName, config_texts[index]);
     fmt::print("Copy {}/* to /etc/weir on {}\n", node_directory.string(), host);
   }

@@ -72,6 +72,9 @@ void add_init_command(CLI::App& app) {
   command->add_option("--voter", options->voters, "A voter; it also uses the next two ports [7443]")
       ->type_name("NAME=HOST[:PORT]");
   command->add_option("--edge", options->edges, "An edge")->type_name("NAME=HOST[:PORT]");
+  command
+      ->add_option("--alias", options->aliases, "Another name under which clients reach every node")
+      ->type_name("HOST");
   command->add_option("--data-directory", options->data_directory, "On each node [/var/lib/weir]")
       ->type_name("DIRECTORY");
   command->footer(

@@ -10,7 +10,8 @@ class TlsTest : public testing::Test {
  protected:
   TlsCredentials issue(const std::string& authority, const std::string& node) const {
     const Path directory = directory_.get_path() / authority;
-    return CertificateAuthority(directory).issue_node_certificate("weir.example", directory / node);
+    return CertificateAuthority(directory).issue_node_certificate({"weir.example"},
+                                                                  directory / node);
   }
 
   ClientResponse post(const TlsCredentials& credentials, ByteView body = {}) const {
@@ -49,7 +50,7 @@ TEST_F(TlsTest, RefusesCertificatesOfAnotherAuthority) {
 
 TEST_F(TlsTest, HostCannotAddAlternativeNames) {
   const CertificateAuthority authority(directory_.get_path() / "cluster");
-  EXPECT_THAT([&] { authority.issue_node_certificate("a,DNS:b", directory_.get_path()); },
+  EXPECT_THAT([&] { authority.issue_node_certificate({"a,DNS:b"}, directory_.get_path()); },
               ThrowsError(ErrorCode::invalid_input, "a,DNS:b"));
 }
 

@@ -87,7 +87,7 @@ size_t TestCluster::add_node(Role role) {
     const Path tls_directory = directory_.get_path() / (name + "-tls");
     create_directories_durably(tls_directory);
     options.tls = net::CertificateAuthority(directory_.get_path())
-                      .issue_node_certificate("127.0.0.1", tls_directory);
+                      .issue_node_certificate({"127.0.0.1"}, tls_directory);
   }
   nodes_.push_back({std::move(options)});
   return nodes_.size() - 1;

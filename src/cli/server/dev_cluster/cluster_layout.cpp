@@ -162,7 +162,7 @@ ClusterLayout prepare_cluster_layout(const Path& directory, const DevClusterOpti
         {path, directory / (name + ".log"), server::parse_node_config(path, config_texts.back())});
   }
   if (const Path tls_directory = directory / kTlsDirectoryName; has_tls) {
-    net::CertificateAuthority(tls_directory).issue_node_certificate(kLoopbackHost, tls_directory);
+    net::CertificateAuthority(tls_directory).issue_node_certificate({kLoopbackHost}, tls_directory);
   }
   for (size_t index = 0; index < layout.nodes.size(); ++index) {
     write_file_atomically(layout.nodes[index].config_path, config_texts[index]);
