@@ -9,7 +9,7 @@ constexpr Milliseconds kMaxSilence{1000};
 constexpr Milliseconds kMinSlowDuration{500};
 constexpr int kSlowFactor = 6;
 constexpr int kAverageWindow = 8;
-constexpr double kTokensPerSlice = 0.02;
+constexpr Milliseconds kHedgeInterval{3000};
 
 }  // namespace
 
@@ -26,21 +26,20 @@ void HedgePolicy::record_slice(Clock::duration duration) {
   const std::scoped_lock lock(mutex_);
   const Clock::duration previous = typical_duration_.value_or(duration);
   typical_duration_ = previous + (duration - previous) / kAverageWindow;
-  tokens_ = std::min(kMaxTokens, tokens_ + kTokensPerSlice);
 }
 
-bool HedgePolicy::try_take_token() {
+bool HedgePolicy::try_start_hedge() {
   const std::scoped_lock lock(mutex_);
-  if (tokens_ < 1) {
+  if (Clock::now() < next_hedge_time_) {
     return false;
   }
-  tokens_ -= 1;
+  next_hedge_time_ = get_deadline_after(kHedgeInterval);
   return true;
 }
 
-void HedgePolicy::return_token() {
+void HedgePolicy::record_hedge_win() {
   const std::scoped_lock lock(mutex_);
-  tokens_ = std::min(kMaxTokens, tokens_ + 1);
+  next_hedge_time_ = {};
 }
 
 }  // namespace weir::client

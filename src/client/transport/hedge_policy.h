@@ -9,8 +9,8 @@
 
 namespace weir::client {
 
-// When the whole cluster is slow, hedges only add load. So each one takes a token from a small
-// budget, and only a hedge that wins returns it. Thread-safe.
+// When the whole cluster is slow, hedges only add load. So a client starts one at most every
+// few seconds, unless the last one won. Thread-safe.
 class HedgePolicy {
  public:
   // When a request should be hedged: after a silence, or, if `is_slice`, once it has taken several
@@ -18,18 +18,16 @@ class HedgePolicy {
   Deadline get_due_time(Clock::time_point start, Clock::time_point last_progress,
                         bool is_slice) const;
 
-  // Records a finished slice, which also earns a fraction of a token.
   void record_slice(Clock::duration duration);
 
-  bool try_take_token();
-  void return_token();
+  // Returns false if a hedge may not start yet.
+  bool try_start_hedge();
+  void record_hedge_win();
 
  private:
-  static constexpr double kMaxTokens = 2;
-
   mutable std::mutex mutex_;
   std::optional<Clock::duration> typical_duration_;  // An exponential moving average.
-  double tokens_ = kMaxTokens;
+  Deadline next_hedge_time_;
 };
 
 }  // namespace weir::client

@@ -15,7 +15,7 @@ namespace {
 // A download is hedged long before its timeout. A stream is not, so it fails over sooner.
 constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
-constexpr Milliseconds kHedgeTokenPollInterval{250};
+constexpr Milliseconds kHedgePollInterval{250};
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
 constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
@@ -161,26 +161,32 @@ void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Byte
   }
 }
 
+// Returns false if it is stopped first.
+bool Remote::wait_until_hedge_is_due(const RemoteRequest& request, const Attempt& primary,
+                                     const std::stop_token& stop_token) {
+  Clock::duration delay{};
+  do {
+    delay = hedge_policy_.get_due_time(primary.get_start_time(), primary.get_last_progress_time(),
+                                       request.affinity.has_value()) -
+            Clock::now();
+    if (delay <= Clock::duration::zero()) {
+      // Leaving a node that is known to be failing adds no load to a busy cluster.
+      const bool is_failing = !nodes_.is_healthy(primary.get_node()) && nodes_.has_healthy_node();
+      if (is_failing || hedge_policy_.try_start_hedge()) {
+        return true;
+      }
+      delay = kHedgePollInterval;
+    }
+  } while (sleep_unless_stopped(stop_token, delay));
+  return false;
+}
+
 // Returns the body from another node, or nullopt when it is stopped or has tried every node.
 std::optional<Bytes> Remote::run_hedge(const RemoteRequest& request, const Attempt& primary,
                                        const std::stop_token& stop_token) {
-  bool has_token = false;
-  while (!has_token) {
-    const Clock::duration delay =
-        hedge_policy_.get_due_time(primary.get_start_time(), primary.get_last_progress_time(),
-                                   request.affinity.has_value()) -
-        Clock::now();
-    const bool is_due = delay <= Clock::duration::zero();
-    // Leaving a node that is known to be failing adds no load to a busy cluster.
-    if (is_due && !nodes_.is_healthy(primary.get_node()) && nodes_.has_healthy_node()) {
-      break;
-    }
-    has_token = is_due && hedge_policy_.try_take_token();
-    if (!has_token && !sleep_unless_stopped(stop_token, is_due ? kHedgeTokenPollInterval : delay)) {
-      return std::nullopt;
-    }
+  if (!wait_until_hedge_is_due(request, primary, stop_token)) {
+    return std::nullopt;
   }
-
   std::vector<NodeIndex> tried_nodes = {primary.get_node()};
   while (const std::optional<NodeIndex> node = nodes_.acquire(request.affinity, tried_nodes)) {
     tried_nodes.push_back(*node);
@@ -191,9 +197,7 @@ std::optional<Bytes> Remote::run_hedge(const RemoteRequest& request, const Attem
       Bytes body;
       attempt.open(request, kStreamStallTimeout);
       attempt.read_body(body);
-      if (has_token) {
-        hedge_policy_.return_token();
-      }
+      hedge_policy_.record_hedge_win();
       return body;
     } catch (const Error& error) {
       if (stop_token.stop_requested() || !is_retryable(error, attempt.is_refused())) {

@@ -86,6 +86,8 @@ class Remote {
 
   void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
   void receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer);
+  bool wait_until_hedge_is_due(const RemoteRequest& request, const Attempt& primary,
+                               const std::stop_token& stop_token);
   std::optional<Bytes> run_hedge(const RemoteRequest& request, const Attempt& primary,
                                  const std::stop_token& stop_token);
   void add_nodes(const std::vector<std::string>& urls);

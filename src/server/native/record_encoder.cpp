@@ -12,6 +12,8 @@ namespace {
 // Text compresses about threefold, so a delta entry below this part of the content is taken without
 // building the whole entry to compare it with.
 constexpr uint64_t kClearGainDivisor = 8;
+// Compressing a shorter delta saves a few bytes and takes longer than computing it.
+constexpr uint64_t kMinCompressedDeltaBytes = 256;
 
 bool is_small_blob(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
   return reader.get_type(ordinal) == git::ObjectType::blob &&
@@ -40,7 +42,9 @@ std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
     return std::nullopt;
   }
   Bytes entry;
-  git::append_ref_delta_entry(entry, base_id, *delta);
+  git::append_ref_delta_entry(
+      entry, base_id, *delta,
+      delta->size() < kMinCompressedDeltaBytes ? git::kNoCompression : git::kDefaultCompression);
   return entry;
 }
 
