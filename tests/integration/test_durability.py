@@ -8,6 +8,7 @@ import pytest
 
 from support import wait_until
 from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
+from support.programs import inject_faults
 
 MAIN = "refs/heads/main"
 # Large enough that a voter that missed it first fetches only the tail.
@@ -39,6 +40,11 @@ def simulate_full_disk(node):
     node.kill()
     node.config.write_text("storage.reserved_space = '1000000GiB'\n" + node.config.read_text())
     node.start()
+
+
+def simulate_failing_syncs(node):
+    node.kill()
+    node.start(env=inject_faults(WEIR_SYNC_FAILS_UNDER=node.data_dir / "repositories"))
 
 
 def clone_file(git, url, path):
@@ -180,3 +186,20 @@ def test_full_disks_never_count_toward_the_majority(start_cluster, git):
     assert "1 of 3 voters stored the objects" in report[0]
     assert "the disk is full" in report[0]
     assert git.list_remote_refs(cluster.get_url(name, 0)) == {MAIN: tip}
+
+
+def test_failed_syncs_never_count_toward_the_majority(start_cluster, git):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    simulate_failing_syncs(cluster.nodes[0])
+    tip = push_change(cluster.get_url(name, 0), MAIN, b"synced by the others")[0].id
+    assert [len(node.list_segment_files()) for node in cluster.nodes] == [0, 1, 1]
+    assert cluster.nodes[0].get_metric("weir_missing_segment_bytes") > 0
+
+    simulate_failing_syncs(cluster.nodes[1])
+    objects = make_change(b"needs two disks")
+    updates = [(ZERO_ID, objects[0].id, "refs/heads/topic")]
+    for index in (1, 2):
+        report = send_push(cluster.get_url(name, index), updates, encode_pack(objects))
+        assert "1 of 3 voters stored the objects" in report[0]
+    assert git.list_remote_refs(cluster.get_url(name, 2)) == {MAIN: tip}

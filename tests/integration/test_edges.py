@@ -1,12 +1,23 @@
 """Edges: tails only, a bounded cache, fills from each other, and forwarded pushes."""
 
+import http.client
 import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support import wait_until
-from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
+from support.packs import (
+    ZERO_ID,
+    GitObject,
+    encode_pack,
+    make_change,
+    make_commit,
+    make_tree,
+    push_change,
+    send_push,
+)
+from support.upload_pack import encode_command, parse_reply, request_from_weir
 
 MAIN = "refs/heads/main"
 MEBIBYTE = 1 << 20
@@ -110,3 +121,49 @@ def test_edge_relays_rejections_and_never_serves_an_old_ref(start_cluster, git):
     objects = make_change(b"late", tip)
     report = send_push(edge_url, [(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects))
     assert report[1].startswith(f"ng {MAIN} stale info")
+
+
+def test_scattered_reads_cause_no_read_ahead(start_cluster):
+    cluster = start_cluster(voters=1, edges=1)
+    name = cluster.create_repository()
+    edge = cluster.edges[0]
+    generator = random.Random(3)
+    blobs = [GitObject("blob", generator.randbytes(100_000)) for _ in range(200)]
+    tree = make_tree({f"file-{index:03}": blob for index, blob in enumerate(blobs)})
+    commit = make_commit(tree)
+    send_push(cluster.get_url(name), [(ZERO_ID, commit.id, MAIN)], encode_pack([commit, tree, *blobs]))
+    for blob in (blobs[55], blobs[155]):
+        request = encode_command("fetch", [f"want {blob.id}", "done"])
+        assert blob.content[:1000] in request_from_weir(edge.get_repository_url(name), request).pack
+    assert edge.get_metric("weir_edge_cache_filled_bytes_total") <= 4 * MEBIBYTE
+
+
+def test_voter_keeps_a_collected_segment_while_an_edge_reads_it(start_cluster):
+    cluster = start_cluster(voters=1, edges=1, retention="1s")
+    name = cluster.create_repository()
+    voter, edge = cluster.nodes
+    wait_until(lambda: len(voter.call_admin("GET", "status")["nodes"]) == 2, "the edge has joined")
+    # More than the socket buffers and the read-ahead hold.
+    content = random.Random(4).randbytes(96 * MEBIBYTE)
+    commit, _, blob = push_change(cluster.get_url(name), "refs/heads/topic", content)
+    [segment] = voter.list_segment_files()
+    request = encode_command("fetch", [f"want {blob.id}", "done"])
+    connection = http.client.HTTPConnection(edge.url.removeprefix("http://"))
+    connection.request("POST", f"/{name}.git/git-upload-pack", request, {"Git-Protocol": "version=2"})
+    response = connection.getresponse()
+    start = response.read(MEBIBYTE)
+
+    send_push(cluster.get_url(name), [(commit.id, ZERO_ID, "refs/heads/topic")], b"")
+    wait_until(lambda: voter.get_metric("weir_gc_deleted_objects_total"), "the blob is collected")
+    # The removal of a later segment proves that the cleaner has considered the first one.
+    unreferenced = make_change(b"rejected")
+    updates = [("1" * 40, unreferenced[0].id, "refs/heads/other")]
+    send_push(cluster.get_url(name), updates, encode_pack(unreferenced))
+    voter.call_admin("POST", f"repositories/{name}/gc")
+    wait_until(lambda: voter.get_metric("weir_removed_segments_total"), "the cleaner has run")
+    assert segment.exists()
+
+    reply = parse_reply(start + response.read())
+    assert not reply.error
+    assert len(reply.pack) > len(content)
+    wait_until(lambda: not segment.exists(), "the segment is removed after the response")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from support import find_program, run_weir
-from support.programs import get_binary_directory, make_environment
+from support.programs import inject_faults, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
 POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
@@ -40,15 +40,10 @@ NEW_FILES = {
 }
 
 
-def inject(**variables):
-    library = get_binary_directory().parent / "tests" / "libfault_injection.so"
-    return {"LD_PRELOAD": str(library), **{name: str(value) for name, value in variables.items()}}
-
-
 def record_calls(arguments, directory):
     """Runs `weir` and returns the (name, path) of its calls that change the file system."""
     log = directory.parent / f"{directory.name}.log"
-    run_weir(*arguments, cwd=directory, env=inject(WEIR_FAULT_LOG=log))
+    run_weir(*arguments, cwd=directory, env=inject_faults(WEIR_FAULT_LOG=log))
     lines = (line.split(" ", 1) for line in log.read_text().splitlines())
     return [(name, Path(os.path.normpath(path))) for name, path in lines]
 
@@ -61,7 +56,7 @@ def try_fault_points(template, arguments, fault, check):
 
     def try_point(point):
         directory = copy_template(f"point-{point}")
-        result = run_weir(*arguments, cwd=directory, env=inject(**{fault: point}), check=False)
+        result = run_weir(*arguments, cwd=directory, env=inject_faults(**{fault: point}), check=False)
         # The last calls only clean up, and their number varies with the order of threads.
         assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
         check(directory, point)
@@ -174,7 +169,7 @@ def kill_before_index_is_replaced(scenario):
     ]
     point = calls.index(("rename", Path(copy, ".git/index")))
     result = scenario.workspace.run_weir(
-        *scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False
+        *scenario.arguments, env=inject_faults(WEIR_KILL_AT=point), check=False
     )
     assert result.returncode == -signal.SIGKILL
     assert (scenario.workspace.path / ".git/weir-checkout").exists()

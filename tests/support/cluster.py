@@ -8,7 +8,7 @@ import signal
 import ssl
 import subprocess
 from pathlib import Path
-from typing import Any, Optional, Sequence
+from typing import Any, Mapping, Optional, Sequence
 
 from support.http import Response, send_request
 from support.programs import find_program, make_environment
@@ -117,7 +117,7 @@ class Node:
         self.pid = None
         self._process = None
 
-    def start(self, wait: bool = True) -> None:
+    def start(self, wait: bool = True, env: Optional[Mapping[str, str]] = None) -> None:
         """Starts a node that is down with `weir-server run`."""
         assert self.pid is None, f"{self.name} is already running"
         with self.log.open("ab") as log:
@@ -126,7 +126,7 @@ class Node:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=make_environment(),
+                env=make_environment(env),
                 start_new_session=True,
             )
         self.pid = self._process.pid

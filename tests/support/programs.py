@@ -45,6 +45,12 @@ def make_environment(overrides: Optional[Mapping[str, str]] = None) -> dict[str,
     return environment
 
 
+def inject_faults(**variables: object) -> dict[str, str]:
+    """Returns the environment that loads fault_injection.cpp with its `variables`."""
+    library = get_binary_directory().parent / "tests" / "libfault_injection.so"
+    return {"LD_PRELOAD": str(library), **{name: str(value) for name, value in variables.items()}}
+
+
 def run_command(
     arguments: Sequence[Argument],
     cwd: Optional[Path] = None,

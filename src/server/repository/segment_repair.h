@@ -13,8 +13,8 @@ struct MissingSegments {
 // Compares this node's files with the catalogs in the replica's latest state.
 MissingSegments count_missing_segments(RepositoryRegistry& repositories);
 
-// For voters. In the background, it downloads every segment of which only the tail is here, so that
-// each segment comes to be on every voter.
+// For voters. In the background, it downloads every segment that is not whole and synced here, so
+// that each segment comes to be on every voter.
 class SegmentRepair {
  public:
   explicit SegmentRepair(Services& services);

@@ -117,6 +117,11 @@ void Segment::make_durable() {
   sync_directory(environment_->directory);
 }
 
+bool Segment::is_synced() const {
+  const std::scoped_lock lock(path_mutex_);
+  return is_durable();
+}
+
 void Segment::scrub(absl::FunctionRef<void(uint64_t)> on_progress) const {
   // A cached descriptor would hide that the file was deleted or replaced.
   get_caches().open_files.erase(file_key_);

@@ -59,6 +59,8 @@ class Segment {
 
   // Syncs the file and gives it its final name. Idempotent.
   void make_durable();
+  // Whether the file has its final name, which it gets only after a successful sync.
+  bool is_synced() const;
 
   // Reads and checks every local byte, and repairs damage. Calls `on_progress` with the size of
   // each block, which lets the caller pace the work or stop it by an exception. Throws like

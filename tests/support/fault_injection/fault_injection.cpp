@@ -4,6 +4,7 @@
 //   WEIR_FAULT_LOG=FILE    appends "NAME PATH" for each call
 //   WEIR_KILL_AT=N         sends SIGKILL in place of call N, after half the bytes of a write
 //   WEIR_DISK_FULL_AT=N    fails call N and all later ones that need space with ENOSPC
+//   WEIR_SYNC_FAILS_UNDER=DIRECTORY   fails the sync of each regular file below it with EIO
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -18,6 +19,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <string>
 
 namespace {
@@ -83,6 +85,17 @@ Fault count_write(int descriptor) {
   return is_file ? count_call("write", descriptor, "") : Fault::none;
 }
 
+bool should_fail_sync(int descriptor) {
+  static const char* const directory = std::getenv("WEIR_SYNC_FAILS_UNDER");
+  if (directory == nullptr) {
+    return false;
+  }
+  std::error_code error;
+  const std::filesystem::path path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error);
+  return path.native().starts_with(directory) && std::filesystem::is_regular_file(path, error);
+}
+
 int open_file(int directory, const char* path, int flags, va_list arguments) {
   const bool creates = (flags & O_CREAT) != 0;
   const mode_t mode = creates || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
@@ -129,6 +142,10 @@ int ftruncate(int descriptor, off_t size) noexcept {
 }
 
 int fsync(int descriptor) {
+  if (should_fail_sync(descriptor)) {
+    errno = EIO;
+    return -1;
+  }
   return run_call(count_call("sync", descriptor, ""), Space::needed, "fsync", descriptor);
 }
 
