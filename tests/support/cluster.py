@@ -19,11 +19,13 @@ PROBE_TIMEOUT_SECONDS = 10.0
 
 
 def is_process_group_running(group_id: int) -> bool:
-    """Returns whether the process group has a member that is not a zombie."""
+    """Returns whether the process group has a member that still holds its files and ports."""
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
-            state, _, group = path.read_text().rpartition(")")[2].split()[:3]
-            if int(group) == group_id and state != "Z":
+            fields = path.read_text().rpartition(")")[2].split()
+            state, group, thread_count = fields[0], int(fields[2]), int(fields[17])
+            # The main thread becomes a zombie while the other threads are still exiting.
+            if group == group_id and (state != "Z" or thread_count > 1):
                 return True
     return False
 

@@ -23,12 +23,20 @@
 namespace weir::server {
 namespace {
 
+// A process that has just been killed holds the lock until its last thread has exited.
+constexpr std::chrono::seconds kLockTimeout{3};
+constexpr Milliseconds kLockPollInterval{50};
+
 File lock_data_directory(const Path& directory) {
   create_directories_durably(directory);
   File lock = File::open(directory / "lock", O_RDWR | O_CREAT);
-  if (!lock.try_lock()) {
-    throw Error(ErrorCode::conflict, "another process is using data directory {}",
-                directory.string());
+  const Deadline deadline = get_deadline_after(kLockTimeout);
+  while (!lock.try_lock()) {
+    if (Clock::now() > deadline) {
+      throw Error(ErrorCode::conflict, "another process is using data directory {}",
+                  directory.string());
+    }
+    std::this_thread::sleep_for(kLockPollInterval);
   }
   return lock;
 }
