@@ -52,7 +52,7 @@ class Node:
     def get_repository_url(self, name: str) -> str:
         return f"{self.url}/{name}.git"
 
-    def send_request(self, method: str, path: str, **options) -> Response:
+    def send_request(self, method: str, path: str, **options: Any) -> Response:
         """With TLS, it presents a node's certificate unless `tls_context` is given."""
         options.setdefault("tls_context", self._tls_context)
         return send_request(method, self.url + path, **options)
@@ -111,8 +111,8 @@ class Node:
         self.wait_for_exit()
 
     def wait_for_exit(self) -> None:
-        pid = self.pid
-        if pid is not None:
+        if self.pid is not None:
+            pid = self.pid
             wait_until(lambda: not is_process_group_running(pid), f"{self.name} exits")
         if self._process is not None:
             self._process.wait()

@@ -3,7 +3,7 @@
 import os
 import subprocess
 from pathlib import Path
-from typing import Mapping, Optional, Union
+from typing import Any, Mapping, Optional, Union
 
 from support.programs import Argument, run_command
 
@@ -15,9 +15,9 @@ class Git:
     """A Git executable: `program`, or $WEIR_TEST_GIT, or `git` on the PATH."""
 
     def __init__(self, program: Optional[str] = None) -> None:
-        self.program = program or os.environ.get("WEIR_TEST_GIT", "git")
+        self.program: str = program or os.environ.get("WEIR_TEST_GIT") or "git"
 
-    def run(self, *arguments: Argument, **options) -> subprocess.CompletedProcess:
+    def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess:
         """Runs Git. `options` are those of `run_command`."""
         return run_command([self.program, *_CONFIG, *arguments], **options)
 
@@ -47,10 +47,10 @@ class GitRepository:
         self.git = git
         self.path = path
 
-    def run(self, *arguments: Argument, **options) -> subprocess.CompletedProcess:
+    def run(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess:
         return self.git.run(*arguments, cwd=self.path, **options)
 
-    def get_output(self, *arguments: Argument, **options) -> str:
+    def get_output(self, *arguments: Argument, **options: Any) -> str:
         """Runs Git and returns its standard output without surrounding whitespace."""
         return self.run(*arguments, **options).stdout.strip()
 

@@ -3,7 +3,7 @@
 import os
 import subprocess
 from pathlib import Path
-from typing import Mapping, Optional, Sequence, Union
+from typing import Any, Mapping, Optional, Sequence, Union
 
 Argument = Union[str, Path]
 
@@ -83,6 +83,6 @@ def run_command(
     return result
 
 
-def run_weir(*arguments: Argument, **options) -> subprocess.CompletedProcess:
+def run_weir(*arguments: Argument, **options: Any) -> subprocess.CompletedProcess:
     """Runs the `weir` program. `options` are those of `run_command`."""
     return run_command([find_program("weir"), *arguments], **options)

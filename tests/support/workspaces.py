@@ -5,6 +5,7 @@ import os
 import shutil
 import stat
 import tempfile
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Mapping, Optional, Sequence, Union
@@ -61,10 +62,10 @@ def quote_path(path: str) -> bytes:
 class Workspace(GitRepository):
     """A clone that `weir` made. `run` runs stock Git in it."""
 
-    def run_weir(self, *arguments: Argument, **options):
+    def run_weir(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess:
         return run_weir(*arguments, cwd=self.path, **options)
 
-    def get_json(self, *arguments: Argument, **options) -> Any:
+    def get_json(self, *arguments: Argument, **options: Any) -> Any:
         return json.loads(self.run_weir("--json", *arguments, **options).stdout)
 
     def get_git_status(self) -> list[str]:
@@ -111,7 +112,7 @@ class Origin:
     def push(self, *refspecs: str) -> None:
         self.source.run("push", "-q", self.url, *refspecs)
 
-    def clone(self, *options: Argument, name: str = "workspace", **run_options) -> Workspace:
+    def clone(self, *options: Argument, name: str = "workspace", **run_options: Any) -> Workspace:
         run_weir("clone", self.url, self.directory / name, *options, **run_options)
         return Workspace(self.git, self.directory / name)
 
