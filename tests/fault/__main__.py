@@ -9,6 +9,9 @@ import time
 from pathlib import Path
 
 from fault.checker.report import format_report, make_report
+from fault.injector.faults import FAULTS
+from fault.injector.run import RunOptions, run_with_faults
+from fault.injector.sandbox import SCRATCH_DIRECTORY, enter_sandbox
 from fault.record import Event, Kind, Recorder, load_record
 from fault.workload.context import WorkloadOptions
 from fault.workload.runner import Workload
@@ -22,20 +25,44 @@ def check_record(path: Path) -> int:
     return 1 if report["violations"] else 0
 
 
+def make_workload_options(
+    arguments: argparse.Namespace, scratch_directory: Path
+) -> WorkloadOptions:
+    return WorkloadOptions(
+        node_urls=[],
+        repository=f"fault-{time.time_ns()}",
+        retention_seconds=arguments.retention,
+        scratch_directory=scratch_directory,
+        client_count=arguments.clients,
+        interval_seconds=arguments.interval,
+        seed=arguments.seed,
+    )
+
+
+def run_local_cluster(arguments: argparse.Namespace) -> int:
+    enter_sandbox()
+    directory = arguments.output_directory.resolve()
+    directory.mkdir(parents=True)
+    options = RunOptions(
+        output_directory=directory,
+        fault_names=[name for name in arguments.faults if name not in arguments.without],
+        duration_seconds=arguments.duration,
+        max_hold_seconds=arguments.hold,
+        voter_count=arguments.voters,
+        edge_count=arguments.edges,
+    )
+    load = make_workload_options(arguments, SCRATCH_DIRECTORY / "clients")
+    run_with_faults(options, load, Recorder(directory / "record.jsonl", arguments.retention))
+    return check_record(directory / "record.jsonl")
+
+
 def run_workload(arguments: argparse.Namespace) -> int:
     recorder = Recorder(arguments.record, arguments.retention)
     with tempfile.TemporaryDirectory(prefix="weir-fault-") as scratch_directory:
-        options = WorkloadOptions(
-            node_urls=[url.rstrip("/") for url in arguments.urls],
-            repository=f"fault-{time.time_ns()}",
-            retention_seconds=arguments.retention,
-            scratch_directory=Path(scratch_directory),
-            token=os.environ.get("WEIR_TOKEN", ""),
-            ca_file=arguments.ca_file.resolve() if arguments.ca_file else None,
-            client_count=arguments.clients,
-            interval_seconds=arguments.interval,
-            seed=arguments.seed,
-        )
+        options = make_workload_options(arguments, Path(scratch_directory))
+        options.node_urls = [url.rstrip("/") for url in arguments.urls]
+        options.token = os.environ.get("WEIR_TOKEN", "")
+        options.ca_file = arguments.ca_file.resolve() if arguments.ca_file else None
         with Workload(options, recorder):
             print(f"Loading {options.repository} for {arguments.duration:g} s", flush=True)
             time.sleep(arguments.duration)
@@ -62,6 +89,17 @@ def parse_arguments() -> argparse.Namespace:
     check = commands.add_parser("check", help="check a record")
     check.add_argument("record", type=Path)
     check.set_defaults(run=lambda arguments: check_record(arguments.record))
+
+    run = commands.add_parser("run", help="start a cluster, load it and inject faults; needs root")
+    run.add_argument("output_directory", type=Path, help="a new one, outside /dev/shm and /run")
+    run.add_argument("--voters", type=int, choices=[3, 5], default=3)
+    run.add_argument("--edges", type=int, default=2)
+    names = ", ".join(FAULTS)
+    run.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="F", help=names)
+    run.add_argument("--without", nargs="+", choices=FAULTS, default=[], metavar="F")
+    run.add_argument("--hold", type=float, default=10, help="the longest fault, in seconds")
+    add_load_arguments(run)
+    run.set_defaults(run=run_local_cluster)
 
     workload = commands.add_parser(
         "workload", help="load a running cluster; WEIR_TOKEN holds an administrator's token"

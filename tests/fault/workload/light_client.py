@@ -11,6 +11,8 @@ from support.packs import ZERO_ID, GitObject, make_commit
 
 _FORCE_PUSH_PROBABILITY = 0.25
 _LARGE_FILE_PROBABILITY = 0.01
+# Short, so that a connection which a power loss left open does not count as a slow node.
+_POLL_TIMEOUT_SECONDS = 2.0
 
 
 class LightClient(Client):
@@ -19,6 +21,7 @@ class LightClient(Client):
     def __init__(self, context: Context, name: str) -> None:
         super().__init__(context, name)
         self._connections: dict[str, Connection] = {}
+        self.timeout_seconds = context.options.timeout_seconds
         self._branch_count = 0
         self._branches: list[str] = []  # Temporary ones that may exist, oldest first.
 
@@ -37,8 +40,7 @@ class LightClient(Client):
     def get_connection(self, node: str) -> Connection:
         if node not in self._connections:
             url = self.context.get_repository_url(node)
-            timeout_seconds = self.context.options.timeout_seconds
-            connection = Connection(url, self.context.tls_context, self.token, timeout_seconds)
+            connection = Connection(url, self.context.tls_context, self.token, self.timeout_seconds)
             self._connections[node] = connection
         return self._connections[node]
 
@@ -109,11 +111,12 @@ class LightClient(Client):
         if refs := self.read_refs(self.choose_shared_refs(1)):
             self._replace_values(refs, self.make_objects(None, other_blob_ids={"old": blob_id}))
 
-    def create_branch(self) -> None:
+    def create_branch(self) -> bool:
+        """Returns whether the push was acknowledged."""
         self._branch_count += 1
         ref = f"refs/heads/temporary/{self.name}/{self._branch_count}"
         self._branches.append(ref)
-        self._replace_values({ref: ZERO_ID}, self.make_objects(None))
+        return self._replace_values({ref: ZERO_ID}, self.make_objects(None)).outcome == Outcome.OK
 
     def delete_branch(self) -> None:
         if self._branches and (refs := self.read_refs(self._branches[:1])):
@@ -130,9 +133,9 @@ class LightClient(Client):
         commit_id = self.context.choose_served_value(self.random)
         self.fetch_objects(commit_id, self.context.blob_ids[commit_id])
 
-    def _replace_values(self, refs: dict[str, str], objects: list[GitObject]) -> None:
+    def _replace_values(self, refs: dict[str, str], objects: list[GitObject]) -> Event:
         updates = [Update(ref, old_id, objects[0].id) for ref, old_id in refs.items()]
-        self.push_objects(updates, objects)
+        return self.push_objects(updates, objects)
 
 
 class PollingClient(LightClient):
@@ -140,6 +143,7 @@ class PollingClient(LightClient):
 
     def __init__(self, context: Context, name: str, node: str) -> None:
         super().__init__(context, name)
+        self.timeout_seconds = _POLL_TIMEOUT_SECONDS
         self._node = node
 
     def get_operation_weights(self) -> dict[Callable[[], object], float]:

@@ -1,0 +1,86 @@
+"""A node's disk: an ext4 file system in a sparse image."""
+
+import contextlib
+import fcntl
+import os
+import random
+import struct
+from pathlib import Path
+
+from support.programs import run_command
+from support.waiting import wait_until
+
+_CAPACITY = "8G"
+# From the kernel's ext4.h: stops the file system, and writes neither dirty pages nor the journal.
+_EXT4_IOC_SHUTDOWN = 0x8004587D
+_EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+class Disk:
+    """`format`, `remount` and the snapshot methods require that the node is down."""
+
+    def __init__(self, directory: Path) -> None:
+        self.mount_point = directory / "disk"
+        self.mount_point.mkdir(parents=True)
+        self._image = directory / "image"
+        self._snapshot = directory / "snapshot"
+        self._filler = self.mount_point / "filler"
+        self.format()
+
+    def format(self) -> None:
+        self._unmount()
+        self._image.unlink(missing_ok=True)
+        run_command(["mkfs.ext4", "-q", "-m", "0", "-J", "size=16", self._image, _CAPACITY])
+        self._mount()
+
+    def remount(self) -> None:
+        self._unmount()
+        self._mount()
+
+    def save_snapshot(self) -> None:
+        self._unmount()
+        run_command(["cp", "--sparse=always", self._image, self._snapshot])
+        self._mount()
+
+    def restore_snapshot(self) -> None:
+        self._unmount()
+        self._snapshot.replace(self._image)
+        self._mount()
+
+    def drop_unsynced_writes(self) -> None:
+        """All I/O fails from now until `remount`, which replays the journal."""
+        descriptor = os.open(self.mount_point, os.O_RDONLY)
+        try:
+            flags = struct.pack("I", _EXT4_GOING_FLAGS_NOLOGFLUSH)
+            fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, flags)
+        finally:
+            os.close(descriptor)
+
+    def fill(self, free_bytes: int) -> None:
+        """Allocates all the free space except `free_bytes`."""
+        status = os.statvfs(self.mount_point)
+        with self._filler.open("ab") as file, contextlib.suppress(OSError):
+            size = max(1, status.f_bavail * status.f_frsize - free_bytes)
+            os.posix_fallocate(file.fileno(), file.tell(), size)
+
+    def remove_filler(self) -> None:
+        self._filler.unlink(missing_ok=True)
+
+    def _mount(self) -> None:
+        run_command(["mount", "-o", "loop,discard,noinit_itable", self._image, self.mount_point])
+
+    def _unmount(self) -> None:
+        def try_unmount() -> bool:
+            # The threads of a killed process may still hold files.
+            return run_command(["umount", self.mount_point], check=False).returncode == 0
+
+        if self.mount_point.is_mount():
+            wait_until(try_unmount, f"{self.mount_point} is unmounted")
+
+
+def flip_random_bit(path: Path, generator: random.Random) -> None:
+    """Avoids a preallocated tail of zeros. Does nothing if the file is empty or deleted."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        if content := file.readall().rstrip(b"\0"):
+            offset = generator.randrange(len(content))
+            os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)

@@ -1,0 +1,37 @@
+"""The faults. Each starts on a healthy cluster, and stays within what the guarantees tolerate."""
+
+from fault.injector import disk_faults, network_faults, operations, process_faults
+from fault.injector.injector import Fault
+from fault.injector.machine import Machine
+
+
+FAULTS: dict[str, Fault] = {
+    "kill": process_faults.apply_to_minority(Machine.kill, Machine.start),
+    "pause": process_faults.apply_to_minority(Machine.pause, Machine.resume),
+    "kill-etcd": process_faults.kill_etcd,
+    "pause-etcd": process_faults.pause_etcd,
+    "power-loss": process_faults.apply_to_minority(Machine.cut_power, process_faults.boot_machine),
+    "leader-power-loss": process_faults.cut_leader_power,
+    "cluster-power-loss": process_faults.cut_cluster_power,
+    "kill-majority": process_faults.kill_majority,
+    "partition": network_faults.make_partition(blocks_incoming=True, blocks_outgoing=True),
+    "partition-incoming": network_faults.make_partition(
+        blocks_incoming=True, blocks_outgoing=False
+    ),
+    "partition-outgoing": network_faults.make_partition(
+        blocks_incoming=False, blocks_outgoing=True
+    ),
+    "cut-link": network_faults.cut_one_link,
+    "slow-link": network_faults.throttle_minority,
+    "empty-disk": disk_faults.erase_disk,
+    "old-disk": disk_faults.roll_back_disk,
+    "empty-disk-majority": disk_faults.make_stale_majority(is_empty=True),
+    "old-disk-majority": disk_faults.make_stale_majority(is_empty=False),
+    "flipped-bits": disk_faults.flip_bits,
+    "flipped-metadata-bits": disk_faults.flip_metadata_bits,
+    "full-disk": disk_faults.fill_disk,
+    "clock-jump": process_faults.jump_clocks,
+    "rolling-restart": operations.restart_all_nodes,
+    "resize": operations.resize_cluster,
+    "replace-voter": operations.replace_voter,
+}

@@ -1,0 +1,89 @@
+"""Signals, power loss and clock jumps."""
+
+import contextlib
+import os
+import signal
+from typing import Callable
+
+from fault.injector.injector import Fault, FaultInjector
+from fault.injector.machine import Machine
+
+
+def apply_to_minority(apply: Callable[[Machine], None], undo: Callable[[Machine], None]) -> Fault:
+    def run_fault(injector: FaultInjector) -> None:
+        machines = injector.choose_minority()
+        for machine in machines:
+            apply(machine)
+        injector.hold()
+        for machine in machines:
+            undo(machine)
+
+    return run_fault
+
+
+def boot_machine(machine: Machine) -> None:
+    machine.restore_power()
+    machine.start()
+
+
+def _signal_etcd(machine: Machine, number: int) -> None:
+    with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+        for pid in machine.find_etcd_pids():
+            os.kill(pid, number)
+
+
+def kill_etcd(injector: FaultInjector) -> None:
+    _signal_etcd(injector.choose_voter(), signal.SIGKILL)
+    injector.hold()
+
+
+def pause_etcd(injector: FaultInjector) -> None:
+    voter = injector.choose_voter()
+    _signal_etcd(voter, signal.SIGSTOP)
+    injector.hold()
+    _signal_etcd(voter, signal.SIGCONT)
+
+
+def cut_leader_power(injector: FaultInjector) -> None:
+    leader = injector.mark_faulty(injector.cluster.find_leader())
+    leader.cut_power()
+    injector.hold()
+    boot_machine(leader)
+
+
+def cut_cluster_power(injector: FaultInjector) -> None:
+    injector.mark_outage()
+    machines = list(injector.cluster.machines)
+    for machine in machines:
+        machine.pause()
+    for machine in machines:
+        machine.cut_power()
+    injector.random.shuffle(machines)
+    for machine in machines:
+        boot_machine(machine)
+        injector.cluster.supervise(injector.random.uniform(0, 0.5))
+
+
+def kill_majority(injector: FaultInjector) -> None:
+    """Service must resume as soon as one of the killed voters is back."""
+    injector.mark_outage()
+    voters = injector.cluster.voters
+    first, *others = injector.random.sample(voters, len(voters) // 2 + 1)
+    for voter in (first, *others):
+        voter.kill()
+    injector.hold_without_quorum()
+    first.start()
+    injector.cluster.wait_until(first.is_ready, f"{first.name} is ready with a bare majority")
+    for voter in others:
+        voter.start()
+
+
+def jump_clocks(injector: FaultInjector) -> None:
+    """Moves the leader's clock, then all clocks. No node is excused from any guarantee."""
+    days = injector.random.choice([365, -365])
+    injector.cluster.find_leader().set_clock_offset(days)
+    injector.hold()
+    for offset in (-days, 0):
+        for machine in injector.cluster.machines:
+            machine.set_clock_offset(offset)
+        injector.hold()

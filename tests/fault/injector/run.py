@@ -1,0 +1,64 @@
+"""One run: a cluster in the sandbox, the workload, and a seeded sequence of faults."""
+
+import itertools
+import random
+import traceback
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Iterator, Sequence
+
+from fault.injector.cluster import Cluster
+from fault.injector.faults import FAULTS
+from fault.injector.injector import FaultInjector
+from fault.record import Recorder
+from fault.workload.context import WorkloadOptions
+from fault.workload.runner import Workload
+
+# Small bounds make log trimming, snapshots, scrubbing and cache eviction frequent.
+_SETTINGS = [
+    "retained_log_entries = 500",
+    "storage.scrub_interval = '2s'",
+    "cache.edge_disk = '64MiB'",
+]
+
+
+@dataclass
+class RunOptions:
+    output_directory: Path
+    fault_names: Sequence[str]
+    duration_seconds: float  # The run goes on until each fault has been injected once.
+    max_hold_seconds: float
+    voter_count: int
+    edge_count: int
+
+
+def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Recorder) -> None:
+    """Needs the sandbox. Fills in the fields of `load` that describe the cluster."""
+    settings = [f"retention = '{load.retention_seconds}s'", *_SETTINGS]
+    has_fake_clock = "clock-jump" in options.fault_names
+    cluster = Cluster(options.output_directory, recorder, settings, has_fake_clock)
+    cluster.start(options.voter_count, options.edge_count)
+    load.node_urls = [machine.url for machine in cluster.machines]
+    load.token, load.ca_file = cluster.token, cluster.ca_file
+    with Workload(load, recorder) as workload:
+        injector = FaultInjector(cluster, workload, options.max_hold_seconds)
+        try:
+            for name in _schedule_faults(options, load.seed, recorder):
+                injector.hold()
+                event = injector.inject(name, FAULTS[name])
+                print(event.describe(), *event.nodes, flush=True)
+            injector.hold()
+        except (TimeoutError, AssertionError):
+            # The record has the failed fault. More faults would exceed what the cluster tolerates.
+            traceback.print_exc()
+    for machine in cluster.machines:
+        machine.save_etcd_log()
+
+
+def _schedule_faults(options: RunOptions, seed: int, recorder: Recorder) -> Iterator[str]:
+    generator = random.Random(seed)
+    for round_index in itertools.count():
+        for name in generator.sample(options.fault_names, len(options.fault_names)):
+            if round_index > 0 and recorder.get_time() > options.duration_seconds:
+                return
+            yield name

@@ -1,0 +1,35 @@
+"""Short runs of the workload under faults. A failure leaves the record and the logs in tmp_path."""
+
+import json
+import subprocess
+import warnings
+from pathlib import Path
+
+import pytest
+
+from fault.injector.sandbox import find_sandbox_problem
+from support.programs import PROJECT_ROOT
+
+FAULT_GROUPS = {
+    "processes": ["kill", "pause", "leader-power-loss", "cluster-power-loss", "kill-majority"],
+    "network": ["partition", "partition-outgoing", "slow-link", "clock-jump"],
+    "disks": ["empty-disk", "old-disk-majority", "empty-disk-majority", "flipped-bits"],
+}
+RUN_OPTIONS = "--duration 0 --hold 2 --retention 5 --edges 1 --clients 10 --interval 0.2".split()
+
+
+@pytest.mark.parametrize("group", FAULT_GROUPS)
+def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
+    if problem := find_sandbox_problem():
+        warnings.warn(f"THE FAULT RUN IS SKIPPED: {problem}")
+        pytest.skip(problem)
+    directory = tmp_path / "run"
+    command = [str(PROJECT_ROOT / "scripts" / "fault-test"), "run", str(directory), *RUN_OPTIONS]
+
+    exit_code = subprocess.call([*command, "--faults", *FAULT_GROUPS[group]])
+
+    assert exit_code == 0, f"see the captured output and {directory}"
+    report = json.loads((directory / "record.report.json").read_text())
+    assert set(report["faults"]) == set(FAULT_GROUPS[group])
+    for operation in ("light push", "light read", "light fetch", "weir read", "git fetch"):
+        assert report["operations"][operation]["ok"] > 0
