@@ -131,7 +131,8 @@ def test_scattered_reads_cause_no_read_ahead(start_cluster):
     blobs = [GitObject("blob", generator.randbytes(100_000)) for _ in range(200)]
     tree = make_tree({f"file-{index:03}": blob for index, blob in enumerate(blobs)})
     commit = make_commit(tree)
-    send_push(cluster.get_url(name), [(ZERO_ID, commit.id, MAIN)], encode_pack([commit, tree, *blobs]))
+    pack = encode_pack([commit, tree, *blobs])
+    send_push(cluster.get_url(name), [(ZERO_ID, commit.id, MAIN)], pack)
     for blob in (blobs[55], blobs[155]):
         request = encode_command("fetch", [f"want {blob.id}", "done"])
         assert blob.content[:1000] in request_from_weir(edge.get_repository_url(name), request).pack
@@ -149,7 +150,8 @@ def test_voter_keeps_a_collected_segment_while_an_edge_reads_it(start_cluster):
     [segment] = voter.list_segment_files()
     request = encode_command("fetch", [f"want {blob.id}", "done"])
     connection = http.client.HTTPConnection(edge.url.removeprefix("http://"))
-    connection.request("POST", f"/{name}.git/git-upload-pack", request, {"Git-Protocol": "version=2"})
+    headers = {"Git-Protocol": "version=2"}
+    connection.request("POST", f"/{name}.git/git-upload-pack", request, headers)
     response = connection.getresponse()
     start = response.read(MEBIBYTE)
 

@@ -203,7 +203,8 @@ def test_exactly_one_of_50_racing_pushes_wins(cluster, git, repository, url):
 
     def push(index):
         updates = [(base, changes[index][0].id, MAIN)]
-        return send_push(cluster.get_url(repository, index % 3), updates, encode_pack(changes[index]))
+        node_url = cluster.get_url(repository, index % len(cluster.nodes))
+        return send_push(node_url, updates, encode_pack(changes[index]))
 
     with ThreadPoolExecutor(len(changes)) as pool:
         results = [report[1] for report in pool.map(push, range(len(changes)))]

@@ -56,7 +56,8 @@ def try_fault_points(template, arguments, fault, check):
 
     def try_point(point):
         directory = copy_template(f"point-{point}")
-        result = run_weir(*arguments, cwd=directory, env=inject_faults(**{fault: point}), check=False)
+        environment = inject_faults(**{fault: point})
+        result = run_weir(*arguments, cwd=directory, env=environment, check=False)
         # The last calls only clean up, and their number varies with the order of threads.
         assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
         check(directory, point)

@@ -21,11 +21,13 @@ class GitObject:
 
     @property
     def id(self) -> str:
-        return hashlib.sha1(f"{self.type} {len(self.content)}\0".encode() + self.content).hexdigest()
+        header = f"{self.type} {len(self.content)}\0".encode()
+        return hashlib.sha1(header + self.content).hexdigest()
 
 
 def make_tree(files: Mapping[str, GitObject]) -> GitObject:
-    entries = (f"100644 {name}\0".encode() + bytes.fromhex(files[name].id) for name in sorted(files))
+    names = sorted(files)
+    entries = (f"100644 {name}\0".encode() + bytes.fromhex(files[name].id) for name in names)
     return GitObject("tree", b"".join(entries))
 
 
@@ -80,8 +82,8 @@ def encode_push(
 
 
 def post_push(url: str, body: bytes, headers: Optional[Mapping[str, str]] = None) -> Response:
-    content_type = {"Content-Type": "application/x-git-receive-pack-request"}
-    return send_request("POST", f"{url}/git-receive-pack", body, {**content_type, **(headers or {})})
+    all_headers = {"Content-Type": "application/x-git-receive-pack-request", **(headers or {})}
+    return send_request("POST", f"{url}/git-receive-pack", body, all_headers)
 
 
 def send_push(

@@ -38,7 +38,7 @@ class ConfigTable {
 
   // Text that `parse` converts. An Error from `parse` becomes the cause.
   template <typename Value, typename Parse>
-  void read_parsed(const std::string& key, Value& value, Parse parse) {
+  void read_parsed(const std::string& key, Value& value, const Parse& parse) {
     if (const std::optional<std::string> text = find_text(key)) {
       try {
         value = parse(*text);
