@@ -135,6 +135,15 @@ uint64_t File::get_size() const {
   return static_cast<uint64_t>(status.st_size);
 }
 
+void Writeback::add_written_bytes(const File& file, uint64_t byte_count) {
+  constexpr uint64_t kStepBytes = 8 * kMebibyte;
+  pending_bytes_ += byte_count;
+  if (pending_bytes_ >= kStepBytes) {
+    ::sync_file_range(file.get_descriptor(), started_bytes_, pending_bytes_, SYNC_FILE_RANGE_WRITE);
+    started_bytes_ += std::exchange(pending_bytes_, 0);
+  }
+}
+
 MappedFile::MappedFile(const File& file) {
   const uint64_t size = file.get_size();
   if (size == 0) {

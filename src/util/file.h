@@ -65,6 +65,17 @@ class File final : public Source, public Sink {
   Path path_;
 };
 
+// Starts writeback while a file is written from its start, so that the disk works meanwhile and the
+// final sync has little left to do. It is only a hint: an error shows in that sync.
+class Writeback {
+ public:
+  void add_written_bytes(const File& file, uint64_t byte_count);
+
+ private:
+  uint64_t started_bytes_ = 0;
+  uint64_t pending_bytes_ = 0;
+};
+
 // A read-only mapping of a whole file. It holds no descriptor, and outlives the File.
 class MappedFile {
  public:

@@ -54,11 +54,20 @@ Bytes ChunkHeader::encode() const {
   return header;
 }
 
-ChunkStreamReader::ChunkStreamReader(Source& source, ErrorCode error_code)
-    : source_(source), error_code_(error_code) {
+ChunkHeader ChunkHeader::decode(Decoder& decoder) {
+  const ChunkHeader header{decoder.read_fixed<uint32_t>(), decoder.read_fixed<uint32_t>()};
+  if (header.content_size == 0 || header.content_size > git::kMaxChunkBytes ||
+      header.encoded_size > git::kMaxEncodedChunkBytes) {
+    decoder.fail(fmt::format("a chunk has {} bytes, encoded in {}; the limit is {}",
+                             header.content_size, header.encoded_size, git::kMaxChunkBytes));
+  }
+  return header;
+}
+
+ChunkStreamReader::ChunkStreamReader(Source& source) : source_(source) {
   Bytes header(kChunkStreamHeader.size(), '\0');
   header.resize(read_fully(source_, header));
-  Decoder(header, "chunk stream", error_code_).expect_version(kChunkStreamHeader.front());
+  Decoder(header, "chunk stream").expect_version(kChunkStreamHeader.front());
 }
 
 std::optional<ChunkHeader> ChunkStreamReader::read_chunk(Bytes& encoded) {
@@ -67,16 +76,10 @@ std::optional<ChunkHeader> ChunkStreamReader::read_chunk(Bytes& encoded) {
   if (header_bytes.empty()) {
     return std::nullopt;
   }
-  Decoder decoder(header_bytes, "chunk stream", error_code_);
-  const ChunkHeader header{decoder.read_fixed<uint32_t>(), decoder.read_fixed<uint32_t>()};
-  if (header.content_size == 0 || header.content_size > git::kMaxChunkBytes ||
-      header.encoded_size > git::kMaxEncodedChunkBytes) {
-    decoder.fail(fmt::format("a chunk has {} bytes, encoded in {}; the limit is {}",
-                             header.content_size, header.encoded_size, git::kMaxChunkBytes));
-  }
-  encoded.resize(encoded.size() + header.encoded_size);
-  if (read_fully(source_, MutableByteView(encoded).last(header.encoded_size)) !=
-      header.encoded_size) {
+  Decoder decoder(header_bytes, "chunk stream");
+  const ChunkHeader header = ChunkHeader::decode(decoder);
+  encoded.resize(header.encoded_size);
+  if (read_fully(source_, encoded) != encoded.size()) {
     decoder.fail("the input ends inside a chunk");
   }
   return header;

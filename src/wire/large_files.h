@@ -3,7 +3,7 @@
 #pragma once
 
 #include "git/chunking/manifest.h"
-#include "util/error.h"
+#include "util/codec.h"
 #include "util/stream.h"
 
 namespace weir::wire {
@@ -49,20 +49,20 @@ struct ChunkHeader {
   uint32_t encoded_size = 0;
 
   Bytes encode() const;
+  static ChunkHeader decode(Decoder& decoder);
 };
 
-// Reads a chunk stream. Every method throws `error_code` for a malformed or truncated one.
+// Reads an uploaded chunk stream. It throws invalid_input for a malformed or truncated one.
 class ChunkStreamReader {
  public:
   // `source` must outlive the reader.
-  ChunkStreamReader(Source& source, ErrorCode error_code);
+  explicit ChunkStreamReader(Source& source);
 
-  // Appends the encoded bytes of the next chunk to `encoded`. Returns nullopt at the end.
+  // Stores the encoded bytes of the next chunk in `encoded`. Returns nullopt at the end.
   std::optional<ChunkHeader> read_chunk(Bytes& encoded);
 
  private:
   Source& source_;
-  const ErrorCode error_code_;
 };
 
 }  // namespace weir::wire

@@ -1,6 +1,5 @@
 #include "client/large_files/blob_pack.h"
 
-#include <fcntl.h>
 #include <libdeflate.h>
 
 #include "client/store/pack_writer.h"
@@ -9,7 +8,6 @@
 namespace weir::client {
 namespace {
 
-constexpr uint64_t kWritebackBytes = 16 * kMebibyte;
 
 Bytes encode_prefix(uint64_t blob_size) {
   Bytes prefix = git::encode_pack_header(1);
@@ -34,27 +32,13 @@ uint64_t BlobPack::get_chunks_offset(uint64_t blob_size) {
 
 void BlobPack::compute_checksums(const ChunkBatch& batch) {
   adler32_ = libdeflate_adler32(adler32_, batch.content.data(), batch.content.size());
-  for (const Bytes& encoded : batch.encoded_chunks) {
-    entry_crc_ = git::compute_entry_crc(encoded, entry_crc_);
-  }
-}
-
-void BlobPack::hash_encoded(const ChunkBatch& batch) {
-  for (const Bytes& encoded : batch.encoded_chunks) {
-    pack_hasher_.write(encoded);
-  }
+  entry_crc_ = git::compute_entry_crc(batch.encoded, entry_crc_);
 }
 
 void BlobPack::write_encoded(const ChunkBatch& batch) {
-  for (const Bytes& encoded : batch.encoded_chunks) {
-    file_.write_at(size_, encoded);
-    size_ += encoded.size();
-  }
-  if (size_ - writeback_offset_ >= kWritebackBytes) {
-    ::sync_file_range(file_.get_descriptor(), writeback_offset_, size_ - writeback_offset_,
-                      SYNC_FILE_RANGE_WRITE);
-    writeback_offset_ = size_;
-  }
+  file_.write_at(size_, batch.encoded);
+  size_ += batch.encoded.size();
+  writeback_.add_written_bytes(file_, batch.encoded.size());
 }
 
 void BlobPack::publish(const ObjectStore& store, const git::ObjectId& id, bool is_promisor) {

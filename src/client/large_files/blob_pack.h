@@ -9,7 +9,8 @@ namespace weir::client {
 struct ChunkBatch {
   size_t first_chunk_index = 0;
   Bytes content;
-  std::vector<Bytes> encoded_chunks;
+  Bytes encoded;
+  std::vector<uint32_t> encoded_sizes;  // Of each chunk.
 };
 
 // Writes a pack of one blob from its encoded chunks. The two hashes and the write each take about
@@ -24,7 +25,7 @@ class BlobPack {
   static uint64_t get_chunks_offset(uint64_t blob_size);
 
   void compute_checksums(const ChunkBatch& batch);
-  void hash_encoded(const ChunkBatch& batch);
+  void hash_encoded(const ChunkBatch& batch) { pack_hasher_.write(batch.encoded); }
   void write_encoded(const ChunkBatch& batch);
 
   // Completes the file and moves it into `store`. The caller has verified `id`.
@@ -36,7 +37,7 @@ class BlobPack {
   uint32_t adler32_ = 1;
   uint32_t entry_crc_ = 0;
   uint64_t size_ = 0;
-  uint64_t writeback_offset_ = 0;
+  Writeback writeback_;
 };
 
 }  // namespace weir::client

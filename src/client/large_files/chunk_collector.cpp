@@ -5,71 +5,87 @@
 
 namespace weir::client {
 
-// Where the two forms of one chunk go.
+// One chunk of a batch.
 struct ChunkCollector::Slot {
-  const git::ObjectId& id;
+  git::ObjectId id;
   MutableByteView content;
-  Bytes& encoded;
+  ByteView downloaded;      // Its encoded bytes in the response, unless it was found locally.
+  size_t encoded_size = 0;  // Zero until the chunk is verified.
 
   ByteView get_content() const { return {content.data(), content.size()}; }
   bool is_intact() const { return git::compute_chunk_id(id.get_algorithm(), get_content()) == id; }
-  bool try_decode() const { return git::try_decode_chunk(encoded, content) && is_intact(); }
+
+  bool try_decode(ByteView encoded) const { return git::try_decode_chunk(encoded, content) && is_intact(); }
 };
 
 void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const {
+  const auto chunks = std::span(manifest_.chunks).subspan(begin, end - begin);
   uint64_t size = 0;
-  for (size_t index = begin; index < end; ++index) {
-    size += manifest_.chunks[index].size;
+  for (const git::ChunkReference& chunk : chunks) {
+    size += chunk.size;
   }
   batch.first_chunk_index = begin;
   batch.content.resize(size);
-  batch.encoded_chunks.resize(end - begin);
+  batch.encoded.clear();
 
-  std::vector<Slot> absent_slots;
+  std::vector<Slot> slots;
   MutableByteView rest = batch.content;
-  for (size_t index = begin; index < end; ++index) {
-    const git::ChunkReference& chunk = manifest_.chunks[index];
-    const Slot slot{chunk.id, rest.first(chunk.size), batch.encoded_chunks[index - begin]};
+  for (const git::ChunkReference& chunk : chunks) {
+    slots.push_back({chunk.id, rest.first(chunk.size)});
     rest = rest.subspan(chunk.size);
-    if (!try_fill_locally(index, slot)) {
-      absent_slots.push_back(slot);
+    find_locally(begin + slots.size() - 1, slots.back(), batch.encoded);
+  }
+  download_absent(slots, batch.response);
+
+  // The local chunks are in `encoded` already, in order, so the others go between them.
+  batch.encoded_sizes.clear();
+  size_t offset = 0;
+  for (const Slot& slot : slots) {
+    batch.encoded.insert(offset, slot.downloaded);
+    offset += slot.encoded_size;
+    batch.encoded_sizes.push_back(slot.encoded_size);
+  }
+}
+
+void ChunkCollector::find_locally(size_t index, Slot& slot, Bytes& encoded) const {
+  const size_t start = encoded.size();
+  if (partial_ != nullptr && partial_->try_read(index, encoded) &&
+      slot.try_decode(ByteView(encoded).substr(start))) {
+    slot.encoded_size = encoded.size() - start;
+    return;
+  }
+  encoded.resize(start);
+  if (previous_ != nullptr && previous_->try_read(slot.id, slot.content) && slot.is_intact()) {
+    git::append_encoded_chunk(encoded, slot.get_content());
+    slot.encoded_size = encoded.size() - start;
+  }
+}
+
+void ChunkCollector::download_absent(std::span<Slot> slots, Bytes& response) const {
+  wire::IdList list{slots.front().id.get_algorithm()};
+  std::vector<Slot*> absent_slots;
+  for (Slot& slot : slots) {
+    if (slot.encoded_size == 0) {
+      list.ids.push_back(slot.id);
+      absent_slots.push_back(&slot);
     }
   }
-  if (!absent_slots.empty()) {
-    download_slots(absent_slots, batch.response);
-  }
-}
-
-bool ChunkCollector::try_fill_locally(size_t index, const Slot& slot) const {
-  slot.encoded.clear();
-  if (partial_ != nullptr && partial_->try_read(index, slot.encoded) && slot.try_decode()) {
-    return true;
-  }
-  slot.encoded.clear();
-  if (previous_ != nullptr && previous_->try_read(slot.id, slot.content) && slot.is_intact()) {
-    git::append_encoded_chunk(slot.encoded, slot.get_content());
-    return true;
-  }
-  return false;
-}
-
-void ChunkCollector::download_slots(std::span<const Slot> slots, Bytes& response) const {
-  wire::IdList list{slots.front().id.get_algorithm()};
-  for (const Slot& slot : slots) {
-    list.ids.push_back(slot.id);
+  if (absent_slots.empty()) {
+    return;
   }
   const Bytes body = list.encode();
   const RemoteRequest request{.endpoint = std::string(wire::kChunksEndpoint),
                               .body = body,
                               .affinity = compute_checksum(body)};
   remote_.download(request, response, [&](ByteView bytes) {
-    MemorySource source(bytes);
-    wire::ChunkStreamReader stream(source, ErrorCode::corruption);
-    for (const Slot& slot : slots) {
-      slot.encoded.clear();
-      if (!stream.read_chunk(slot.encoded) || !slot.try_decode()) {
+    Decoder decoder(bytes, "chunk stream", ErrorCode::corruption);
+    decoder.expect_version(wire::kChunkStreamHeader.front());
+    for (Slot* slot : absent_slots) {
+      slot->encoded_size = wire::ChunkHeader::decode(decoder).encoded_size;
+      slot->downloaded = decoder.read_raw(slot->encoded_size);
+      if (!slot->try_decode(slot->downloaded)) {
         throw Error(ErrorCode::corruption, "the bytes received for chunk {} do not match its id",
-                    slot.id);
+                    slot->id);
       }
     }
     progress_.add_received(TransferPhase::blobs, 0, bytes.size());

@@ -28,8 +28,9 @@ class ChunkCollector {
  private:
   struct Slot;
 
-  bool try_fill_locally(size_t index, const Slot& slot) const;
-  void download_slots(std::span<const Slot> slots, Bytes& response) const;
+  // Appends the encoded chunk to `encoded` if a local file has it.
+  void find_locally(size_t index, Slot& slot, Bytes& encoded) const;
+  void download_absent(std::span<Slot> slots, Bytes& response) const;
 
   Remote& remote_;
   const git::Manifest& manifest_;

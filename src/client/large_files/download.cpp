@@ -87,6 +87,10 @@ bool try_download(Remote& remote, const ObjectStore* store, const LargeBlobReque
   git::Hasher hasher(id.get_algorithm(), git::ObjectType::blob, size);
 
   const auto collect = [&](size_t index, ChunkCollector::Batch& batch) {
+    // Growing in steps would leave freed buffers behind.
+    for (Bytes* buffer : {&batch.content, &batch.encoded, &batch.response}) {
+      buffer->reserve(kBatchBytes + (2 * git::kMaxChunkBytes));
+    }
     collector.collect_batch(boundaries[index], boundaries[index + 1], batch);
   };
   const auto hash_content = [&](const ChunkBatch& batch) { hasher.write(batch.content); };

@@ -24,9 +24,8 @@ git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint
         const uint64_t offset = index * git::kMaxChunkBytes;
         batch.content.resize(std::min(git::kMaxChunkBytes, size - offset));
         file.read_at(offset, batch.content);
-        batch.encoded_chunks.resize(1);
-        batch.encoded_chunks.front().clear();
-        git::append_encoded_chunk(batch.encoded_chunks.front(), batch.content);
+        batch.encoded.clear();
+        git::append_encoded_chunk(batch.encoded, batch.content);
       },
       {[&](const ChunkBatch& batch) { hasher.write(batch.content); },
        [&](const ChunkBatch& batch) { pack.compute_checksums(batch); },

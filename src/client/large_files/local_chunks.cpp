@@ -96,8 +96,8 @@ bool PartialDownload::try_read(size_t chunk_index, Bytes& encoded) const {
 void PartialDownload::record_batch(const ChunkBatch& batch) const {
   if (sizes_file_) {
     Bytes sizes;
-    for (const Bytes& encoded : batch.encoded_chunks) {
-      Encoder(sizes).write_fixed<uint32_t>(encoded.size());
+    for (const uint32_t size : batch.encoded_sizes) {
+      Encoder(sizes).write_fixed(size);
     }
     sizes_file_->write_at(batch.first_chunk_index * sizeof(uint32_t), sizes);
   }

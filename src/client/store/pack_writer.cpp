@@ -8,7 +8,6 @@ namespace weir::client {
 namespace {
 
 constexpr mode_t kPackFileMode = 0444;
-constexpr uint64_t kWritebackBytes = 8 * kMebibyte;
 
 // Git also moves a pack into place before its index, and takes no lock that would show it is alive.
 constexpr std::chrono::hours kMinOrphanAge{1};
@@ -96,12 +95,7 @@ void PackWriter::write_locked(ByteView data) {
   }
   output_.write(data);
   size_ += data.size();
-  // Overlaps the disk with the download. A failure shows again in the sync of commit().
-  if (size_ - writeback_offset_ >= kWritebackBytes) {
-    ::sync_file_range(file_.get_file().get_descriptor(), writeback_offset_,
-                      size_ - writeback_offset_, SYNC_FILE_RANGE_WRITE);
-    writeback_offset_ = size_;
-  }
+  writeback_.add_written_bytes(file_.get_file(), data.size());
 }
 
 git::ObjectId PackWriter::write_header_and_trailer() {

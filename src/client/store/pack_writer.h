@@ -63,7 +63,7 @@ class PackWriter {
   BufferedSink output_;
   git::Hasher hasher_;  // Used only with `expected_entry_count`.
   uint64_t size_ = 0;
-  uint64_t writeback_offset_ = 0;  // The kernel was asked to start writing the bytes before it.
+  Writeback writeback_;
   std::vector<git::PackIndexEntry> entries_;
 };
 

@@ -78,11 +78,10 @@ void commit_upload(Services& services, Repository& repository, const net::Reques
 
 void receive_chunks(Services& services, net::Request& request, net::Response& /*response*/) {
   const RepositoryPointer repository = services.repositories.get_repository(request);
-  wire::ChunkStreamReader stream(request.body, ErrorCode::invalid_input);
+  wire::ChunkStreamReader stream(request.body);
   size_t chunk_count = 0;
   Bytes encoded;
   const auto read_chunk = [&](Bytes& content) {
-    encoded.clear();
     const std::optional<wire::ChunkHeader> header = stream.read_chunk(encoded);
     if (!header) {
       return false;

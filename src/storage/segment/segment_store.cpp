@@ -44,13 +44,7 @@ StagedFile::~StagedFile() {
 
 void StagedFile::write(ByteView data) {
   file_.write(data);
-  size_ += data.size();
-  if (size_ - writeback_offset_ >= kWritebackBytes) {
-    // Only a hint: an error also fails the later sync.
-    ::sync_file_range(file_.get_descriptor(), writeback_offset_, size_ - writeback_offset_,
-                      SYNC_FILE_RANGE_WRITE);
-    writeback_offset_ = size_;
-  }
+  writeback_.add_written_bytes(file_, data.size());
 }
 
 Path StagedFile::release() {

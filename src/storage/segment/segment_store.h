@@ -20,17 +20,13 @@ class StagedFile final : public Sink {
   StagedFile(StagedFile&&) = delete;
   ~StagedFile() override;
 
-  // Starts writeback as the file grows, so that the final sync has little left to do.
   void write(ByteView data) override;
   const File& get_file() const { return file_; }
   Path release();
 
  private:
-  static constexpr uint64_t kWritebackBytes = 8 * kMebibyte;
-
   File file_;
-  uint64_t size_ = 0;
-  uint64_t writeback_offset_ = 0;
+  Writeback writeback_;
   bool is_released_ = false;
 };
 
