@@ -1,5 +1,7 @@
 #include "storage/ingest/closure_check.h"
 
+#include <tbb/parallel_for.h>
+
 #include <algorithm>
 
 #include "git/object_walk.h"
@@ -9,15 +11,18 @@ namespace weir::storage {
 namespace {
 
 constexpr size_t kMaxRecentReferences = 16384;
-// Deferred references beyond the pack's object count cannot all be satisfied. Up to this many more
-// are still collected, so that the error can name a missing object.
-constexpr size_t kMaxUnsatisfiableReferences = 1'000'000;
+constexpr size_t kObjectsPerShard = 4096;
+constexpr size_t kMaxShardCount = 256;
+// Deferred references beyond the pack's object count cannot all be satisfied. Some more are still
+// collected, so that the error can name a missing object. Chance never puts this many in one shard.
+constexpr size_t kMaxExcessReferencesPerShard = 20'000;
 
 }  // namespace
 
 ClosureCheck::ClosureCheck(const PushedObjects& pushed_objects,
                            const ObjectReader& existing_objects)
-    : pushed_objects_(pushed_objects), existing_objects_(existing_objects) {}
+    : pushed_objects_(pushed_objects), existing_objects_(existing_objects),
+ deferred_shards_(std::min((pushed_objects.get_count() / kObjectsPerShard) + 1, kMaxShardCount)) {}
 
 void ClosureCheck::add_references(uint32_t index, ByteView content) {
   ThreadState& state = thread_states_.local();
@@ -39,16 +44,7 @@ void ClosureCheck::add_references(uint32_t index, ByteView content) {
 }
 
 ObjectSet ClosureCheck::finish() {
-  ThreadState& own_state = thread_states_.local();
-  for (const auto& [reference, referrer_index] : deferred_references_) {
-    if (!check_reference(referrer_index, reference, own_state)) {
-      const PushedObject& referrer = pushed_objects_[referrer_index];
-      const bool is_expired = existing_objects_.get_status(reference.id) == ObjectStatus::expired;
-      throw Error(ErrorCode::invalid_input, "{} {} refers to the missing {} {}{}",
-                  git::to_string(referrer.type), referrer.id, git::to_string(reference.type),
-                  reference.id, is_expired ? ", which has expired" : "");
-    }
-  }
+  tbb::parallel_for(size_t{0}, deferred_shards_.size(), [&](size_t index) { check_deferred(deferred_shards_[index]); });
   ObjectSet dependencies;
   for (const ThreadState& state : thread_states_) {
     dependencies |= state.dependencies;
@@ -77,13 +73,25 @@ bool ClosureCheck::check_reference(uint32_t referrer_index, const Reference& ref
 }
 
 void ClosureCheck::defer_reference(uint32_t referrer_index, const Reference& reference) {
-  if (deferred_references_.contains(reference)) {
-    return;
+  const size_t shard_count = deferred_shards_.size();
+  DeferredShard& shard = deferred_shards_[(absl::HashOf(reference) >> 48) % shard_count];
+  const std::scoped_lock lock(shard.mutex);
+  shard.referrer_indexes.try_emplace(reference, referrer_index);
+  if (shard.referrer_indexes.size() > (pushed_objects_.get_count() / shard_count) + kMaxExcessReferencesPerShard) {
+    throw Error(ErrorCode::invalid_input, "the pack refers to more than {} missing objects", kMaxExcessReferencesPerShard / 2);
   }
-  deferred_references_.emplace(reference, referrer_index);
-  if (deferred_references_.size() > pushed_objects_.get_count() + kMaxUnsatisfiableReferences) {
-    throw Error(ErrorCode::invalid_input, "the pack refers to more than {} missing objects",
-                kMaxUnsatisfiableReferences);
+}
+
+void ClosureCheck::check_deferred(const DeferredShard& shard) {
+  ThreadState& state = thread_states_.local();
+  for (const auto& [reference, referrer_index] : shard.referrer_indexes) {
+    if (!check_reference(referrer_index, reference, state)) {
+      const PushedObject& referrer = pushed_objects_[referrer_index];
+      const bool is_expired = existing_objects_.get_status(reference.id) == ObjectStatus::expired;
+      throw Error(ErrorCode::invalid_input, "{} {} refers to the missing {} {}{}",
+                  git::to_string(referrer.type), referrer.id, git::to_string(reference.type),
+                  reference.id, is_expired ? ", which has expired" : "");
+    }
   }
 }
 

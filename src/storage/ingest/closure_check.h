@@ -1,6 +1,6 @@
 #pragma once
 
-#include <tbb/concurrent_unordered_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <tbb/enumerable_thread_specific.h>
 
 #include "storage/ingest/pushed_objects.h"
@@ -43,16 +43,21 @@ class ClosureCheck {
     ObjectSet dependencies;
   };
 
+  struct DeferredShard {
+    std::mutex mutex;
+    absl::flat_hash_map<Reference, uint32_t> referrer_indexes;  // One referrer for each reference.
+  };
+
   // Returns false if the target is not known.
   bool check_reference(uint32_t referrer_index, const Reference& reference,
                        ThreadState& state) const;
   void defer_reference(uint32_t referrer_index, const Reference& reference);
+  void check_deferred(const DeferredShard& shard);
 
   const PushedObjects& pushed_objects_;
   const ObjectReader& existing_objects_;
   tbb::enumerable_thread_specific<ThreadState> thread_states_;
-  // With the index of one referrer.
-  tbb::concurrent_unordered_map<Reference, uint32_t, absl::Hash<Reference>> deferred_references_;
+  std::vector<DeferredShard> deferred_shards_;
 };
 
 }  // namespace weir::storage
