@@ -17,6 +17,25 @@ constexpr uint64_t kMaxWindowExpandedBytes = 4 * kMebibyte;
 constexpr uint64_t kMaxLocalGapBytes = 4 * kKibibyte;
 constexpr uint64_t kMaxRemoteGapBytes = 128 * kKibibyte;
 
+// Returns about one block of whole families that start at `begin`. It is empty unless `begin` starts
+// a family in the history region, where every entry is a pack entry.
+EntryRange take_history_families(const EntryTable& table, EntryIndex begin) {
+  const EntryRange history = table.get_info().history;
+  if (begin < history.begin || table.get_entry(begin).kind != EntryKind::full) {
+    return {begin, begin};
+  }
+  EntryRange range = table.take_block({begin, history.end});
+  while (range.end < history.end && table.get_entry(range.end).kind == EntryKind::delta) {
+    ++range.end;
+  }
+  return range;
+}
+
+bool is_wholly_selected(const EntrySelection& selection, EntryRange range) {
+  return range.get_count() > 0 &&
+         selection.indexes.rank(range.end - 1) - selection.indexes.rank(range.begin) + 1 == range.get_count();
+}
+
 }  // namespace
 
 EntryEncoder::EntryEncoder(const ObjectReader& reader, const PackOptions& options, Sink& output)
@@ -27,7 +46,19 @@ void EntryEncoder::encode(const EntrySelection& selection) {
   family_.clear();
   uint64_t expanded_bytes = 0;
   EntryRange consecutive;
-  for (const EntryIndex index : selection.indexes) {
+  EntryRange families;
+  for (auto position = selection.indexes.begin(); position != selection.indexes.end();) {
+    const EntryIndex index = *position;
+    if (index >= families.end && options_.allow_offset_deltas) {
+      families = take_history_families(segment.get_table(), index);
+      if (is_wholly_selected(selection, families)) {
+        write_window(segment);
+        segment.read_blocks(families, [&](EntryRange, ByteView bytes) { write(bytes); });
+        position.equalorlarger(families.end);
+        continue;
+      }
+    }
+    ++position;
     consecutive = {index == consecutive.end ? consecutive.begin : index, index + 1};
     window_.push_back({index, choose_action(selection, index, consecutive.begin)});
     if (window_.back().action == Action::expand) {

@@ -1,5 +1,6 @@
 #include "storage/segment/entry_table.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "util/codec.h"
@@ -145,11 +146,13 @@ void EntryTable::write(Sink& output) const {
 }
 
 EntryRange EntryTable::take_block(EntryRange range) const {
-  EntryRange block{range.begin, range.begin + 1};
-  while (block.end < range.end && get_stored_size({block.begin, block.end + 1}) <= kBlockBytes) {
-    ++block.end;
+  if (get_stored_size(range) <= kBlockBytes) {
+    return range;
   }
-  return block;
+  // The block ends where the last entry that starts within the limit starts.
+  const uint64_t max_end_offset = get_offset(range.begin) + kBlockBytes;
+  const auto past_limit = std::partition_point(entries_.begin() + range.begin, entries_.begin() + range.end, [&](const Entry& entry) { return entry.offset <= max_end_offset; });
+  return {range.begin, std::max<EntryIndex>(range.begin + 1, past_limit - entries_.begin() - 1)};
 }
 
 bool EntryTable::is_intact(EntryRange range, ByteView stored_bytes) const {

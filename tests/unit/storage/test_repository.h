@@ -30,19 +30,23 @@ class TestPack {
   git::ObjectId add_blob(const Bytes& content) { return add(git::ObjectType::blob, content); }
 
   // An OFS_DELTA if the pack has the base already, else a REF_DELTA.
-  git::ObjectId add_blob_delta(const Bytes& base, const Bytes& content) {
-    const git::ObjectId base_id = git::hash_object(algorithm_, git::ObjectType::blob, base);
+  git::ObjectId add_delta(git::ObjectType type, const Bytes& base, const Bytes& content) {
+    const git::ObjectId base_id = git::hash_object(algorithm_, type, base);
     const Bytes delta = git::encode_delta(base, content, (2 * content.size()) + 64).value();
     const auto base_offset = offsets_.find(base_id);
     const uint64_t distance =
         base_offset == offsets_.end() ? 0 : entries_.size() - base_offset->second;
-    const git::ObjectId id = record(git::ObjectType::blob, content);
+    const git::ObjectId id = record(type, content);
     if (distance == 0) {
       git::append_ref_delta_entry(entries_, base_id, delta);
     } else {
       git::append_offset_delta_entry(entries_, distance, delta);
     }
     return id;
+  }
+
+  git::ObjectId add_blob_delta(const Bytes& base, const Bytes& content) {
+    return add_delta(git::ObjectType::blob, base, content);
   }
 
   const Contents& get_contents() const { return contents_; }
