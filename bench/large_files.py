@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Adds, pushes and checks out one incompressible file with Weir, Git and Git LFS in turn.
 
-Every run gets fresh servers, and every checked-out file is hashed. Each run prints one line of JSON.
+Every run gets fresh servers, and every checked-out file is hashed. Each run prints one line of
+JSON, and a table goes to the standard error at the end. The side "disk" only writes and syncs three
+copies of the file at once, which is the limit for a push to three voters on one disk.
 """
 
 import argparse
@@ -10,10 +12,13 @@ import hashlib
 import json
 import os
 import random
+import statistics
 import subprocess
+import sys
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -23,6 +28,7 @@ from git_peer import find_free_port, write_template
 MIB = 1 << 20
 FILE_NAME = "art.bin"
 EDIT_COUNT = 5
+VOTER_COUNT = 3
 SAMPLE_INTERVAL_SECONDS = 0.05
 # Gitea refuses to run as root.
 UNPRIVILEGED_USER = "nobody" if os.geteuid() == 0 else None
@@ -198,7 +204,45 @@ class Run:
             raise SystemExit(f"{self.side} checked out wrong content for size {size}")
 
 
+def measure_disk(options: argparse.Namespace, size: int) -> dict[str, Any]:
+    block = os.urandom(8 * MIB)
+
+    def write_copy(_: int) -> float:
+        with tempfile.TemporaryFile(dir=options.server_dir, buffering=0) as file:
+            for offset in range(0, size, len(block)):
+                file.write(memoryview(block)[: size - offset])
+                os.posix_fadvise(file.fileno(), offset, len(block), os.POSIX_FADV_DONTNEED)
+            os.fsync(file.fileno())
+            return time.monotonic()
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(VOTER_COUNT) as pool:
+        seconds = max(pool.map(write_copy, range(VOTER_COUNT))) - start
+    return {"side": "disk", "size": size, "push": {"seconds": round(seconds, 2)}}
+
+
+def print_table(results: list[dict[str, Any]]) -> None:
+    samples: dict[tuple[int, str, str], list[dict[str, float]]] = {}
+    for result in results:
+        for name, step in result.items():
+            if isinstance(step, dict):
+                samples.setdefault((result["size"], name, result["side"]), []).append(step)
+    lines = ["| Size | Step | Side | Seconds (range) | Highest values, MB |", "|---" * 5 + "|"]
+    for (size, name, side), steps in sorted(samples.items()):
+        seconds = [step["seconds"] for step in steps]
+        times = f"{statistics.median(seconds):.2f} ({min(seconds)}-{max(seconds)})"
+        peaks = ", ".join(
+            f"{field.removesuffix('_bytes')} {max(step[field] for step in steps) / 1e6:.1f}"
+            for field in steps[0]
+            if field != "seconds"
+        )
+        lines.append(f"| {size} | {name} | {side} | {times} | {peaks} |")
+    print("\n".join(lines), file=sys.stderr)
+
+
 def run_side(options: argparse.Namespace, side: str, size: int) -> dict[str, Any]:
+    if side == "disk":
+        return measure_disk(options, size)
     with contextlib.ExitStack() as stack:
         work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work_dir)))
         parent = stack.enter_context(tempfile.TemporaryDirectory(dir=options.server_dir))
@@ -218,7 +262,7 @@ def run_side(options: argparse.Namespace, side: str, size: int) -> dict[str, Any
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sizes", type=int, nargs="+", default=[4 * 10**9], help="in bytes")
-    parser.add_argument("--sides", nargs="+", choices=SERVERS, default=["weir", "git"])
+    parser.add_argument("--sides", nargs="+", choices=[*SERVERS, "disk"], default=["weir", "git"])
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--edit", action="store_true", help="then change 1%% of the file")
     parser.add_argument("--git", default="git", help="see scripts/install-newest-git")
@@ -227,10 +271,13 @@ def main() -> None:
     parser.add_argument("--work-dir", type=Path, help="needs 3 times the size; 6 with --edit")
     parser.add_argument("--server-dir", type=Path, help="needs 3 times the size")
     options = parser.parse_args()
+    results = []
     for size in options.sizes:
         for _ in range(options.runs):
             for side in options.sides:
-                print(json.dumps(run_side(options, side, size)), flush=True)
+                results.append(run_side(options, side, size))
+                print(json.dumps(results[-1]), flush=True)
+    print_table(results)
 
 
 if __name__ == "__main__":

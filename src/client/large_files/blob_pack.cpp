@@ -8,7 +8,6 @@
 namespace weir::client {
 namespace {
 
-
 Bytes encode_prefix(uint64_t blob_size) {
   Bytes prefix = git::encode_pack_header(1);
   git::append_entry_header(prefix, {git::EntryType::blob, blob_size});

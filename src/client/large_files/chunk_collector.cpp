@@ -15,7 +15,9 @@ struct ChunkCollector::Slot {
   ByteView get_content() const { return {content.data(), content.size()}; }
   bool is_intact() const { return git::compute_chunk_id(id.get_algorithm(), get_content()) == id; }
 
-  bool try_decode(ByteView encoded) const { return git::try_decode_chunk(encoded, content) && is_intact(); }
+  bool try_decode(ByteView encoded) const {
+    return git::try_decode_chunk(encoded, content) && is_intact();
+  }
 };
 
 void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const {

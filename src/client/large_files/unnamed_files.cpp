@@ -33,8 +33,8 @@ class UnnamedFiles::Stream final : public BlobStream {
   Writeback writeback_;
 };
 
-std::unique_ptr<BlobStream> UnnamedFiles::open_stream(const Path& directory, const git::ObjectId& id,
-                                                      mode_t mode) {
+std::unique_ptr<BlobStream> UnnamedFiles::open_stream(const Path& directory,
+                                                      const git::ObjectId& id, mode_t mode) {
   const std::scoped_lock lock(mutex_);
   if (files_.size() >= kMaxFileCount) {
     return nullptr;

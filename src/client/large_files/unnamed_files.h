@@ -13,10 +13,11 @@ class UnnamedFiles {
  public:
   // Returns a stream into a new file on the file system of `directory`, with the permissions `mode`
   // of open(2). Returns null if too many files are open or the file system cannot make one.
-  std::unique_ptr<BlobStream> open_stream(const Path& directory, const git::ObjectId& id, mode_t mode);
+  std::unique_ptr<BlobStream> open_stream(const Path& directory, const git::ObjectId& id,
+                                          mode_t mode);
 
-  // Gives the committed file of `id` and `mode` the unused `name` in the open directory, and returns
-  // it. Returns nullopt if there is no such file or it cannot be linked there.
+  // Gives the committed file of `id` and `mode` the unused `name` in the open directory, and
+  // returns it. Returns nullopt if there is no such file or it cannot be linked there.
   std::optional<File> try_link(const git::ObjectId& id, mode_t mode, int directory_descriptor,
                                const char* name);
 

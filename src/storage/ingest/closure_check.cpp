@@ -21,8 +21,10 @@ constexpr size_t kMaxExcessReferencesPerShard = 20'000;
 
 ClosureCheck::ClosureCheck(const PushedObjects& pushed_objects,
                            const ObjectReader& existing_objects)
-    : pushed_objects_(pushed_objects), existing_objects_(existing_objects),
- deferred_shards_(std::min((pushed_objects.get_count() / kObjectsPerShard) + 1, kMaxShardCount)) {}
+    : pushed_objects_(pushed_objects),
+      existing_objects_(existing_objects),
+      deferred_shards_(
+          std::min((pushed_objects.get_count() / kObjectsPerShard) + 1, kMaxShardCount)) {}
 
 void ClosureCheck::add_references(uint32_t index, ByteView content) {
   ThreadState& state = thread_states_.local();
@@ -44,7 +46,8 @@ void ClosureCheck::add_references(uint32_t index, ByteView content) {
 }
 
 ObjectSet ClosureCheck::finish() {
-  tbb::parallel_for(size_t{0}, deferred_shards_.size(), [&](size_t index) { check_deferred(deferred_shards_[index]); });
+  tbb::parallel_for(size_t{0}, deferred_shards_.size(),
+                    [&](size_t index) { check_deferred(deferred_shards_[index]); });
   ObjectSet dependencies;
   for (const ThreadState& state : thread_states_) {
     dependencies |= state.dependencies;
@@ -77,8 +80,10 @@ void ClosureCheck::defer_reference(uint32_t referrer_index, const Reference& ref
   DeferredShard& shard = deferred_shards_[(absl::HashOf(reference) >> 48) % shard_count];
   const std::scoped_lock lock(shard.mutex);
   shard.referrer_indexes.try_emplace(reference, referrer_index);
-  if (shard.referrer_indexes.size() > (pushed_objects_.get_count() / shard_count) + kMaxExcessReferencesPerShard) {
-    throw Error(ErrorCode::invalid_input, "the pack refers to more than {} missing objects", kMaxExcessReferencesPerShard / 2);
+  if (shard.referrer_indexes.size() >
+      (pushed_objects_.get_count() / shard_count) + kMaxExcessReferencesPerShard) {
+    throw Error(ErrorCode::invalid_input, "the pack refers to more than {} missing objects",
+                kMaxExcessReferencesPerShard / 2);
   }
 }
 

@@ -17,8 +17,8 @@ constexpr uint64_t kMaxWindowExpandedBytes = 4 * kMebibyte;
 constexpr uint64_t kMaxLocalGapBytes = 4 * kKibibyte;
 constexpr uint64_t kMaxRemoteGapBytes = 128 * kKibibyte;
 
-// Returns about one block of whole families that start at `begin`. It is empty unless `begin` starts
-// a family in the history region, where every entry is a pack entry.
+// Returns about one block of whole families that start at `begin`. It is empty unless `begin`
+// starts a family in the history region, where every entry is a pack entry.
 EntryRange take_history_families(const EntryTable& table, EntryIndex begin) {
   const EntryRange history = table.get_info().history;
   if (begin < history.begin || table.get_entry(begin).kind != EntryKind::full) {
@@ -33,7 +33,8 @@ EntryRange take_history_families(const EntryTable& table, EntryIndex begin) {
 
 bool is_wholly_selected(const EntrySelection& selection, EntryRange range) {
   return range.get_count() > 0 &&
-         selection.indexes.rank(range.end - 1) - selection.indexes.rank(range.begin) + 1 == range.get_count();
+         selection.indexes.rank(range.end - 1) - selection.indexes.rank(range.begin) + 1 ==
+             range.get_count();
 }
 
 }  // namespace

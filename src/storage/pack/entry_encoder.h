@@ -4,8 +4,9 @@
 
 namespace weir::storage {
 
-// Writes selections of stored entries as pack entries. Blocks of history that are selected whole are
-// copied as they are. The rest goes in windows of a few MiB: it decides what to do with each entry of a window, expands deltas on all cores, then writes in order.
+// Writes selections of stored entries as pack entries. Blocks of history that are selected whole
+// are copied as they are. The rest goes in windows of a few MiB: it decides what to do with each
+// entry of a window, expands deltas on all cores, then writes in order.
 class EntryEncoder {
  public:
   // The arguments must outlive the encoder.

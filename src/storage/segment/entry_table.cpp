@@ -151,7 +151,9 @@ EntryRange EntryTable::take_block(EntryRange range) const {
   }
   // The block ends where the last entry that starts within the limit starts.
   const uint64_t max_end_offset = get_offset(range.begin) + kBlockBytes;
-  const auto past_limit = std::partition_point(entries_.begin() + range.begin, entries_.begin() + range.end, [&](const Entry& entry) { return entry.offset <= max_end_offset; });
+  const auto past_limit =
+      std::partition_point(entries_.begin() + range.begin, entries_.begin() + range.end,
+                           [&](const Entry& entry) { return entry.offset <= max_end_offset; });
   return {range.begin, std::max<EntryIndex>(range.begin + 1, past_limit - entries_.begin() - 1)};
 }
 

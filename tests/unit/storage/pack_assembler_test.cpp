@@ -112,18 +112,21 @@ TEST(HistoryAssembly, MixesWholeBlocksWithPartlySelectedOnes) {
   const git::ObjectId target = pack.add_blob("text");
   for (uint64_t family = 0; family < 400; ++family) {
     const Bytes message = generate_incompressible(family, 6000);
-    const Bytes tag = git::build_tag({target, git::ObjectType::blob, "v", "A <a@b> 1 +0000", message});
+    const Bytes tag =
+        git::build_tag({target, git::ObjectType::blob, "v", "A <a@b> 1 +0000", message});
     pack.add(git::ObjectType::tag, tag);
     pack.add_delta(git::ObjectType::tag, tag, tag + "1");
     pack.add_delta(git::ObjectType::tag, tag + "1", tag + "12");
   }
   const SegmentPointer segment = repository.push(pack).at(0);
-  for (const std::vector<EntryIndex>& omitted : std::vector<std::vector<EntryIndex>>{{}, {1}, {500}, {2, 1200}}) {
+  for (const std::vector<EntryIndex>& omitted :
+       std::vector<std::vector<EntryIndex>>{{}, {1}, {500}, {2, 1200}}) {
     Contents expected = pack.get_contents();
     for (const EntryIndex index : omitted) {
       expected.erase(segment->get_table().get_id(index));
     }
-    const PackAssembler assembler(repository.database.open_reader(), repository.find_ordinals(expected));
+    const PackAssembler assembler(repository.database.open_reader(),
+                                  repository.find_ordinals(expected));
     EXPECT_TRUE(resolve_contents(assemble_entries(assembler)) == expected);
   }
 }
