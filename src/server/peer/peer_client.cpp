@@ -12,10 +12,13 @@ using namespace std::chrono_literals;
 
 constexpr Milliseconds kProbeInterval = 500ms;
 constexpr Milliseconds kProbeTimeout = 1s;
-// The first round finds a peer that answers promptly. Later rounds tolerate busy ones.
-constexpr Milliseconds kFirstStallTimeout = 2s;
-constexpr Milliseconds kLaterStallTimeout = 15s;
-// No round after the second starts later than this.
+// The stall timeout doubles with each round: the first finds a peer that answers promptly, and
+// later ones tolerate busy peers. A voter starts at the election timeout, so that losing a peer
+// delays it no longer than losing the leader does. An edge may be far away, and its source may
+// itself be waiting for a fill.
+constexpr Milliseconds kFirstEdgeStallTimeout = 2s;
+constexpr Milliseconds kMaxStallTimeout = 8s;
+// Rounds go on for at least this long, and until one has used kMaxStallTimeout.
 constexpr Milliseconds kRetryPeriod = 5s;
 
 uint64_t get_rank(const Peer& peer, ByteView key) {
@@ -92,12 +95,14 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
                            Attempt attempt) {
   const Deadline deadline = get_deadline_after(kRetryPeriod);
   Backoff backoff(50ms, 1s);
-  for (bool is_first_round = true;; is_first_round = false) {
+  Milliseconds stall_timeout =
+      is_edge() ? kFirstEdgeStallTimeout : replica_.get_options().etcd.election_timeout;
+  for (;; stall_timeout = std::min(2 * stall_timeout, kMaxStallTimeout)) {
     std::vector<std::string> failures;
     bool is_transient = false;
     for (const Peer& peer : peers) {
       try {
-        attempt(peer, is_first_round ? kFirstStallTimeout : kLaterStallTimeout);
+        attempt(peer, stall_timeout);
         return;
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::io_failure) {
@@ -109,7 +114,7 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
         failures.push_back(fmt::format("{}: {}", peer.name, error.what()));
       }
     }
-    if (!is_transient || (!is_first_round && Clock::now() > deadline) ||
+    if (!is_transient || (stall_timeout == kMaxStallTimeout && Clock::now() > deadline) ||
         !sleep_unless_stopped(stop_source_.get_token(), backoff.get_next_delay())) {
       throw Error(ErrorCode::unavailable, "none of {} peers supplied {} [{}]", peers.size(),
                   subject, fmt::join(failures, "; "));

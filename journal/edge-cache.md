@@ -1,0 +1,70 @@
+# Edges cache blocks of segments, and fill from each other
+
+## Problem
+
+Edges exist to multiply egress. If each of 30 edges fetches the storm's files from the voters, the voters
+send 30 copies, and become the limit again.
+
+## What to cache
+
+| Unit | For | Against |
+|---|---|---|
+| Objects | No wasted bytes | 40,000 requests for one merge, and an index and a format of its own |
+| Checkout slices, built on voters | The fewest bytes for one request | Keys differ by base, so voter egress grows with the number of distinct requests. Nothing for stock Git |
+| **Aligned 1 MiB blocks of segments** | Bounded by the data, whatever is asked. One mechanism under every protocol. The edge's own entry table verifies each entry | A cold 4 KB read moves 1 MiB. Compaction makes the cache cold |
+
+Only blocks were built. I first designed the cache for slices too, which is why it is keyed by a peer URL;
+the second row's objection ended that. The block size was not tuned.
+
+## Fills
+
+Each block has one owner among the edges by rendezvous hashing, and only the owner asks a voter. Tails take
+the same route. With 24 stock-protocol clients of the generated storm, one voter and cold caches:
+
+| Edges | Fills, MB | From the voter, MB | Voter to all peers, with tails, MB |
+|---|---|---|---|
+| 1 | 450 | 450 | 497 |
+| 2 | 888 | 508 | 556 |
+| 8 | 2,497 | 575 | 623 |
+
+Without owners, the second column would have come from the voter. The 47 MB of tails left the voter once.
+
+Two edges with different views of who is alive could each take the other for the owner, and wait on each
+other inside their single-flight fills. So an edge asks only an edge that ranks *higher than itself*. The
+ranking is a pure function of name and key, so no cycle can form, with no hop count or flag.
+
+## Read-ahead
+
+The first version had none. Storage reads 512 KiB at a time, so a cold large file moved one block per round
+trip. A 200 MiB blob, fetched with Git's protocol from an edge whose voter was behind a proxy that adds 80 ms,
+in three alternating runs:
+
+| | Cold, s | Warm, s | Bytes filled |
+|---|---|---|---|
+| No read-ahead | 17.6, 17.7, 17.9 | 0.6 | 209,788,704 |
+| Read-ahead | 2.4, 2.3, 2.7 | 0.6 to 0.7 | the same |
+
+The window is the length of the run of cached blocks just before the miss, less one, up to 16. It doubles
+along a file, stays closed for scattered reads, and needs no state for each reader. A fixed window would
+charge every single-blob read 16 MiB. The window is fetched while the reader waits; overlapping it with
+sending could gain up to the warm time, and was not tried. The proxy delays bytes and does not model TCP's
+slow start, so a real link gains less at first.
+
+## Pushes through an edge
+
+A request body can be read only once. Buffering small pushes, to repeat them on another voter, looked
+harmless, since a repeated push takes effect once. But a paused voter may run the first copy much later, after
+the ref has been moved back on purpose. So the edge first asks a voter whether it has a quorum and disk space,
+at the cost of one round trip, and then forwards exactly once.
+
+No timeout on the forwarded request can tell a paused voter from a queued push or a long garbage collection.
+The edge probes `/healthz` beside it, and gives up after 10 s of silence.
+
+## Silent peers
+
+Reads try peers in rendezvous order with a short stall timeout that doubles each round. A peer that fails goes
+last until a background probe reaches it, so it costs one timeout and not one for each request. The first
+timeout was 2 s everywhere. On a voter that alone would use up the 2 s allowed for a failover whenever the dead
+leader was also the first source of a missed segment, so voters now start at the election timeout. Cancelling
+requests in flight when a probe fails was rejected: under overload probes fail too, and healthy transfers
+would be cut.

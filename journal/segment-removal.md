@@ -1,0 +1,40 @@
+# When a segment file may be deleted
+
+## Problem
+
+The log says when a segment leaves the catalog. But a response that started earlier still reads it, and on an
+edge or a lagging voter those reads go to a voter's file. Deleting too early truncates a response. Deleting too
+late matters as well: at 600 pushes a second, compaction retires 600 files a second on each voter.
+
+## Options (only the last was built)
+
+| Option | Why not |
+|---|---|
+| A fixed grace period | A clone over a slow link outlasts any period short enough to return space promptly |
+| Each range read renews a lease | A response reads its segments one after another, so the later ones expire untouched |
+| Pins in the log | A write for each read |
+| **Ask.** Before deleting, a voter asks every node which of the files it still borrows | One request per node and second, and only while there is something to delete |
+
+A node borrows a segment while it lacks the whole file and the segment is in its catalog, its object database or
+an open reader. Readers already hold shared pointers, so the answer is exact and costs them nothing. With all
+nodes up, space returns about a second after the last reader. A node that does not answer is assumed to borrow
+for a tenth of the retention period, between 2 s and 10 minutes; after that its response may fail as
+`unavailable`, but never with a wrong answer. A test holds a 96 MiB response open on an edge while the blob is
+collected, and sees the file stay until the response ends.
+
+## Mistakes found by rereading
+
+- The first answer left out the catalog. A node that was still loading its repository said "not borrowing", and
+  then attached a tail whose blobs were gone.
+- Uncommitted segments are deleted once the repository has left the epoch in which they were made. Restored
+  segments carry the epochs of another cluster. In an empty repository that had seen a collection, the cleaner
+  could list an uploaded segment as abandoned, and delete it after the restore had committed it. Checking the
+  catalog again before deleting would only narrow the window, since the local state may be stale. A restore now
+  commits only in a repository's first epoch, in which nothing can be abandoned, and automatic collection skips
+  empty repositories.
+
+## Deleted repositories
+
+A directory is removed only if this process saw the repository in the log and then saw it go. Removing every
+directory that the log does not name is simpler, and would erase a node that is started with an empty or wrong
+log. The cost: a node that crashes between the two leaves the directory behind.
