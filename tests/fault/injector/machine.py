@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Optional, Sequence
+from typing import Mapping, Optional, Sequence
 
 from fault.injector.disk import Disk
 from fault.injector.network import Host
@@ -67,7 +67,7 @@ class Machine(Node):
         ]
         self.config.write_text("\n".join(lines) + "\n")
 
-    def start(self, wait: bool = False) -> None:
+    def start(self, wait: bool = False, env: Optional[Mapping[str, str]] = None) -> None:
         assert self.pid is None, f"{self.name} is already running"
         command = [str(find_program("weir-server")), "run", "--config", str(self.config)]
         variables = [f"{name}={value}" for name, value in self._environment.items()]
@@ -77,7 +77,7 @@ class Machine(Node):
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=make_environment(),
+                env=make_environment(env),
                 start_new_session=True,
             )
         self.pid = self._process.pid
