@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from fault.checker.report import format_report, make_report
-from fault.injector.faults import FAULTS
+from fault.injector.faults import DEFAULT_FAULTS, FAULTS
 from fault.injector.run import RunOptions, run_with_faults
 from fault.injector.sandbox import SCRATCH_DIRECTORY, enter_sandbox
 from fault.record import Event, Kind, Recorder, load_record
@@ -95,7 +95,9 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--voters", type=int, choices=[3, 5], default=3)
     run.add_argument("--edges", type=int, default=2)
     names = ", ".join(FAULTS)
-    run.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="F", help=names)
+    run.add_argument(
+        "--faults", nargs="+", choices=FAULTS, default=DEFAULT_FAULTS, metavar="F", help=names
+    )
     run.add_argument("--without", nargs="+", choices=FAULTS, default=[], metavar="F")
     run.add_argument("--hold", type=float, default=10, help="the longest fault, in seconds")
     add_load_arguments(run)

@@ -7,7 +7,7 @@ from fault.checker.locks import check_locks
 from fault.checker.ref_history import RefHistory
 from fault.checker.refs import check_atomicity, check_quorum, check_real_time_order
 from fault.checker.responses import check_outcomes, check_retention
-from fault.checker.timing import measure_max_visibility_seconds
+from fault.checker.timing import measure_max_gap_seconds, measure_max_visibility_seconds
 from fault.checker.violation import Violation
 from fault.record import Kind, Record
 
@@ -41,11 +41,16 @@ def make_report(record: Record) -> dict[str, Any]:
         violation_counts[violation.guarantee] += 1
         if violation_counts[violation.guarantee] <= _MAX_EXAMPLES_PER_GUARANTEE:
             examples.append(violation.describe())
+    failovers = [f for f in record.select(Kind.FAULT) if f.action == "leader-power-loss"]
     return {
         "duration_seconds": round(max((event.end for event in record.events), default=0)),
         "operations": dict(sorted(outcome_counts.items())),
         "faults": collections.Counter(fault.action for fault in record.select(Kind.FAULT)),
         "max_visibility_seconds": measure_max_visibility_seconds(record, RefHistory(record)),
+        "failover_seconds": {
+            kind: [round(measure_max_gap_seconds(record, kind, fault), 2) for fault in failovers]
+            for kind in (Kind.PUSH, Kind.READ)
+        },
         "violations": violation_counts,
         "examples": examples,
     }
@@ -63,6 +68,11 @@ def format_report(report: dict[str, Any]) -> str:
         *(f"{name}: {format_counts(counts)}" for name, counts in report["operations"].items()),
         f"Faults: {format_counts(report['faults'])}",
         f"Longest push-to-visible time on a healthy node: {visibility}",
+        *(
+            f"Longest time with no {kind} on a healthy node, for each lost leader: {gaps} s"
+            for kind, gaps in report["failover_seconds"].items()
+            if gaps
+        ),
         f"Violations: {format_counts(report['violations'])}",
     ]
     return "\n".join(lines)

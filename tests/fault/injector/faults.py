@@ -1,6 +1,6 @@
 """The faults. Each starts on a healthy cluster, and stays within what the guarantees tolerate."""
 
-from fault.injector import disk_faults, network_faults, operations, process_faults
+from fault.injector import disk_faults, network_faults, operations, overload, process_faults
 from fault.injector.injector import Fault
 from fault.injector.machine import Machine
 
@@ -34,4 +34,7 @@ FAULTS: dict[str, Fault] = {
     "rolling-restart": operations.restart_all_nodes,
     "resize": operations.resize_cluster,
     "replace-voter": operations.replace_voter,
+    "overload": overload.overload_cluster,
 }
+# An overload needs admission limits that are too small for the other faults.
+DEFAULT_FAULTS = [name for name in FAULTS if name != "overload"]

@@ -15,6 +15,7 @@ class FaultInjector:
 
     def __init__(self, cluster: Cluster, workload: Workload, max_hold_seconds: float) -> None:
         self.cluster = cluster
+        self.context = workload.context
         self.random = random.Random(workload.context.options.seed)
         self._workload = workload
         self._recorder = workload.context.recorder
@@ -39,7 +40,7 @@ class FaultInjector:
 
     def wait_for_push(self) -> None:
         """Waits until a push that starts after this call has been acknowledged."""
-        client = LightClient(self._workload.context, f"injector-{self._recorder.get_time():.3f}")
+        client = LightClient(self.context, f"injector-{self._recorder.get_time():.3f}")
         self.cluster.wait_until(client.create_branch, "a push is acknowledged")
 
     def mark_faulty(self, machine: Machine) -> Machine:
@@ -66,9 +67,9 @@ class FaultInjector:
     def set_members(self, machines: list[Machine]) -> None:
         added = [machine for machine in machines if machine not in self.cluster.machines]
         self.cluster.machines = machines
-        self._workload.context.options.node_urls = [machine.url for machine in machines]
+        self.context.options.node_urls = [machine.url for machine in machines]
         for machine in added:
-            self._workload.start_polling(machine.url)
+            self._workload.start_probes(machine.url)
 
 
 Fault = Callable[[FaultInjector], None]

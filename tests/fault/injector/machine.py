@@ -1,5 +1,6 @@
 """A node with its own network interface, disk and wall clock."""
 
+import http.client
 import os
 import shutil
 import subprocess
@@ -83,6 +84,9 @@ class Machine(Node):
         self.pid = self._process.pid
         if wait:
             self.wait_until_ready()
+
+    def is_listening(self) -> bool:
+        return self.send_request("GET", "/healthz").status == http.client.OK
 
     def get_exit_code(self) -> Optional[int]:
         """Returns None unless the server has exited by itself."""

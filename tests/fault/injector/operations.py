@@ -15,6 +15,8 @@ def restart_all_nodes(injector: FaultInjector) -> None:
 
 def _change_voters(injector: FaultInjector, is_adding: bool, removed: Optional[Machine]) -> None:
     added = injector.cluster.start_machines(["voter"] * is_adding)
+    for machine in added:
+        injector.cluster.wait_until(machine.is_listening, f"{machine.name} listens")
     arguments = [injector.mark_faulty(removed).name] if removed else []
     arguments += [machine.url for machine in added]
     verb = "add" if not removed else "replace" if added else "remove"

@@ -10,6 +10,7 @@ from typing import Iterator, Sequence
 from fault.injector.cluster import Cluster
 from fault.injector.faults import FAULTS
 from fault.injector.injector import FaultInjector
+from fault.injector.overload import ADMISSION_SETTINGS
 from fault.record import Recorder
 from fault.workload.context import WorkloadOptions
 from fault.workload.runner import Workload
@@ -35,6 +36,7 @@ class RunOptions:
 def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Recorder) -> None:
     """Needs the sandbox. Fills in the fields of `load` that describe the cluster."""
     settings = [f"retention = '{load.retention_seconds}s'", *_SETTINGS]
+    settings += ADMISSION_SETTINGS if "overload" in options.fault_names else []
     has_fake_clock = "clock-jump" in options.fault_names
     cluster = Cluster(options.output_directory, recorder, settings, has_fake_clock)
     cluster.start(options.voter_count, options.edge_count)
@@ -53,6 +55,11 @@ def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Record
             traceback.print_exc()
     for machine in cluster.machines:
         machine.save_etcd_log()
+        if machine.is_ready():
+            peak_mib = machine.get_metric("weir_peak_resident_bytes") / (1 << 20)
+            print(
+                f"{machine.name}: {peak_mib:.0f} MiB of peak resident memory since its last start"
+            )
 
 
 def _schedule_faults(options: RunOptions, seed: int, recorder: Recorder) -> Iterator[str]:

@@ -9,6 +9,8 @@ from fault.record import Event, Kind, Outcome
 from fault.workload.connection import RequestError
 from fault.workload.context import Context
 
+_NODE_CHANGE_PROBABILITY = 0.1
+
 
 class Client:
     """Runs one operation at a time, on one thread."""
@@ -21,6 +23,7 @@ class Client:
         self.name = name
         self.token = context.options.token
         self.random = random.Random(f"{context.options.seed}/{name}")
+        self._nodes = set(self.random.choices(context.options.node_urls, k=2))
 
     def get_operation_weights(self) -> dict[Callable[[], object], float]:
         raise NotImplementedError
@@ -30,7 +33,11 @@ class Client:
         return self.random.uniform(0, 2 * mean_seconds)
 
     def choose_node(self) -> str:
-        return self.random.choice(self.context.options.node_urls)
+        """Keeps to two nodes for a while, so that one silent node cannot block every client."""
+        nodes = self.context.options.node_urls
+        if self.random.random() < _NODE_CHANGE_PROBABILITY or not self._nodes <= set(nodes):
+            self._nodes = set(self.random.choices(nodes, k=2))
+        return self.random.choice(sorted(self._nodes))
 
     def run(self) -> None:
         """Returns once the stop event is set. A defect in the client is a failed assertion."""

@@ -3,7 +3,7 @@
 import http.client
 import io
 import ssl
-from typing import Iterator, Optional, Sequence
+from typing import Callable, Iterator, Optional, Sequence
 from urllib.parse import urlsplit
 
 from fault.record import Outcome, Update
@@ -48,6 +48,8 @@ class Connection:
         self, url: str, tls_context: Optional[ssl.SSLContext], token: str, timeout_seconds: float
     ) -> None:
         parts = urlsplit(url)
+        # Called between a response's headers and its body, to stall the reader.
+        self.wait_before_body: Callable[[], object] = lambda: None
         self._path = parts.path
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._connection = (
@@ -68,6 +70,7 @@ class Connection:
         except (OSError, http.client.HTTPException) as error:
             self.close()
             raise RequestError(Outcome.FAILED, repr(error)) from error
+        self.wait_before_body()
         received = bytearray()
         try:
             while block := response.read1(1 << 20):

@@ -12,6 +12,7 @@ from fault.record import Recorder
 from support.packs import ZERO_ID
 
 MAIN_REF = "refs/heads/main"
+ART_REF = "refs/heads/art"  # The only ref with files that are locked.
 # Every client competes for these refs. The first ones are far busier than the last.
 SHARED_REFS = [f"refs/heads/shared/{index:02}" for index in range(12)]
 SHARED_REF_WEIGHTS = [1 / (index + 1) ** 1.5 for index in range(len(SHARED_REFS))]
@@ -30,7 +31,6 @@ class WorkloadOptions:
     ca_file: Optional[Path] = None
     client_count: int = 20
     interval_seconds: float = 1.0  # The mean pause between the operations of a light client.
-    poll_interval_seconds: float = 0.25  # Of the client that reads refs from each node.
     timeout_seconds: float = 20.0  # Of a silent connection of a light or stock Git client.
     seed: int = 0
 

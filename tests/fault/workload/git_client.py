@@ -20,7 +20,7 @@ class GitClient(ProcessClient):
     def get_operation_weights(self) -> dict[Callable[[], object], float]:
         return {
             self.list_refs: 3,
-            self.fetch_served_value: 3,
+            lambda: self.fetch_commit(self.context.choose_served_value(self.random)): 3,
             self.push_change: 3,
             self.clone_partially: 1,
         }
@@ -48,8 +48,11 @@ class GitClient(ProcessClient):
             listed = {line.split()[1]: line.split()[0] for line in output.splitlines()}
             event.refs = {ref: listed.get(ref, ZERO_ID) for ref in SHARED_REFS}
 
-    def fetch_served_value(self) -> None:
-        commit_id = self.context.choose_served_value(self.random)
+    def fetch_temporarily(self, commit_id: str) -> None:
+        self.fetch_commit(commit_id)
+        self.remove_clone()
+
+    def fetch_commit(self, commit_id: str) -> None:
         node = self.choose_node()
         self._initialize_repository()
         with self.record(Kind.FETCH, action="fetch", node=node, root_id=commit_id):

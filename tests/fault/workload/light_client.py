@@ -11,8 +11,6 @@ from support.packs import ZERO_ID, GitObject, make_commit
 
 _FORCE_PUSH_PROBABILITY = 0.25
 _LARGE_FILE_PROBABILITY = 0.01
-# Short, so that a connection which a power loss left open does not count as a slow node.
-_POLL_TIMEOUT_SECONDS = 2.0
 
 
 class LightClient(Client):
@@ -99,24 +97,24 @@ class LightClient(Client):
             is_forced = self.random.random() < _FORCE_PUSH_PROBABILITY
             parent_id = None if is_forced else next(iter(refs.values()))
             objects = self.make_objects(parent_id, self.random.random() < _LARGE_FILE_PROBABILITY)
-            self._replace_values(refs, objects)
+            self.replace_values(refs, objects)
 
     def push_main(self) -> None:
         if refs := self.read_refs([MAIN_REF]):
-            self._replace_values(refs, self.make_objects(refs[MAIN_REF]))
+            self.replace_values(refs, self.make_objects(refs[MAIN_REF]))
 
     def push_old_blob(self) -> None:
         """Names, without sending it, a blob that garbage collection may be deleting."""
         blob_id = self.context.blob_ids[self.context.choose_served_value(self.random)]
         if refs := self.read_refs(self.choose_shared_refs(1)):
-            self._replace_values(refs, self.make_objects(None, other_blob_ids={"old": blob_id}))
+            self.replace_values(refs, self.make_objects(None, other_blob_ids={"old": blob_id}))
 
     def create_branch(self) -> bool:
         """Returns whether the push was acknowledged."""
         self._branch_count += 1
         ref = f"refs/heads/temporary/{self.name}/{self._branch_count}"
         self._branches.append(ref)
-        return self._replace_values({ref: ZERO_ID}, self.make_objects(None)).outcome == Outcome.OK
+        return self.replace_values({ref: ZERO_ID}, self.make_objects(None)).outcome == Outcome.OK
 
     def delete_branch(self) -> None:
         if self._branches and (refs := self.read_refs(self._branches[:1])):
@@ -133,25 +131,6 @@ class LightClient(Client):
         commit_id = self.context.choose_served_value(self.random)
         self.fetch_objects(commit_id, self.context.blob_ids[commit_id])
 
-    def _replace_values(self, refs: dict[str, str], objects: list[GitObject]) -> Event:
+    def replace_values(self, refs: dict[str, str], objects: list[GitObject]) -> Event:
         updates = [Update(ref, old_id, objects[0].id) for ref, old_id in refs.items()]
         return self.push_objects(updates, objects)
-
-
-class PollingClient(LightClient):
-    """Reads the shared refs from one node, which shows when each push becomes visible there."""
-
-    def __init__(self, context: Context, name: str, node: str) -> None:
-        super().__init__(context, name)
-        self.timeout_seconds = _POLL_TIMEOUT_SECONDS
-        self._node = node
-
-    def get_operation_weights(self) -> dict[Callable[[], object], float]:
-        return {self.poll_refs: 1}
-
-    def choose_pause_seconds(self) -> float:
-        return self.context.options.poll_interval_seconds
-
-    def poll_refs(self) -> None:
-        if self._node in self.context.options.node_urls:
-            self.read_refs(SHARED_REFS, self._node)

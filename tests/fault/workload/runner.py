@@ -1,18 +1,22 @@
 """Prepares a repository, runs the clients on threads, and audits every node afterwards."""
 
+import json
 import threading
 from typing import Callable
 
 from fault.record import Event, Kind, Outcome, Recorder, Update
 from fault.workload.client import Client
-from fault.workload.context import MAIN_REF, SHARED_REFS, Context, WorkloadOptions
+from fault.workload.context import ART_REF, MAIN_REF, SHARED_REFS, Context, WorkloadOptions
 from fault.workload.git_client import GitClient
-from fault.workload.light_client import LightClient, PollingClient
+from fault.workload.light_client import LightClient
+from fault.workload.lock_client import LockClient
+from fault.workload.probe_clients import PollingClient, PushingClient
 from fault.workload.weir_client import WeirClient
 from support.packs import ZERO_ID
 from support.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180.0
+_LOCK_CLIENT_COUNT = 4  # Each needs an identity, so there are none without authentication.
 # The types of each ten clients.
 _CLIENT_TYPES = [LightClient, WeirClient, GitClient, LightClient, WeirClient] + [LightClient] * 5
 
@@ -33,8 +37,14 @@ class Workload:
         for index in range(options.client_count):
             client_type = _CLIENT_TYPES[index % len(_CLIENT_TYPES)]
             self.start_client(client_type(self.context, f"client-{index}"))
+        for index in range(_LOCK_CLIENT_COUNT if options.token else 0):
+            name = f"locker-{index}"
+            output = self._run_admin(
+                "token", "create", name, "--write", options.repository, "--json"
+            )
+            self.start_client(LockClient(self.context, name, json.loads(output)["token"]))
         for node in options.node_urls:
-            self.start_polling(node)
+            self.start_probes(node)
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -47,11 +57,10 @@ class Workload:
     def create_repository(self) -> None:
         options = self.context.options
         options.scratch_directory.mkdir(parents=True, exist_ok=True)
-        admin = WeirClient(self.context, "admin")
-        admin.run_weir("admin", "--url", options.node_urls[0], "repo", "create", options.repository)
+        self._run_admin("repo", "create", options.repository)
         client = LightClient(self.context, "setup")
         objects = client.make_objects(None)
-        refs = [MAIN_REF, *SHARED_REFS]
+        refs = [MAIN_REF, ART_REF, *SHARED_REFS]
         event = client.push_objects([Update(ref, ZERO_ID, objects[0].id) for ref in refs], objects)
         if event.outcome != Outcome.OK:
             raise RuntimeError(f"the first push failed: {event.describe()}")
@@ -61,8 +70,13 @@ class Workload:
         self._threads.append(threading.Thread(target=client.run, name=client.name, daemon=True))
         self._threads[-1].start()
 
-    def start_polling(self, node: str) -> None:
+    def start_probes(self, node: str) -> None:
         self.start_client(PollingClient(self.context, f"poller-{len(self._threads)}", node))
+        self.start_client(PushingClient(self.context, f"pusher-{len(self._threads)}", node))
+
+    def _run_admin(self, *arguments: str) -> bytes:
+        url = self.context.options.node_urls[0]
+        return WeirClient(self.context, "admin").run_weir("admin", "--url", url, *arguments)
 
     def _audit_node(self, node: str) -> None:
         """Requires that `node` serves every ref that was ever pushed, and all that they reach."""

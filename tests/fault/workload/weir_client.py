@@ -41,15 +41,20 @@ class WeirClient(ProcessClient):
         message = result.stderr.decode(errors="replace")
         raise RequestError(outcome, f"{message} (exit code {result.returncode})")
 
-    def clone_workspace(self) -> bool:
+    def clone_workspace(self, ref: str = MAIN_REF) -> bool:
         with self.record(Kind.READ, action="clone", node=self.choose_node()) as event:
-            self.run_weir("clone", self.context.get_repository_url(event.node), ".")
-            event.refs = {MAIN_REF: self.run_local_git("rev-parse", "HEAD")}
+            url = self.context.get_repository_url(event.node)
+            self.run_weir("clone", "--branch", get_branch_name(ref), url, ".")
+            event.refs = {ref: self.run_local_git("rev-parse", "HEAD")}
         if event.outcome == Outcome.OK:
             self.verify_working_tree()
         else:
             self.remove_clone()
         return event.outcome == Outcome.OK
+
+    def clone_temporarily(self, ref: str) -> None:
+        self.clone_workspace(ref)
+        self.remove_clone()
 
     def sync_shared_ref(self, ref: str = "") -> Optional[str]:
         """Returns the ref's value, or None if the command fails."""
