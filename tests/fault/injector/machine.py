@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -95,6 +96,12 @@ class Machine(Node):
     def find_etcd_pids(self) -> list[int]:
         files = Path(f"/proc/{self.pid}/task").glob("*/children")
         return [int(pid) for file in files for pid in file.read_text().split()]
+
+    def read_peak_resident_kib(self) -> int:
+        """Returns 0 if the server is down."""
+        path = Path(f"/proc/{self.pid}/status")
+        match = re.search(r"VmHWM:\s*(\d+)", path.read_text() if path.exists() else "")
+        return int(match[1]) if match else 0
 
     def set_clock_offset(self, days: int) -> None:
         staged_file = self._clock_file.with_suffix(".new")

@@ -17,7 +17,7 @@ def _change_voters(injector: FaultInjector, is_adding: bool, removed: Optional[M
     added = injector.cluster.start_machines(["voter"] * is_adding)
     for machine in added:
         injector.cluster.wait_until(machine.is_listening, f"{machine.name} listens")
-    arguments = [injector.mark_faulty(removed).name] if removed else []
+    arguments = [removed.name] if removed else []
     arguments += [machine.url for machine in added]
     verb = "add" if not removed else "replace" if added else "remove"
     injector.cluster.run_admin("member", verb, *arguments)

@@ -15,6 +15,7 @@ from support.packs import ZERO_ID, GitObject
 
 _MAX_ADMITTED = 4
 _LOAD_FACTOR = 10
+_DURATION_SECONDS = 30
 _FILE_COUNT = 3
 _FILE_BYTES = 4_000_000  # Together, more than the socket buffers hold.
 _RETRY_PAUSE_SECONDS = 0.2
@@ -42,7 +43,7 @@ def overload_cluster(injector: FaultInjector) -> None:
         tasks.append(functools.partial(_repeat_transfer, transfer, stop_event))
     with concurrent.futures.ThreadPoolExecutor(len(tasks)) as executor:
         futures = [executor.submit(task) for task in tasks]
-        injector.hold()
+        injector.cluster.supervise(_DURATION_SECONDS)
         stop_event.set()
     for future in futures:
         future.result()

@@ -55,11 +55,8 @@ def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Record
             traceback.print_exc()
     for machine in cluster.machines:
         machine.save_etcd_log()
-        if machine.is_ready():
-            peak_mib = machine.get_metric("weir_peak_resident_bytes") / (1 << 20)
-            print(
-                f"{machine.name}: {peak_mib:.0f} MiB of peak resident memory since its last start"
-            )
+        peak_mib = machine.read_peak_resident_kib() >> 10
+        print(f"{machine.name}: {peak_mib} MiB of peak resident memory since its last start")
 
 
 def _schedule_faults(options: RunOptions, seed: int, recorder: Recorder) -> Iterator[str]:
