@@ -71,4 +71,8 @@ def test_dead_nodes_are_removed_but_never_at_the_cost_of_the_quorum(start_cluste
     assert run_member(a, "list") == {node.name for node in cluster.nodes}
 
     run_member(a, "remove", edge.name)
-    assert run_member(a, "replace", c.name, start_new_voter(cluster).url) == {a.name, b.name, "voter4"}
+    assert run_member(a, "replace", c.name, start_new_voter(cluster).url) == {
+        a.name,
+        b.name,
+        "voter4",
+    }

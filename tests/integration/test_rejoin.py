@@ -82,7 +82,10 @@ def test_voter_that_lost_an_acknowledged_push_forms_no_quorum(start_cluster, tmp
     push = encode_push([(old_value, change[0].id, REF)], encode_pack(change))
     with ThreadPoolExecutor() as pool:
         reads = [pool.submit(read_ref, node, topic.repository, REF) for node in (b, c)]
-        pushes = [pool.submit(post_push, node.get_repository_url(topic.repository), push) for node in (b, c)]
+        pushes = [
+            pool.submit(post_push, node.get_repository_url(topic.repository), push)
+            for node in (b, c)
+        ]
         assert [read.result() for read in reads] == [None, None]
         assert not any(f"ok {REF}" in response.result().text for response in pushes)
 
@@ -145,7 +148,9 @@ def test_etcd_is_restarted_and_dies_with_its_node(start_cluster):
     (node,) = cluster.voters
     topic = Topic(cluster)
     tasks = Path(f"/proc/{node.pid}/task")
-    (etcd_pid,) = [int(pid) for path in tasks.glob("*/children") for pid in path.read_text().split()]
+    (etcd_pid,) = [
+        int(pid) for path in tasks.glob("*/children") for pid in path.read_text().split()
+    ]
     os.kill(etcd_pid, signal.SIGKILL)
     topic.check_on([node])
     os.kill(node.pid, signal.SIGKILL)

@@ -22,7 +22,9 @@ def read_ref(node: Node, repository: str, ref: str) -> Optional[str]:
 def find_leader(cluster: Cluster) -> Node:
     def get_leader() -> Optional[Node]:
         running = next(node for node in cluster.voters if node.pid is not None)
-        names = [n["name"] for n in running.call_admin("GET", "status")["nodes"] if n.get("is_leader")]
+        names = [
+            n["name"] for n in running.call_admin("GET", "status")["nodes"] if n.get("is_leader")
+        ]
         return next((node for node in cluster.voters if node.name in names), None)
 
     return wait_until(get_leader, "a voter leads")
@@ -30,7 +32,9 @@ def find_leader(cluster: Cluster) -> Node:
 
 def wait_for_log_line(node: Node, text: str, offset: int = 0) -> None:
     """Waits for `text` in the node's log after byte `offset`."""
-    wait_until(lambda: text.encode() in node.log.read_bytes()[offset:], f"{node.name} logs '{text}'")
+    wait_until(
+        lambda: text.encode() in node.log.read_bytes()[offset:], f"{node.name} logs '{text}'"
+    )
 
 
 def copy_data_directory(node: Node, destination: Path) -> Path:
@@ -71,7 +75,9 @@ def start_new_voter(cluster: Cluster) -> Node:
     config.write_text(own_settings.replace(first.name, name) + separator + voter_list)
     url = first.url.replace(str(node_port), str(node_port + len(cluster.nodes)))
     data_directory = first.data_dir.with_name(name)
-    node = Node(dict(name=name, role="voter", url=url, pid=None, data_dir=data_directory, config=config))
+    node = Node(
+        dict(name=name, role="voter", url=url, pid=None, data_dir=data_directory, config=config)
+    )
     cluster.nodes.append(node)
     node.start(wait=False)
     wait_for_log_line(node, "weir admin member add")

@@ -86,6 +86,9 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
   if (!repository.accepts_epoch(epoch)) {
     return {.is_epoch_stale = true};
   }
+  if (lock_fence.is_outdated(state, repository_id, author)) {
+    return {.is_lock_fence_outdated = true};
+  }
   const std::optional<State> initial_state = is_atomic ? std::optional(state) : std::nullopt;
   std::vector<RefRejection> rejections;
   bool has_changed = false;
@@ -121,6 +124,9 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
     adopt_default_branch(state, repository);
     ++repository.refs_version;
     put_repository(state, repository);
+  }
+  if (rejections.empty()) {
+    ReleaseLocks{repository_id, released_lock_ids}.apply(state);
   }
   std::ranges::sort(rejections, {}, &RefRejection::update_index);
   return {.rejections = std::move(rejections)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/model/locks.h"
 #include "replication/model/segments.h"
 
 namespace weir::replication {
@@ -26,10 +27,14 @@ struct UpdateRefsResult {
   // Nothing changed because the repository does not accept `epoch`. Wait until it is not sweeping,
   // verify again under its new epoch, and submit again.
   bool is_epoch_stale = false;
+  // Nothing changed because of a lock that is newer than `lock_fence`. Check the locks again.
+  bool is_lock_fence_outdated = false;
   // In ascending update_index. Every update that is not listed has taken effect.
   std::vector<RefRejection> rejections;
 
-  static auto get_fields(auto& self) { return std::tie(self.is_epoch_stale, self.rejections); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.is_epoch_stale, self.is_lock_fence_outdated, self.rejections);
+  }
 };
 
 // The transaction of one push: compare-and-swap on each ref, plus the segments that the new values
@@ -49,11 +54,13 @@ struct UpdateRefs {
   std::vector<Segment> segments;
   std::string author;  // The authenticated identity.
   uint64_t unix_time = 0;
+  LockFence lock_fence;
+  std::vector<uint64_t> released_lock_ids;  // Released only if no update is rejected.
 
   UpdateRefsResult apply(State& state) const;
   static auto get_fields(auto& self) {
     return std::tie(self.repository_id, self.epoch, self.updates, self.is_atomic, self.segments,
-                    self.author, self.unix_time);
+                    self.author, self.unix_time, self.lock_fence, self.released_lock_ids);
   }
 };
 

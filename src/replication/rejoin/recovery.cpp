@@ -114,7 +114,7 @@ void Recovery::execute() {
   membership.members.push_back(options_.self);
   membership.version += kRecoveryGap;
   put_membership(state_, std::move(membership));
-  state_.skip_ids(kRecoveryGap);
+  state_.skip_ids_through(state_.get_last_id() + kRecoveryGap);
   state_.set_position({state_.get_position().sequence + kRecoveryGap, generate_nonce()});
   store_.save(state_);
 

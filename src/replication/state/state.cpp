@@ -56,10 +56,6 @@ void State::skip_ids_through(uint64_t id) {
   put(kLastId.make_key(), std::max(id, get_last_id()));
 }
 
-void State::skip_ids(uint64_t count) {
-  put(kLastId.make_key(), allocate_id() + count);
-}
-
 LogPosition State::get_position() const {
   return find(kLogPosition.make_key()).value_or(LogPosition{});
 }

@@ -88,7 +88,6 @@ class State {
 
   // Returns a number greater than every number that it returned before. The first is 1.
   uint64_t allocate_id();
-  void skip_ids(uint64_t count);
   uint64_t get_last_id() const;
   // Makes allocate_id() return only numbers above `id`.
   void skip_ids_through(uint64_t id);

@@ -21,13 +21,26 @@ void check_status(const rocksdb::Status& status, const Path& directory) {
               directory.string(), status.ToString());
 }
 
+// RocksDB's own logger keeps writing to its file after a failure, which on a full disk trips an
+// assertion that Debian's build has enabled.
+class InfoLogger final : public rocksdb::Logger {
+ public:
+  InfoLogger() : Logger(rocksdb::InfoLogLevel::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, kKibibyte> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    spdlog::debug("RocksDB: {}", text.data());
+  }
+};
+
 std::unique_ptr<rocksdb::DB> open_database(const Path& directory) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.allow_fallocate = false;
   options.write_buffer_size = 16 * kMebibyte;
-  options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<InfoLogger>();
   options.max_file_opening_threads = 1;
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(options, directory.string(), &database), directory);

@@ -10,6 +10,7 @@
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
 #include "server/large_files/routes.h"
+#include "server/locks/routes.h"
 #include "server/maintenance/routes.h"
 #include "server/native/routes.h"
 #include "server/node/node_metrics.h"
@@ -123,6 +124,8 @@ void Node::register_routes() {
   register_member_routes(router_, services_);
   register_ref_routes(router_, services_);
   register_token_routes(router_, services_);
+  register_lock_routes(router_, services_);
+  register_lfs_lock_routes(router_, services_);
   register_promise_routes(router_, services_);
   register_backup_routes(router_, services_);
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/push/pushed_objects.h"
 #include "server/push/update_check.h"
 #include "util/text.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 using replication::RefRejection;
 
-// Each attempt after the first follows a garbage collection.
+// Each attempt after the first follows a garbage collection or a new lock.
 constexpr int kMaxCommitAttempts = 8;
 // A segment of this size is sent on while the push is still arriving. A smaller one waits for the
 // checks of the ref updates, so that a refused push leaves no file.
@@ -54,17 +55,22 @@ class Push {
   std::vector<RefRejection> execute() {
     for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
       const Snapshot snapshot = read_snapshot_outside_sweep(repository_);
-      verify_objects(snapshot);
-      CheckedUpdates checked = check_updates(request_, *pack_, snapshot);
+      if (!pack_ || options_.epoch != snapshot.record.epoch) {
+        verify_objects(snapshot);
+      }
+      const PushedObjects objects(*pack_, repository_.get_algorithm());
+      PushLockCheck lock_check(request_, objects, snapshot, repository_.get_history());
+      CheckedUpdates checked = check_updates(request_, *pack_, snapshot, lock_check);
       if (checked.accepted.empty() && !request_.updates.empty()) {
         return checked.rejections;
       }
-      const replication::UpdateRefsResult result = commit_updates(checked.accepted);
-      if (!result.is_epoch_stale) {
+      const replication::UpdateRefsResult result = commit_updates(checked.accepted, lock_check);
+      if (!result.is_epoch_stale && !result.is_lock_fence_outdated) {
         return checked.merge_rejections(result.rejections);
       }
     }
-    throw Error(ErrorCode::unavailable, "garbage collection interrupted the push {} times",
+    throw Error(ErrorCode::unavailable,
+                "garbage collection or new locks interrupted the push {} times",
                 kMaxCommitAttempts);
   }
 
@@ -100,14 +106,16 @@ class Push {
     return records;
   }
 
-  replication::UpdateRefsResult commit_updates(const std::vector<replication::RefUpdate>& updates) {
-    const replication::UpdateRefs command{.repository_id = repository_.get_id(),
-                                          .epoch = options_.epoch,
-                                          .updates = updates,
-                                          .is_atomic = request_.is_atomic,
-                                          .segments = replicate_segments(),
-                                          .author = request_.author,
-                                          .unix_time = static_cast<uint64_t>(get_unix_time())};
+  replication::UpdateRefsResult commit_updates(const std::vector<replication::RefUpdate>& updates,
+                                               const PushLockCheck& lock_check) {
+    replication::UpdateRefs command{.repository_id = repository_.get_id(),
+                                    .epoch = options_.epoch,
+                                    .updates = updates,
+                                    .is_atomic = request_.is_atomic,
+                                    .segments = replicate_segments(),
+                                    .author = request_.author,
+                                    .unix_time = static_cast<uint64_t>(get_unix_time())};
+    lock_check.add_to_command(command);
     try {
       return repository_.get_replica().submit(command);
     } catch (const Error& error) {

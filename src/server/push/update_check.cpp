@@ -62,13 +62,26 @@ RefUpdate check_update(RefUpdate update, const storage::IngestedPack& pack,
   return update;
 }
 
+// The indexes of `rejections` are into `checked.accepted`, and ascend.
+CheckedUpdates reject_updates(const CheckedUpdates& checked,
+                              const std::vector<RefRejection>& rejections) {
+  CheckedUpdates result{.rejections = checked.merge_rejections(rejections)};
+  for (size_t index = 0; index < checked.accepted.size(); ++index) {
+    if (!std::ranges::binary_search(rejections, index, {}, &RefRejection::update_index)) {
+      result.accepted.push_back(checked.accepted[index]);
+      result.accepted_indexes.push_back(checked.accepted_indexes[index]);
+    }
+  }
+  return result;
+}
+
 CheckedUpdates reject_remaining_updates(const CheckedUpdates& checked) {
   std::vector<RefRejection> rejections;
   rejections.reserve(checked.accepted.size());
   for (size_t index = 0; index < checked.accepted.size(); ++index) {
     rejections.push_back({index, "atomic push failed"});
   }
-  return {.rejections = checked.merge_rejections(rejections)};
+  return reject_updates(checked, rejections);
 }
 
 }  // namespace
@@ -84,7 +97,7 @@ std::vector<RefRejection> CheckedUpdates::merge_rejections(
 }
 
 CheckedUpdates check_updates(const PushRequest& request, const storage::IngestedPack& pack,
-                             const RefSnapshot& refs) {
+                             const RefSnapshot& refs, PushLockCheck& lock_check) {
   const git::HashAlgorithm algorithm = refs.record.hash_algorithm;
   CheckedUpdates checked;
   for (size_t index = 0; index < request.updates.size(); ++index) {
@@ -102,6 +115,7 @@ CheckedUpdates check_updates(const PushRequest& request, const storage::Ingested
       checked.rejections.push_back({index, error.what()});
     }
   }
+  checked = reject_updates(checked, lock_check.check_updates(checked.accepted));
   if (request.is_atomic && !checked.rejections.empty()) {
     return reject_remaining_updates(checked);
   }

@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include "server/locks/push_lock_check.h"
 #include "server/push/push_service.h"
 
 namespace weir::server {
@@ -18,10 +19,10 @@ struct CheckedUpdates {
       const std::vector<replication::RefRejection>& later_rejections) const;
 };
 
-// Refuses an invalid ref name, a missing object, a branch that does not name a commit, and a
-// force-push or deletion of a ref that `refs` protects. In an atomic push, one refusal refuses
-// every update.
+// Refuses an invalid ref name, a missing object, a branch that does not name a commit, a
+// force-push or deletion of a ref that `refs` protects, and what `lock_check` refuses. In an atomic
+// push, one refusal refuses every update.
 CheckedUpdates check_updates(const PushRequest& request, const storage::IngestedPack& pack,
-                             const RefSnapshot& refs);
+                             const RefSnapshot& refs, PushLockCheck& lock_check);
 
 }  // namespace weir::server

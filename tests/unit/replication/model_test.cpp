@@ -146,6 +146,35 @@ TEST_F(Model, BoundsTheEffectOfAClockJumpToOneTick) {
   EXPECT_EQ(Milliseconds(get_retention_clock_ms(state)), 2 * get_tick_interval(kRetention));
 }
 
+TEST_F(Model, FencesAPushOnlyAgainstNewLocksOfOthersOnItsPaths) {
+  AcquireLocks{game.id, {"art/old.psd"}, "bob"}.apply(state);
+  UpdateRefs command = make_push(game, {make_update("refs/heads/a", 0, 1)});
+  command.lock_fence = {state.get_last_id(),
+                        {LockFence::hash_path("art"), LockFence::hash_path("a.txt")}};
+  std::ranges::sort(command.lock_fence.path_hashes);
+  AcquireLocks{game.id, {"art/own.psd"}, "alice"}.apply(state);
+  AcquireLocks{game.id, {"artwork/x.psd", "b.txt"}, "bob"}.apply(state);
+  EXPECT_FALSE(command.lock_fence.is_outdated(state, game.id, "alice"));
+
+  for (const char* path : {"art/deep/new.psd", "a.txt"}) {
+    State copy = state;
+    AcquireLocks{game.id, {path}, "bob"}.apply(copy);
+    EXPECT_TRUE(command.apply(copy).is_lock_fence_outdated);
+    EXPECT_FALSE(find_ref(copy, game.id, "refs/heads/a"));
+  }
+}
+
+TEST_F(Model, ReleasesLocksWithAPushOnlyIfItSucceeds) {
+  UpdateRefs command = make_push(game, {make_update("refs/heads/a", 7, 1)});
+  command.released_lock_ids =
+      AcquireLocks{game.id, {"hero.psd"}, "alice"}.apply(state).new_lock_ids;
+  command.apply(state);
+  EXPECT_TRUE(find_lock(state, game.id, "hero.psd"));
+  command.updates = {make_update("refs/heads/a", 0, 1)};
+  command.apply(state);
+  EXPECT_FALSE(find_lock(state, game.id, "hero.psd"));
+}
+
 TEST_F(Model, ChangesOneVoterAtATime) {
   const auto make_voter = [](const std::string& name) {
     return Member{name, Role::voter, "http://" + name + ":1", "http://" + name + ":2"};

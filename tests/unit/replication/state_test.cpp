@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <map>
 
 #include "replication/state/command.h"
@@ -156,6 +158,24 @@ TEST_F(StateStoreTest, ReturnsTheLastSavedState) {
   EXPECT_EQ(encode_snapshot(StateStore(directory.get_path()).load()), encode_snapshot(state));
   EXPECT_EQ(to_reference(decode_snapshot(encode_snapshot(state)).get_map()),
             to_reference(state.get_map()));
+}
+
+TEST_F(StateStoreTest, SavesAgainAfterWritesHaveFailed) {
+  save_two_states();
+  StateStore store(directory.get_path());
+  store.load();
+  CreateRepository{"art"}.apply(state);
+  rlimit original_limit{};
+  ::getrlimit(RLIMIT_FSIZE, &original_limit);
+  std::signal(SIGXFSZ, SIG_IGN);
+  for (const rlim_t limit_bytes : {0, 0, 30, 100}) {
+    const rlimit limit{limit_bytes, original_limit.rlim_max};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    EXPECT_THAT([&] { store.save(state); }, ThrowsError(ErrorCode::io_failure));
+    ::setrlimit(RLIMIT_FSIZE, &original_limit);
+  }
+  store.save(state);
+  EXPECT_EQ(encode_snapshot(store.load()), encode_snapshot(state));
 }
 
 TEST_F(StateStoreTest, DiscardsADamagedDatabase) {

@@ -1,0 +1,128 @@
+#include "client/commands/locks.h"
+
+#include <iostream>
+
+#include "cli/weir/admin/table.h"
+#include "cli/weir/commands.h"
+#include "cli/weir/reports.h"
+#include "util/algorithm.h"
+#include "util/text.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr char kLockExamples[] =
+    R"(A lock covers the path on every branch. Others cannot push an edit, rename or deletion of it.
+
+Examples:
+  weir lock art/hero.psd
+  git ls-files levels/docks | weir lock --stdin
+  git push -o unlock           push, and release the locks on the files that the push edits)";
+
+struct Arguments {
+  std::vector<std::string> paths;
+  bool reads_standard_input = false;
+  bool is_forced = false;
+  bool is_own_only = false;
+};
+
+std::string resolve_path(const client::Workspace& workspace, const std::string& path) {
+  return workspace.get_relative_path(std::filesystem::current_path() / path);
+}
+
+std::vector<std::string> collect_paths(const client::Workspace& workspace,
+                                       const Arguments& arguments) {
+  std::vector<std::string> paths = arguments.paths;
+  if (arguments.reads_standard_input) {
+    const std::string text(std::istreambuf_iterator<char>(std::cin), {});
+    for (const std::string_view line : split_trimmed_lines(text)) {
+      if (!line.empty()) {
+        paths.emplace_back(line);
+      }
+    }
+  }
+  if (paths.empty()) {
+    throw Error(ErrorCode::invalid_input, "no path was given");
+  }
+  for (std::string& path : paths) {
+    path = resolve_path(workspace, path);
+  }
+  sort_and_deduplicate(paths);
+  return paths;
+}
+
+void run_lock(const Arguments& arguments, Console& console) {
+  client::Workspace workspace = client::Workspace::discover(console.get_progress());
+  const std::vector<std::string> paths = collect_paths(workspace, arguments);
+  client::lock_paths(workspace, paths, arguments.is_forced);
+  console.print_result({{"locked", paths}, {"remote", to_json(workspace.get_remote_statistics())}},
+                       "Locked " + format_count(paths.size(), "file"));
+}
+
+void run_unlock(const Arguments& arguments, Console& console) {
+  client::Workspace workspace = client::Workspace::discover(console.get_progress());
+  std::vector<std::string> paths;
+  if (arguments.is_own_only) {
+    for (wire::Lock& lock : client::list_locks(workspace, {.is_own_only = true}).locks) {
+      paths.push_back(std::move(lock.path));
+    }
+  } else {
+    paths = collect_paths(workspace, arguments);
+  }
+  client::unlock_paths(workspace, paths, arguments.is_forced);
+  console.print_result({{"unlocked", paths}}, "Unlocked " + format_count(paths.size(), "file"));
+}
+
+void run_locks(const Arguments& arguments, Console& console) {
+  client::Workspace workspace = client::Workspace::discover(console.get_progress());
+  const std::string path =
+      arguments.paths.empty() ? "" : resolve_path(workspace, arguments.paths.front());
+  const wire::LockList list = client::list_locks(workspace, {path, arguments.is_own_only});
+  nlohmann::json locks = nlohmann::json::array();
+  std::vector<TableRow> rows = {{"PATH", "OWNER", "SINCE"}};
+  for (const wire::Lock& lock : list.locks) {
+    locks.push_back({{"path", lock.path},
+                     {"owner", lock.owner},
+                     {"is_own", lock.owner == list.caller},
+                     {"lock_time", lock.unix_time}});
+    rows.push_back({lock.path, lock.owner, format_time(static_cast<int64_t>(lock.unix_time))});
+  }
+  console.print_result({{"locks", locks}},
+                       locks.empty() ? "No locks" : format_table(std::move(rows)));
+}
+
+}  // namespace
+
+void add_lock_commands(CLI::App& app, Console& console) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add_command = [&](const char* name, const char* description, auto* run) {
+    return app.add_subcommand(name, description)->callback([arguments, &console, run] {
+      run(*arguments, console);
+    });
+  };
+  const auto add_paths = [&](CLI::App* command) {
+    command->add_option("paths", arguments->paths, "Files, which need not exist yet");
+    command->add_flag("--stdin", arguments->reads_standard_input,
+                      "Also read paths from standard input, one a line");
+  };
+
+  CLI::App* lock = add_command("lock", "Lock files that cannot be merged, all or none", run_lock);
+  add_paths(lock);
+  lock->add_flag("--force", arguments->is_forced,
+                 "Lock although this branch lacks a latest edit (administrators only)");
+  lock->footer(kLockExamples);
+
+  CLI::App* unlock = add_command("unlock", "Release locks", run_unlock);
+  add_paths(unlock);
+  unlock->add_flag("--all", arguments->is_own_only, "Release all of your locks")
+      ->excludes("paths", "--stdin");
+  unlock->add_flag("--force", arguments->is_forced, "Release others' locks (administrators only)");
+  unlock->footer("Example:\n  weir unlock art/hero.psd");
+
+  CLI::App* locks = add_command("locks", "List locks", run_locks);
+  locks->add_option("path", arguments->paths, "Only this file, or this directory")->expected(0, 1);
+  locks->add_flag("--mine", arguments->is_own_only, "Only your own");
+  locks->footer("Example:\n  weir locks --mine art");
+}
+
+}  // namespace weir::cli

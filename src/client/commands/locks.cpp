@@ -1,0 +1,88 @@
+#include "client/commands/locks.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "client/workspace/paths.h"
+#include "git/commit.h"
+
+namespace weir::client {
+namespace {
+
+// Enough to get past the unpushed commits on every side of a merge.
+constexpr size_t kMaxBaseCount = 1000;
+
+wire::LockList send_request(Workspace& workspace, std::string_view endpoint, const Bytes& body) {
+  return workspace.get_remote().download_message<wire::LockList>(
+      {.endpoint = std::string(endpoint), .body = body});
+}
+
+// Returns HEAD and its ancestors, breadth first.
+std::vector<git::ObjectId> list_bases(Workspace& workspace) {
+  std::vector<git::ObjectId> bases;
+  if (const std::optional<git::ObjectId> head = workspace.read_head().commit) {
+    bases.push_back(*head);
+  }
+  absl::flat_hash_set<git::ObjectId> seen;
+  for (size_t index = 0; index < bases.size() && bases.size() < kMaxBaseCount; ++index) {
+    // A parent behind a shallow boundary is absent.
+    if (const std::optional<git::Object> commit = workspace.get_objects().try_read(bases[index])) {
+      for (const git::ObjectId& parent :
+           git::parse_commit(workspace.get_algorithm(), commit->data).parents) {
+        if (seen.insert(parent).second) {
+          bases.push_back(parent);
+        }
+      }
+    }
+  }
+  return bases;
+}
+
+uint64_t get_workspace_id(const Workspace& workspace) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  ::gethostname(host_name.data(), HOST_NAME_MAX);
+  return compute_checksum(std::filesystem::canonical(workspace.get_directory().git_dir).string(),
+                          compute_checksum(host_name.data()));
+}
+
+}  // namespace
+
+void lock_paths(Workspace& workspace, const std::vector<std::string>& paths, bool is_forced) {
+  const wire::AcquireLocksRequest request{workspace.get_algorithm(), paths,
+                                          get_workspace_id(workspace), list_bases(workspace),
+                                          is_forced};
+  const wire::LockList conflicts =
+      send_request(workspace, wire::kAcquireLocksEndpoint, request.encode());
+  std::vector<std::string> lines;
+  for (const wire::Lock& lock : conflicts.locks) {
+    lines.push_back(
+        fmt::format("{} is locked by {}{}", lock.path, lock.owner,
+                    lock.owner == conflicts.caller ? " (you, in another workspace)" : ""));
+  }
+  if (!lines.empty()) {
+    throw Error(ErrorCode::conflict, "nothing was locked:{}", format_list(lines));
+  }
+}
+
+void unlock_paths(Workspace& workspace, const std::vector<std::string>& paths, bool is_forced) {
+  const wire::ReleaseLocksRequest request{paths, is_forced};
+  std::set<std::string> remaining(paths.begin(), paths.end());
+  for (const wire::Lock& lock :
+       send_request(workspace, wire::kReleaseLocksEndpoint, request.encode()).locks) {
+    remaining.erase(lock.path);
+  }
+  // After a retry, an attempt whose answer was lost may have released them.
+  const RemoteStatistics statistics = workspace.get_remote_statistics();
+  if (!remaining.empty() && statistics.retry_count + statistics.hedge_count == 0) {
+    throw Error(ErrorCode::not_found, "these paths were not locked:{}",
+                format_list(std::vector(remaining.begin(), remaining.end())));
+  }
+}
+
+wire::LockList list_locks(Workspace& workspace, const wire::ListLocksRequest& request) {
+  return send_request(workspace, wire::kListLocksEndpoint, request.encode());
+}
+
+}  // namespace weir::client

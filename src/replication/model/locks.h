@@ -1,0 +1,95 @@
+// Exclusive locks on paths. A lock covers its path on every branch.
+
+#pragma once
+
+#include "replication/model/repositories.h"
+
+namespace weir::replication {
+
+struct Lock {
+  uint64_t id = 0;  // Increases in the order of acquisition, and is never reused.
+  std::string path;
+  std::string owner;
+  // Tells a repeated request from a request by the same owner in another workspace.
+  uint64_t workspace_id = 0;
+  uint64_t unix_time = 0;  // For display only.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.path, self.owner, self.workspace_id, self.unix_time);
+  }
+};
+
+// Returns false to end the scan.
+using LockVisitor = absl::FunctionRef<bool(const Lock& lock)>;
+
+std::optional<Lock> find_lock(const State& state, RepositoryId repository_id,
+                              std::string_view path);
+std::optional<Lock> find_lock(const State& state, RepositoryId repository_id, uint64_t id);
+
+// Visits the locks whose paths start with `prefix`, in bytewise order.
+void visit_locks(const State& state, RepositoryId repository_id, std::string_view prefix,
+                 LockVisitor visitor);
+// Visits the locks with ids above `after_id`, oldest first.
+void visit_locks_after(const State& state, RepositoryId repository_id, uint64_t after_id,
+                       LockVisitor visitor);
+
+bool has_lock_with_prefix(const State& state, RepositoryId repository_id, std::string_view prefix);
+
+// A push is checked against the locks before it is submitted. This lets the state machine find out
+// whether a lock that was granted since then would have changed the result, at a cost that depends
+// only on the number of such locks.
+struct LockFence {
+  uint64_t last_checked_id = 0;  // State::get_last_id() at the check.
+  // Sorted hash_path() of each file that the push changes, or of a directory above it.
+  std::vector<uint64_t> path_hashes;
+
+  // Whether someone other than `author` has since locked a path that the push may change.
+  bool is_outdated(const State& state, RepositoryId repository_id, std::string_view author) const;
+
+  // A directory's path has no trailing slash, and the root's is empty.
+  static uint64_t hash_path(std::string_view path) { return compute_checksum(path); }
+
+  static auto get_fields(auto& self) { return std::tie(self.last_checked_id, self.path_hashes); }
+};
+
+struct AcquireLocksResult {
+  std::vector<uint64_t> new_lock_ids;
+  std::vector<Lock>
+      conflicts;  // The first kMaxReportedConflicts. If there is one, nothing changed.
+
+  static auto get_fields(auto& self) { return std::tie(self.new_lock_ids, self.conflicts); }
+};
+
+// Locks all of `paths` or none. A path that the same owner holds from the same workspace stays as
+// it is.
+struct AcquireLocks {
+  static constexpr std::string_view kName = "acquire_locks";
+  static constexpr size_t kMaxReportedConflicts = 100;
+
+  RepositoryId repository_id = 0;
+  std::vector<std::string> paths;
+  std::string owner;
+  uint64_t workspace_id = 0;
+  uint64_t unix_time = 0;
+
+  std::vector<Lock> find_conflicts(const State& state) const;
+
+  AcquireLocksResult apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.paths, self.owner, self.workspace_id, self.unix_time);
+  }
+};
+
+// The submitter has checked its right to each lock; a lock's owner never changes. Ids that have
+// been released are ignored.
+struct ReleaseLocks {
+  static constexpr std::string_view kName = "release_locks";
+
+  RepositoryId repository_id = 0;
+  std::vector<uint64_t> lock_ids;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.repository_id, self.lock_ids); }
+};
+
+}  // namespace weir::replication

@@ -1,0 +1,93 @@
+#include "server/locks/file_edits.h"
+
+#include <algorithm>
+
+#include "git/commit.h"
+#include "git/tree_diff.h"
+
+namespace weir::server {
+namespace {
+
+FileVersion to_version(const git::TreeEntry* entry) {
+  return entry != nullptr ? FileVersion({entry->mode, entry->id}) : std::nullopt;
+}
+
+}  // namespace
+
+FileVersion find_file(const git::ObjectReader& objects, const git::ObjectId& tree,
+                      std::string_view path) {
+  const FileVersion entry = git::find_path(objects, tree, path);
+  return entry && entry->mode != git::kModeTree ? entry : std::nullopt;
+}
+
+void visit_edits(const git::ObjectReader& objects, const git::ObjectId& tree,
+                 std::span<const git::ObjectId> parent_trees, PathSelector select,
+                 EditVisitor visit) {
+  const git::ObjectId first_parent =
+      parent_trees.empty() ? git::ObjectId(objects.get_algorithm()) : parent_trees.front();
+  const auto other_parents = parent_trees.subspan(parent_trees.empty() ? 0 : 1);
+  git::diff_trees(objects, first_parent, tree, [&](const git::TreeChange& change) {
+    if (!select(change.path, change.is_tree())) {
+      return false;
+    }
+    const FileVersion version = to_version(change.new_entry);
+    const bool is_inherited = std::ranges::any_of(other_parents, [&](const git::ObjectId& parent) {
+      return version == (change.is_tree() ? git::find_path(objects, parent, change.path)
+                                          : find_file(objects, parent, change.path));
+    });
+    if (!is_inherited && !change.is_tree()) {
+      visit(change.path, version);
+    }
+    return !is_inherited;
+  });
+}
+
+void visit_commit_edits(const git::ObjectReader& objects, const git::ObjectId& commit,
+                        PathSelector select, EditVisitor visit) {
+  const Bytes content = objects.read(commit, git::ObjectType::commit);
+  const git::Commit parsed = git::parse_commit(objects.get_algorithm(), content);
+  std::vector<git::ObjectId> parent_trees;
+  for (const git::ObjectId& parent : parsed.parents) {
+    parent_trees.push_back(git::peel_to_tree(objects, parent));
+  }
+  visit_edits(objects, parsed.tree, parent_trees, select, visit);
+}
+
+std::optional<git::Object> StoredHistory::try_read(const git::ObjectId& id) const {
+  const std::optional<storage::Ordinal> ordinal = reader_.find(id);
+  if (!ordinal) {
+    return std::nullopt;
+  }
+  const git::ObjectType type = reader_.get_type(*ordinal);
+  return git::Object{type,
+                     type == git::ObjectType::blob ? Bytes() : *reader_.read_content(*ordinal)};
+}
+
+bool StoredHistory::has_commit(const git::ObjectId& id) const {
+  const std::optional<storage::Ordinal> ordinal = reader_.find(id);
+  return ordinal && reader_.get_type(*ordinal) == git::ObjectType::commit;
+}
+
+graph::CommitList StoredHistory::get_positions(std::span<const git::ObjectId> ids) const {
+  std::vector<storage::Ordinal> ordinals;
+  for (const git::ObjectId& id : ids) {
+    if (has_commit(id)) {
+      ordinals.push_back(reader_.get_ordinal(id));
+    }
+  }
+  return history_.get_positions(reader_, ordinals);
+}
+
+std::vector<StoredHistory::DatedCommit> StoredHistory::list_commits(
+    std::span<const git::ObjectId> included, std::span<const git::ObjectId> excluded) const {
+  const graph::CommitRange range{.included = get_positions(included),
+                                 .excluded = get_positions(excluded)};
+  std::vector<DatedCommit> commits;
+  for (const graph::CommitPosition position : graph::list_commits(history_.get_graph(), range)) {
+    const graph::CommitRecord& record = history_.get_graph().get_record(position);
+    commits.push_back({reader_.get_id(record.commit), record.commit_time});
+  }
+  return commits;
+}
+
+}  // namespace weir::server

@@ -1,0 +1,68 @@
+// What locks regard as an edit: a file whose content, mode or existence differs from every parent.
+// A rename is an edit of both names.
+
+#pragma once
+
+#include "git/object_walk.h"
+#include "graph/history_index.h"
+
+namespace weir::server {
+
+// Absent if there is no file at the path.
+using FileVersion = std::optional<git::PathEntry>;
+
+// Says whether to look at a changed file, or below a changed directory.
+using PathSelector = absl::FunctionRef<bool(std::string_view path, bool is_directory)>;
+using EditVisitor = absl::FunctionRef<void(std::string_view path, const FileVersion& version)>;
+
+// The PathSelector for the files in `paths`, which is a sorted set of them or a map by them.
+bool is_selected(const auto& paths, std::string_view path, bool is_directory) {
+  if (!is_directory) {
+    return paths.contains(path);
+  }
+  // '0' is the character after '/'.
+  return paths.lower_bound(std::string(path) + '/') != paths.lower_bound(std::string(path) + '0');
+}
+
+FileVersion find_file(const git::ObjectReader& objects, const git::ObjectId& tree,
+                      std::string_view path);
+
+// Visits the selected files of `tree` that differ from each of `parent_trees`. It reads only the
+// changed directories that are selected.
+void visit_edits(const git::ObjectReader& objects, const git::ObjectId& tree,
+                 std::span<const git::ObjectId> parent_trees, PathSelector select,
+                 EditVisitor visit);
+
+// The same for `commit` and its parents.
+void visit_commit_edits(const git::ObjectReader& objects, const git::ObjectId& commit,
+                        PathSelector select, EditVisitor visit);
+
+// The stored commits of a repository, by id. The arguments must outlive it. Thread-safe.
+class StoredHistory final : public git::ObjectReader {
+ public:
+  StoredHistory(const storage::ObjectReader& reader, graph::HistoryIndex& history)
+      : reader_(reader), history_(history) {}
+
+  git::HashAlgorithm get_algorithm() const override { return reader_.get_algorithm(); }
+  std::optional<git::Object> try_read(const git::ObjectId& id) const override;
+
+  bool has_commit(const git::ObjectId& id) const;
+
+  struct DatedCommit {
+    git::ObjectId id;
+    int64_t commit_time = 0;
+  };
+
+  // The commits that `included` reach and `excluded` do not, children before parents. Ids that are
+  // not stored commits are ignored.
+  std::vector<DatedCommit> list_commits(std::span<const git::ObjectId> included,
+                                        std::span<const git::ObjectId> excluded) const;
+
+ private:
+  graph::CommitList get_positions(std::span<const git::ObjectId> ids) const;
+
+  const storage::ObjectReader& reader_;
+  graph::HistoryIndex& history_;
+};
+
+}  // namespace weir::server

@@ -1,0 +1,28 @@
+// Whether a workspace has the latest edit of the files that it wants to lock. Without it, the new
+// edit would conflict with one that is already pushed, which is what the lock is meant to prevent.
+//
+// An edit on any branch that the workspace lacks counts, unless the workspace has the same version
+// of the file (a squash or a cherry-pick) or has a newer edit that is independent of it.
+
+#pragma once
+
+#include <set>
+
+#include "server/locks/file_edits.h"
+
+namespace weir::server {
+
+using PathSet = std::set<std::string, std::less<>>;
+
+struct MissingEdit {
+  std::string path;
+  git::ObjectId commit;
+};
+
+// Looks at the commits that `tips` reach and `bases` do not, on all cores. `bases` are the stored
+// commits that the workspace has, the nearest first. The result is in path order.
+std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const PathSet& paths,
+                                            std::span<const git::ObjectId> tips,
+                                            std::span<const git::ObjectId> bases);
+
+}  // namespace weir::server

@@ -1,0 +1,178 @@
+#include <fmt/chrono.h>
+
+#include "replication/model/refs.h"
+#include "server/admin/json_body.h"
+#include "server/locks/lock_service.h"
+#include "server/locks/routes.h"
+#include "util/text.h"
+
+namespace weir::server {
+namespace {
+
+using nlohmann::json;
+using replication::Lock;
+
+constexpr std::string_view kLfsContentType = "application/vnd.git-lfs+json";
+constexpr uint64_t kMaxPageSize = 10'000;
+constexpr int kCreatedStatus = 201;
+
+json to_json(const Lock& lock) {
+  return {{"id", std::to_string(lock.id)},
+          {"path", lock.path},
+          {"locked_at", fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<time_t>(lock.unix_time)))},
+          {"owner", {{"name", lock.owner}}}};
+}
+
+// One request. Each public method returns the body of the response.
+class LfsExchange {
+ public:
+  LfsExchange(Services& services, net::Request& request, net::Response& response)
+      : services_(services),
+        request_(request),
+        response_(response),
+        repository_(services.repositories.get_repository(request)),
+        refs_(repository_->read_refs()) {}
+
+  // A Git LFS client names no workspace, so a lock that its user already holds is a conflict too.
+  json create_lock() {
+    const json body = read_json_object(request_);
+    const std::string path = get_string_field(body, "path");
+    const std::vector<Lock> conflicts = acquire_locks(
+        services_, *repository_,
+        {.paths = {path},
+         .owner = request_.identity,
+         .workspace_id = load_big_endian<uint64_t>(generate_random_bytes(sizeof(uint64_t)).data()),
+         .bases = find_bases(body)});
+    if (!conflicts.empty()) {
+      response_.status = net::get_http_status(ErrorCode::conflict);
+      return {{"lock", to_json(conflicts.front())},
+              {"message", fmt::format("already locked by {}", conflicts.front().owner)}};
+    }
+    const std::optional<Lock> lock =
+        find_lock(*services_.replica.get_state(), refs_.record.id, path);
+    if (!lock || lock->owner != request_.identity) {
+      throw Error(ErrorCode::conflict, "the lock on {} was released at once", quote_text(path));
+    }
+    response_.status = kCreatedStatus;
+    return {{"lock", to_json(*lock)}};
+  }
+
+  json list_locks() {
+    json body = {{"locks", json::array()}};
+    const auto add_lock = [&](const Lock& lock) { body["locks"].push_back(to_json(lock)); };
+    const std::string path = get_optional_parameter("path");
+    const std::string id = get_optional_parameter("id");
+    if (path.empty() && id.empty()) {
+      const std::string limit = get_optional_parameter("limit");
+      visit_page(get_optional_parameter("cursor"),
+                 limit.empty() ? 0 : request_.get_unsigned_parameter("limit"), body, add_lock);
+    } else if (const auto lock =
+                   id.empty() ? find_lock(*refs_.state, refs_.record.id, path) : find_by_id(id);
+               lock && (path.empty() || lock->path == path)) {
+      add_lock(*lock);
+    }
+    return body;
+  }
+
+  json verify_locks() {
+    const json query = read_json_object(request_);
+    const json limit = query.value("limit", json());
+    json body = {{"ours", json::array()}, {"theirs", json::array()}};
+    visit_page(find_string_field(query, "cursor").value_or(""),
+               limit.is_number_unsigned() ? limit.get<uint64_t>() : 0, body, [&](const Lock& lock) {
+                 body[lock.owner == request_.identity ? "ours" : "theirs"].push_back(to_json(lock));
+               });
+    return body;
+  }
+
+  json delete_lock() {
+    const bool is_forced = read_json_object(request_).value("force", json()) == true;
+    const std::optional<Lock> lock = find_by_id(request_.get_parameter("id"));
+    if (!lock) {
+      throw Error(ErrorCode::not_found, "there is no lock with id {}",
+                  quote_text(request_.get_parameter("id")));
+    }
+    release_locks(services_, *repository_, request_, {*lock}, is_forced);
+    return {{"lock", to_json(*lock)}};
+  }
+
+ private:
+  std::string get_optional_parameter(std::string_view name) const {
+    return request_.parameters.contains(name) ? request_.get_parameter(name) : "";
+  }
+
+  std::optional<Lock> find_by_id(std::string_view text) const {
+    const std::optional<uint64_t> id = parse_unsigned(text);
+    return id ? find_lock(*refs_.state, refs_.record.id, *id) : std::nullopt;
+  }
+
+  // The API names a branch and no commit. One that was never pushed stands for the default branch.
+  std::vector<git::ObjectId> find_bases(const json& body) const {
+    const std::string name = find_string_field(body.value("ref", json()), "name").value_or("");
+    for (const std::string& candidate :
+         {name, "refs/heads/" + name, get_head_branch(*refs_.state, refs_.record)}) {
+      if (const std::optional<replication::Ref> ref =
+              find_ref(*refs_.state, refs_.record.id, candidate)) {
+        return {ref->peeled_value.value_or(ref->value)};
+      }
+    }
+    return {};
+  }
+
+  // A cursor is the id of the previous page's last lock. A `limit` of 0 means the maximum.
+  void visit_page(const std::string& cursor, uint64_t limit, json& body,
+                  absl::FunctionRef<void(const Lock&)> visit) const {
+    std::optional<uint64_t> last_id = cursor.empty() ? 0 : parse_unsigned(cursor);
+    if (!last_id) {
+      throw Error(ErrorCode::invalid_input, "{} is not a cursor", quote_text(cursor));
+    }
+    const auto ticket = services_.admission.admit(CostClass::small);
+    uint64_t remaining_count = limit == 0 ? kMaxPageSize : std::min(limit, kMaxPageSize);
+    visit_locks_after(*refs_.state, refs_.record.id, *last_id, [&](const Lock& lock) {
+      if (remaining_count-- == 0) {
+        body["next_cursor"] = std::to_string(*last_id);
+        return false;
+      }
+      visit(lock);
+      last_id = lock.id;
+      return true;
+    });
+  }
+
+  Services& services_;
+  net::Request& request_;
+  net::Response& response_;
+  const RepositoryPointer repository_;
+  const RefSnapshot refs_;
+};
+
+// Git LFS shows an error's message only if it is JSON.
+void serve_request(Services& services, json (LfsExchange::*serve)(), net::Request& request,
+                   net::Response& response) {
+  json body;
+  try {
+    body = (LfsExchange(services, request, response).*serve)();
+  } catch (const Error& error) {
+    // Its clients read status 409 as "there is a lock", and expect that lock in the body.
+    const bool is_refusal = error.get_code() == ErrorCode::conflict;
+    response.status =
+        net::get_http_status(is_refusal ? ErrorCode::permission_denied : error.get_code());
+    body = {{"message", error.what()}};
+  }
+  response.send(kLfsContentType, body.dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
+}  // namespace
+
+void register_lfs_lock_routes(Router& router, Services& services) {
+  const auto add_route = [&](const char* method, const char* suffix, Access access, auto serve) {
+    router.add_route({method, fmt::format("/{{repository}}.git/info/lfs/locks{}", suffix), access,
+                      std::bind_front(serve_request, std::ref(services), serve)});
+  };
+  add_route("POST", "", Access::write, &LfsExchange::create_lock);
+  add_route("GET", "", Access::read, &LfsExchange::list_locks);
+  add_route("POST", "/verify", Access::write, &LfsExchange::verify_locks);
+  add_route("POST", "/{id}/unlock", Access::write, &LfsExchange::delete_lock);
+}
+
+}  // namespace weir::server

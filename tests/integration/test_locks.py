@@ -1,0 +1,264 @@
+"""Exclusive locks through `weir`, Git LFS and stock Git pushes."""
+
+import base64
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support import Cluster, run_weir, send_request
+from support.voters import find_leader
+
+HERO = "art/hero.psd"
+
+
+class User:
+    """A stock clone whose remote URL carries the user's name, or name and token."""
+
+    def __init__(self, git, url, directory, name, env=None):
+        self.env = env
+        self.credentials = base64.b64encode(name.encode()).decode()
+        git.run("clone", "-q", url.replace("//", f"//{name}@"), directory, env=env)
+        self.clone = git.open(directory)
+
+    def run_weir(self, *arguments, **options):
+        return run_weir(*arguments, cwd=self.clone.path, env=self.env, **options)
+
+    def get_weir_error(self, *arguments):
+        result = self.run_weir(*arguments, check=False)
+        assert result.returncode != 0
+        return result.stderr
+
+    def list_locks(self, *arguments):
+        locks = json.loads(self.run_weir("--json", "locks", *arguments).stdout)["locks"]
+        return {lock["path"]: lock["owner"] for lock in locks}
+
+    def push(self, *arguments, check=True):
+        # Git sends credentials only after status 401, which a cluster with --no-auth never sends.
+        header = f"http.extraHeader=Authorization: Basic {self.credentials}"
+        command = ["-c", header, "push", "--no-verify", "origin", *(arguments or ["HEAD"])]
+        return self.clone.run(*command, check=check)
+
+    def get_push_error(self, *arguments):
+        result = self.push(*arguments, check=False)
+        assert result.returncode != 0
+        return result.stderr
+
+    def switch(self, branch, start="origin/main"):
+        self.clone.run("fetch", "-q")
+        self.clone.run("checkout", "-q", "--no-track", "-B", branch, start)
+
+
+@pytest.fixture
+def make_user(git, cluster, repository, tmp_path):
+    seed = git.init(tmp_path / "seed")
+    seed.commit_files({HERO: "v1", "art/tree.psd": "v1", "src/main.c": "v1"})
+    seed.run("push", "-q", cluster.get_url(repository), "HEAD:refs/heads/main")
+
+    def make(name, node_index, directory=None):
+        url = cluster.get_url(repository, node_index)
+        return User(git, url, tmp_path / (directory or name), f"{name}:unused")
+
+    return make
+
+
+@pytest.fixture
+def alice(make_user):
+    return make_user("alice", 0)
+
+
+@pytest.fixture
+def bob(make_user):
+    return make_user("bob", 1)
+
+
+def test_locking_is_exclusive_and_all_or_none(alice, bob, make_user):
+    for _ in range(2):
+        run_weir("lock", "hero.psd", "new ü.psd", cwd=alice.clone.path / "art")
+    assert f"{HERO} is locked by alice" in bob.get_weir_error("lock", "art/tree.psd", HERO)
+    assert "another workspace" in make_user("alice", 2, "laptop").get_weir_error("lock", HERO)
+    assert "is a directory" in bob.get_weir_error("lock", "src")
+    assert "locked by alice" in bob.get_weir_error("unlock", HERO)
+    assert "not locked" in bob.get_weir_error("unlock", "art/tree.psd")
+    bob.run_weir("lock", "--stdin", stdin="\ufeffartwork\r\n\r\n")
+    assert bob.list_locks("art") == {HERO: "alice", "art/new ü.psd": "alice"}
+    assert bob.list_locks("--mine") == {"artwork": "bob"}
+    alice.run_weir("unlock", "--all")
+    assert bob.list_locks() == {"artwork": "bob"}
+
+
+@pytest.mark.parametrize(
+    "commits",
+    [
+        [{HERO: "v2"}],
+        [{HERO: None}],
+        [{HERO: None, "art/renamed.psd": "v1"}],
+        [{HERO: None, "art/tree.psd": None}],
+        [{HERO: "v2"}, {HERO: "v1"}, {"src/main.c": "v2"}],
+        [{"art/reserved.psd": "v1"}],
+    ],
+    ids=["edit", "delete", "rename", "delete_directory", "edit_and_revert", "add"],
+)
+def test_push_of_a_locked_path_names_the_owner(alice, bob, commits):
+    alice.run_weir("lock", HERO, "art/reserved.psd")
+    for files in commits:
+        bob.clone.commit_files(files)
+    bob.clone.run("tag", "-a", "-m", "Tag", "v1")
+    for refspec in ("main", "HEAD:refs/heads/topic", "v1"):
+        assert "is locked by alice" in bob.get_push_error(refspec)
+    alice.run_weir("unlock", "--all")
+    bob.push()
+
+
+def test_commit_of_a_refused_update_cannot_be_pushed_afterwards(alice, bob, git):
+    alice.run_weir("lock", HERO)
+    bob.switch("allowed")
+    bob.clone.commit_files({"art/tree.psd": "v2"})
+    bob.switch("refused")
+    bob.clone.commit_files({HERO: "v2"})
+    assert "atomic push failed" in bob.get_push_error("--atomic", "allowed", "refused")
+    for _ in range(2):
+        assert "is locked by alice" in bob.get_push_error("allowed", "refused")
+    branches = bob.clone.get_output("ls-remote", "--heads", "origin")
+    assert "allowed" in branches and "refused" not in branches
+
+
+def test_others_can_merge_the_owners_edit_but_not_discard_it(alice, bob):
+    alice.run_weir("lock", HERO)
+    alice.switch("art")
+    alice.clone.commit_files({HERO: "v2"})
+    alice.push()
+    bob.clone.commit_files({"src/main.c": "v2"})
+    bob.push()
+    bob.clone.run("fetch", "-q")
+    assert "is locked by alice" in bob.get_push_error("--force", "main:art")
+    before_merge = bob.clone.resolve_revision()
+    bob.clone.run("merge", "-q", "--no-edit", "origin/art")
+    bob.push()
+
+    bob.switch("discard", before_merge)
+    bob.clone.commit_files({"src/main.c": "v3"})
+    bob.clone.run("merge", "-q", "--no-edit", "--strategy=ours", "origin/main")
+    assert "is locked by alice" in bob.get_push_error("HEAD:main")
+
+
+def test_push_releases_locks_in_its_transaction(alice, bob):
+    alice.run_weir("lock", HERO, "art/tree.psd", "src/main.c")
+    alice.clone.commit_files({HERO: "v2"})
+    bob.clone.commit_files({"readme": "v1"})
+    bob.push()
+    alice.clone.run("fetch", "-q")
+    assert "protected" in alice.get_push_error("--force", "-o", "unlock", "main", "main:topic")
+    assert len(bob.list_locks()) == 3
+    alice.clone.run("rebase", "-q", "origin/main")
+    alice.run_weir("push", "-o", "unlock", "-o", "unlock=src/main.c")
+    assert bob.list_locks() == {"art/tree.psd": "alice"}
+
+
+def test_lock_needs_the_latest_edit_from_any_branch(alice, bob):
+    alice.switch("art")
+    alice.clone.commit_files({HERO: "v2"})
+    alice.push()
+    assert "on branch art" in bob.get_weir_error("lock", HERO, "art/tree.psd")
+    assert bob.list_locks() == {}
+
+    # A squash has the same version, and an edit after it is newer than the branch's.
+    alice.switch("main")
+    alice.clone.commit_files({HERO: "v2"}, message="Squash")
+    alice.run_weir("push")
+    alice.run_weir("lock", HERO)
+    alice.clone.commit_files({HERO: "v3"})
+    alice.clone.run(
+        "commit", "-q", "--amend", "--no-edit", env={"GIT_COMMITTER_DATE": "2090-01-01T00:00Z"}
+    )
+    alice.push("-o", "unlock", "main")
+    assert "on branch main" in bob.get_weir_error("lock", HERO)
+    bob.clone.commit_files({"unpushed": "v1"})
+    bob.clone.run("pull", "-q", "--no-rebase", "--no-edit")
+    bob.run_weir("lock", HERO)
+
+
+def test_git_lfs_locks_and_unlocks(alice, bob):
+    alice.clone.run("lfs", "lock", HERO)
+    assert "alice" in bob.clone.run("lfs", "lock", HERO, check=False).stderr
+    assert "locked by alice" in bob.clone.run("lfs", "unlock", HERO, check=False).stderr
+    bob.run_weir("lock", "art/tree.psd")
+    verified = json.loads(bob.clone.get_output("lfs", "locks", "--verify", "--json"))
+    assert [[lock["path"] for lock in verified[key]] for key in ("ours", "theirs")] == [
+        ["art/tree.psd"],
+        [HERO],
+    ]
+    alice.clone.run("lfs", "unlock", HERO)
+    bob.clone.run("lfs", "unlock", "--id", verified["ours"][0]["id"])
+    assert json.loads(bob.clone.get_output("lfs", "locks", "--json")) == []
+
+
+@pytest.mark.parametrize(
+    "path",
+    ["", "/etc/passwd", "a/../b", "a//b", "a/", "x" * 5000, 7],
+    ids=lambda path: str(path)[:12],
+)
+def test_malformed_path_is_refused(cluster, repository, path):
+    url = cluster.get_url(repository) + "/info/lfs/locks"
+    response = send_request("POST", url, json.dumps({"path": path}).encode())
+    assert response.status == 400 and "path" in response.parse_json()["message"]
+
+
+def test_thousand_paths_are_one_request_with_a_hundred_thousand_held(
+    alice, bob, cluster, repository
+):
+    alice.run_weir(
+        "lock", "--stdin", stdin="\n".join(f"held/{n % 100}/{n}" for n in range(100_000))
+    )
+    result = bob.run_weir("--json", "lock", *(f"art/{n}.psd" for n in range(1000)))
+    assert json.loads(result.stdout)["remote"]["requests"] == 1
+    bob.clone.commit_files({"held/7/free": "v1", "art/7.psd": "v1"})
+    bob.push()
+    bob.clone.commit_files({"held/7/99907": "v1"})
+    assert "is locked by alice" in bob.get_push_error()
+
+    paths, cursor = set(), ""
+    while cursor is not None:
+        page = send_request(
+            "GET", f"{cluster.get_url(repository)}/info/lfs/locks?cursor={cursor}"
+        ).parse_json()
+        paths.update(lock["path"] for lock in page["locks"])
+        cursor = page.get("next_cursor")
+    assert len(paths) == 101_000
+
+
+def test_one_of_fifty_racers_wins_during_a_failover(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    repository = cluster.create_repository()
+    leader = find_leader(cluster)
+    urls = [node.get_repository_url(repository) for node in cluster.voters if node is not leader]
+    racers = [User(git, urls[n % 2], tmp_path / str(n), f"racer{n}:unused") for n in range(50)]
+    with ThreadPoolExecutor(50) as pool:
+        leader.pause()
+        results = [pool.submit(racer.run_weir, "lock", HERO, check=False) for racer in racers]
+        leader.kill()
+    (winner,) = [n for n, result in enumerate(results) if result.result().returncode == 0]
+    assert sum(f"locked by racer{winner}\n" in result.result().stderr for result in results) == 49
+
+
+def test_only_an_administrator_overrides_a_lock(git, tmp_path):
+    with Cluster(tmp_path / "cluster", voters=1, has_authentication=True) as cluster:
+        env = {"GIT_SSL_CAINFO": str(cluster.tls_directory / "ca.pem")}
+        admin_env = {**env, "WEIR_TOKEN": (cluster.directory / "admin-token").read_text()}
+        admin = ["admin", "--url", cluster.nodes[0].url]
+        run_weir(*admin, "repo", "create", "game", env=admin_env)
+
+        def make_user(name, scope):
+            token = run_weir(
+                *admin, "token", "create", name, scope, "game", env=admin_env
+            ).stdout.strip()
+            return User(git, cluster.get_url("game"), tmp_path / name, f"alice:{token}", env)
+
+        alice, bob, carol = map(
+            make_user, ["alice", "bob", "carol"], ["--write", "--write", "--admin"]
+        )
+        alice.clone.run("lfs", "lock", HERO, env=env)
+        assert "administrator" in bob.get_weir_error("unlock", "--force", HERO)
+        assert "administrator" in bob.get_weir_error("lock", "--force", "other.psd")
+        assert bob.list_locks() == {HERO: "alice"}
+        carol.run_weir("unlock", "--force", HERO)
+        assert bob.list_locks() == {}
