@@ -3,6 +3,7 @@
 #include <array>
 
 #include "graph/index/commit_indexer.h"
+#include "util/blocking.h"
 #include "util/error.h"
 
 namespace weir::graph {
@@ -12,6 +13,17 @@ constexpr uint64_t kSparseMatcherCacheBytes = 256 * kMebibyte;
 
 // A restart indexes fewer unsaved commits than this again, which takes a fraction of a second.
 constexpr CommitPosition kMinUnsavedCommitCount = 256;
+
+// Indexing an import holds the lock for a minute. A request that waits for it must not keep its
+// admission slot from requests that need no new commit.
+std::unique_lock<std::mutex> lock_for_request(std::mutex& mutex) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (!lock) {
+    const BlockingScope blocking;
+    lock.lock();
+  }
+  return lock;
+}
 
 }  // namespace
 
@@ -57,7 +69,7 @@ CommitList HistoryIndex::get_positions(const storage::ObjectReader& reader,
   for (const Ordinal commit : commits) {
     std::optional<CommitPosition> position = graph_.find_position(commit);
     if (!position) {
-      const std::scoped_lock lock(write_mutex_);
+      const std::unique_lock lock = lock_for_request(write_mutex_);
       load_locked(reader);
       index_commits(reader, {commits.begin() + std::ssize(positions), commits.end()}, paths_,
                     graph_);

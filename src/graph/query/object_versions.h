@@ -13,8 +13,8 @@ struct ObjectVersions {
   std::vector<std::vector<Ordinal>> versions_by_path;
 };
 
-// Leaves out the members of `objects` that no indexed commit has. It scans the graph from the
-// newest commit until it has met all of `objects`, so recent objects cost little.
+// Scans the graph from the newest commit until it has met all of `objects`, or has spent a time in
+// proportion to their number. It leaves out those that it has not met, such as tags.
 ObjectVersions list_object_versions(const CommitGraph& graph, storage::ObjectSet objects);
 
 }  // namespace weir::graph
