@@ -1,26 +1,36 @@
 """clone, fetch and sync survive SIGKILL and a full disk at any call that changes the file system.
 
 Each test tries a seeded sample of the calls. WEIR_FAULT_POINTS sets its size; 1000 covers them all.
+WEIR_TEST_MOUNTS=1 adds a power loss on an ext4 loop device and a full tmpfs, which need root.
 """
 
+import contextlib
+import fcntl
 import os
 import random
 import shutil
 import signal
+import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from support import find_program, run_weir
-from support.programs import inject_faults, make_environment
+from support import find_program, run_command, run_weir
+from support.programs import get_binary_directory, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
 POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
 EXIT_CODES = {"WEIR_KILL_AT": {-signal.SIGKILL}, "WEIR_DISK_FULL_AT": {9}}
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+needs_mounts = pytest.mark.skipif(
+    "WEIR_TEST_MOUNTS" not in os.environ, reason="set WEIR_TEST_MOUNTS=1 and run as root"
+)
 
 OLD_FILES = {
-    **{f"src/{index % 3}/{index}": f"old {index}\n" * (50 + index) for index in range(9)},
+    **{f"src/{index % 3}/{index}": f"old {index}\n" * (400 + index) for index in range(9)},
     ".gitattributes": "src/1/* eol=crlf\n",
     "edited": "unchanged upstream",
     "src/becomes-tree": "file",
@@ -30,7 +40,7 @@ OLD_FILES = {
     "art/model": "enters the profile",
 }
 NEW_FILES = {
-    **{f"src/{index % 3}/{index}": f"new {index}\n" * (70 - 5 * index) for index in range(3, 12)},
+    **{f"src/{index % 3}/{index}": f"new {index}\n" * (800 - 60 * index) for index in range(3, 12)},
     "src/0/0": None,
     "src/becomes-tree": None,
     "src/becomes-tree/inner": make_executable("inner"),
@@ -40,10 +50,15 @@ NEW_FILES = {
 }
 
 
+def inject(**variables):
+    library = get_binary_directory().parent / "tests" / "libfault_injection.so"
+    return {"LD_PRELOAD": str(library), **{name: str(value) for name, value in variables.items()}}
+
+
 def record_calls(arguments, directory):
     """Runs `weir` and returns the (name, path) of its calls that change the file system."""
     log = directory.parent / f"{directory.name}.log"
-    run_weir(*arguments, cwd=directory, env=inject_faults(WEIR_FAULT_LOG=log))
+    run_weir(*arguments, cwd=directory, env=inject(WEIR_FAULT_LOG=log))
     lines = (line.split(" ", 1) for line in log.read_text().splitlines())
     return [(name, Path(os.path.normpath(path))) for name, path in lines]
 
@@ -56,8 +71,7 @@ def try_fault_points(template, arguments, fault, check):
 
     def try_point(point):
         directory = copy_template(f"point-{point}")
-        environment = inject_faults(**{fault: point})
-        result = run_weir(*arguments, cwd=directory, env=environment, check=False)
+        result = run_weir(*arguments, cwd=directory, env=inject(**{fault: point}), check=False)
         # The last calls only clean up, and their number varies with the order of threads.
         assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
         check(directory, point)
@@ -81,12 +95,14 @@ def list_leftovers(workspace):
 class SyncScenario:
     """A workspace with a local edit, and a sync that changes both its commit and its profile."""
 
-    def __init__(self, origin):
+    def __init__(self, origin, extra_file_count=0):
         self.origin = origin
         self.old_commit = origin.commit(OLD_FILES)
         self.workspace = origin.clone("--sparse-file", origin.write_sparse_file("src", "docs"))
         (self.workspace.path / "edited").write_text("mine")
-        self.new_commit = origin.commit(NEW_FILES)
+        self.new_commit = origin.commit(
+            NEW_FILES | {f"src/many/{index}": str(index) for index in range(extra_file_count)}
+        )
         self.arguments = ["sync", "--sparse-file", origin.write_sparse_file("src", "art")]
         new_files = origin.read_git_checkout("main", ["src", "art"]) | {"edited": ("file", b"mine")}
         self.states = {
@@ -100,21 +116,23 @@ class SyncScenario:
         assert read_working_tree(workspace.path) == self.states[commit]
         assert workspace.get_git_status() == [" M edited"]
 
+    def check_recovery(self, workspace, runs_verify_first):
+        workspace.run("fsck", "--no-dangling")
+        if runs_verify_first:
+            workspace.run_weir("verify")
+            self.check_state(workspace, [self.old_commit, self.new_commit])
+        workspace.run_weir(*self.arguments)
+        self.check_state(workspace, [self.new_commit])
+        workspace.check_integrity()
+        assert list_leftovers(workspace) == []
+
 
 @pytest.mark.parametrize("fault", EXIT_CODES)
 def test_interrupted_sync(origin, fault):
     scenario = SyncScenario(origin)
 
     def check(directory, point):
-        workspace = Workspace(origin.git, directory)
-        workspace.run("fsck", "--no-dangling")
-        if point % 2 == 0:
-            workspace.run_weir("verify")
-            scenario.check_state(workspace, [scenario.old_commit, scenario.new_commit])
-        workspace.run_weir(*scenario.arguments)
-        scenario.check_state(workspace, [scenario.new_commit])
-        workspace.check_integrity()
-        assert list_leftovers(workspace) == []
+        scenario.check_recovery(Workspace(origin.git, directory), runs_verify_first=point % 2 == 0)
 
     try_fault_points(scenario.workspace.path, scenario.arguments, fault, check)
 
@@ -161,16 +179,18 @@ def test_interrupted_clone(origin, tmp_path, fault, destination):
     try_fault_points(tmp_path / "empty", arguments, fault, check)
 
 
+def list_fault_points(scenario):
+    """Returns the calls of the scenario's sync, with paths from the root of the workspace."""
+    copy = scenario.origin.directory / "copy"
+    shutil.copytree(scenario.workspace.path, copy, symlinks=True)
+    calls = record_calls(scenario.arguments, copy)
+    return [(name, os.path.relpath(path, copy)) for name, path in calls if name != "rename-from"]
+
+
 def kill_before_index_is_replaced(scenario):
-    copy = shutil.copytree(
-        scenario.workspace.path, scenario.origin.directory / "copy", symlinks=True
-    )
-    calls = [
-        call for call in record_calls(scenario.arguments, Path(copy)) if call[0] != "rename-from"
-    ]
-    point = calls.index(("rename", Path(copy, ".git/index")))
+    point = list_fault_points(scenario).index(("rename", ".git/index"))
     result = scenario.workspace.run_weir(
-        *scenario.arguments, env=inject_faults(WEIR_KILL_AT=point), check=False
+        *scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False
     )
     assert result.returncode == -signal.SIGKILL
     assert (scenario.workspace.path / ".git/weir-checkout").exists()
@@ -234,8 +254,7 @@ class VolatileDisk:
 
 @pytest.mark.parametrize("extra_file_count", [0, 300])
 def test_each_step_is_durable_before_the_next(origin, extra_file_count):
-    scenario = SyncScenario(origin)
-    origin.commit({f"src/many/{index}": str(index) for index in range(extra_file_count)})
+    scenario = SyncScenario(origin, extra_file_count)
     root = scenario.workspace.path
     git_directory = root / ".git"
     calls = record_calls(scenario.arguments, root)
@@ -260,6 +279,71 @@ def test_each_step_is_durable_before_the_next(origin, extra_file_count):
         if position in positions:
             assert list(filter(is_essential, disk.list_paths())) == [], call
         disk.apply_call(*call)
+
+
+@contextlib.contextmanager
+def mount(source, target, *options):
+    target.mkdir(exist_ok=True)
+    run_command(["mount", *options, source, target])
+    try:
+        yield
+    finally:
+        run_command(["umount", target])
+
+
+def cut_power(mount_point, commits_journal):
+    """Stops the ext4 file system at `mount_point` without writing back anything more."""
+    if commits_journal:
+        # As another process might. It makes names and sizes durable, but not file contents.
+        with (mount_point / "other").open("w") as other:
+            os.fsync(other.fileno())
+    descriptor = os.open(mount_point, os.O_RDONLY)
+    fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    os.close(descriptor)
+
+
+@needs_mounts
+@pytest.mark.parametrize("extra_file_count", [0, 150])
+def test_power_loss_on_ext4(origin, tmp_path, extra_file_count):
+    scenario = SyncScenario(origin, extra_file_count)
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    workspace = Workspace(origin.git, disk / "workspace")
+    call_count = len(list_fault_points(scenario))
+    points = random.Random(1).sample(range(call_count), min(POINT_COUNT, call_count))
+    for point in [*points, 2 * call_count]:
+        run_command(["mkfs.ext4", "-q", "-F", "-b", "4096", image, "32m"])
+        with mount(image, disk, "-o", "loop"):
+            shutil.copytree(scenario.workspace.path, workspace.path, symlinks=True)
+            run_command(["sync", "--file-system", disk])
+            result = workspace.run_weir(
+                *scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False
+            )
+            cut_power(disk, commits_journal=point % 2 == 0)
+        with mount(image, disk, "-o", "loop"):
+            if result.returncode == 0:
+                scenario.check_state(workspace, [scenario.new_commit])
+            scenario.check_recovery(workspace, runs_verify_first=True)
+
+
+@needs_mounts
+def test_full_tmpfs(origin, tmp_path):
+    scenario = SyncScenario(origin, extra_file_count=150)
+    disk = tmp_path / "disk"
+    workspace = Workspace(origin.git, disk / "workspace")
+    exit_codes = set()
+    for free_kibibytes in [*range(0, 100, 4), *range(100, 1500, 100)]:
+        with mount("tmpfs", disk, "-t", "tmpfs", "-o", "size=8m"):
+            shutil.copytree(scenario.workspace.path, workspace.path, symlinks=True)
+            (disk / "filler").write_bytes(
+                bytes(shutil.disk_usage(disk).free - 1024 * free_kibibytes)
+            )
+            result = workspace.run_weir(*scenario.arguments, check=False)
+            exit_codes.add(result.returncode)
+            # The space check leaves no half-updated working tree.
+            scenario.check_state(workspace, [scenario.old_commit, scenario.new_commit])
+            (disk / "filler").unlink()
+            scenario.check_recovery(workspace, runs_verify_first=False)
+    assert exit_codes == {0, 9}
 
 
 def test_commands_at_once_take_turns(origin):

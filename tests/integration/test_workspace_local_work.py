@@ -1,5 +1,8 @@
 """`weir sync` keeps local work, and refuses with nothing changed if it cannot."""
 
+import mmap
+import os
+
 import pytest
 from support.workspaces import read_working_tree
 
@@ -137,3 +140,17 @@ def test_linked_worktree(origin, workspace, tmp_path):
     assert (linked.path / "changed").read_text() == "new"
     assert (workspace.path / "changed").read_text() == "old"
     assert linked.get_git_status() == workspace.get_git_status() == []
+
+
+def test_readers_and_hard_links_keep_the_old_content(origin, tmp_path):
+    names = ["open", "mapped", "linked", "unused"]
+    origin.commit({name: "old content" for name in names})
+    workspace = origin.clone()
+    origin.commit({name: "new" for name in names})
+    os.link(workspace.path / "linked", tmp_path / "link")
+    with (workspace.path / "mapped").open("rb") as file:
+        mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    with mapping, (workspace.path / "open").open("rb") as reader:
+        workspace.run_weir("sync")
+        assert reader.read() == mapping[:] == (tmp_path / "link").read_bytes() == b"old content"
+    origin.check_workspace(workspace, "main")

@@ -2,7 +2,7 @@
 // injects a fault at one of them.
 //
 //   WEIR_FAULT_LOG=FILE    appends "NAME PATH" for each call
-//   WEIR_KILL_AT=N         sends SIGKILL in place of call N, after half the bytes of a write
+//   WEIR_KILL_AT=N         sends SIGKILL in place of call N, after half the sectors of a write
 //   WEIR_DISK_FULL_AT=N    fails call N and all later ones that need space with ENOSPC
 //   WEIR_SYNC_FAILS_UNDER=DIRECTORY   fails the sync of each regular file below it with EIO
 
@@ -23,6 +23,8 @@
 #include <string>
 
 namespace {
+
+constexpr size_t kSectorBytes = 512;
 
 long read_call_number(const char* variable) {
   const char* text = std::getenv(variable);
@@ -126,7 +128,7 @@ int openat(int directory, const char* path, int flags, ...) {
 ssize_t write(int descriptor, const void* data, size_t size) {
   const Fault fault = count_write(descriptor);
   if (fault == Fault::kill) {
-    ::syscall(SYS_write, descriptor, data, size / 2);
+    ::syscall(SYS_write, descriptor, data, size / 2 / kSectorBytes * kSectorBytes);
   }
   return run_call<ssize_t>(fault, Space::needed, "write", descriptor, data, size);
 }

@@ -20,6 +20,7 @@ namespace {
 
 // Each attempt fetches at least one more level of trees with all that lies below it.
 constexpr int kMaxPlanAttempts = 64;
+constexpr uint64_t kArenaBytes = 256 * kMebibyte;
 
 std::string format_conflicts(std::vector<Conflict> conflicts) {
   constexpr std::array kDescriptions = {"local edit", "staged change", "untracked file"};
@@ -108,7 +109,7 @@ class Checkout {
       workspace_.fetch_trees(plan_.missing_trees);
     }
     workspace_.get_progress().finish_phase("plan");
-    fetched_blob_count_ += fetch_checkout_blobs(workspace_, plan_.changes, options, old_cone_);
+    fetched_blob_count_ += fetch_checkout_blobs(workspace_, plan_.changes, options, old_cone_, arena_);
     workspace_.get_progress().finish_phase("blobs");
   }
 
@@ -197,6 +198,7 @@ class Checkout {
   const git::SparseProfile old_cone_;
   const WorkingTree tree_;
   LockSet index_lock_;
+  ContentArena arena_{kArenaBytes};
   Index old_index_;
   CheckoutPlan plan_;
   uint64_t fetched_blob_count_ = 0;

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <tbb/parallel_for_each.h>
+
 #include <algorithm>
 #include <list>
+#include <span>
 #include <vector>
 
 namespace weir::client {
 
-// A sequence that is joined to another in constant time.
+// A sequence that is joined to another, or extended by a range, in constant time.
 template <typename Element>
 class ChunkedList {
  public:
@@ -14,26 +17,46 @@ class ChunkedList {
     if (chunks_.empty()) {
       chunks_.emplace_back();
     }
-    chunks_.back().push_back(std::move(element));
+    chunks_.back().owned.push_back(std::move(element));
     ++size_;
   }
+
+  // `elements` must stay valid until flatten() returns.
+  void append_borrowed(std::span<const Element> elements) {
+    chunks_.push_back({.borrowed = elements});
+    size_ += elements.size();
+  }
+
   void append(ChunkedList&& other) {
     size_ += other.size_;
     chunks_.splice(chunks_.end(), other.chunks_);
   }
+
   size_t size() const { return size_; }
 
   std::vector<Element> flatten() && {
-    std::vector<Element> elements;
-    elements.reserve(size_);
-    for (; !chunks_.empty(); chunks_.pop_front()) {
-      std::ranges::move(chunks_.front(), std::back_inserter(elements));
+    std::vector<Element> elements(size_);
+    std::vector<std::pair<Chunk*, Element*>> destinations;
+    Element* destination = elements.data();
+    for (Chunk& chunk : chunks_) {
+      destinations.emplace_back(&chunk, destination);
+      destination += chunk.borrowed.size() + chunk.owned.size();
     }
+    tbb::parallel_for_each(destinations, [](const std::pair<Chunk*, Element*>& item) {
+      const auto& [chunk, start] = item;
+      std::ranges::move(chunk->owned, std::ranges::copy(chunk->borrowed, start).out);
+    });
     return elements;
   }
 
  private:
-  std::list<std::vector<Element>> chunks_;
+  // The borrowed elements come first.
+  struct Chunk {
+    std::span<const Element> borrowed;
+    std::vector<Element> owned;
+  };
+
+  std::list<Chunk> chunks_;
   size_t size_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "client/workspace/files/batches.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 // Up to this many changes are synced one by one. syncfs(2) is faster for more, but it also waits
 // for the data of every other process on the file system.
 constexpr size_t kMaxSeparatelySyncedChanges = 128;
+// The disk then works while files are written, and the final sync has less to do.
+constexpr Milliseconds kWritebackInterval{50};
 
 // Each directory sorts before its ancestors.
 using DirectorySet = std::set<std::string_view, std::greater<>>;
@@ -57,11 +60,15 @@ class FileWriter {
   void run() {
     const std::span<const FileChange> changes = plan_.changes;
     progress_.add_expected_files(changes.size());
+ std::optional<PeriodicTask> writeback;
+    if (!syncs_separately_) {
+      writeback.emplace("writeback", kWritebackInterval, [this](const std::stop_token&) { root_.write_back(); });
+    }
     for_each_batch(changes, is_removal, [this](const Batch& batch) { remove_batch(batch); });
     remove_emptied_directories();
     for_each_batch(changes, std::not_fn(is_removal),
                    [this](const Batch& batch) { write_batch(batch); });
-    progress_.finish_phase("files");
+    progress_.finish_phase("files"); writeback.reset();
     sync_changes();
     progress_.finish_phase("flush");
   }
@@ -107,7 +114,9 @@ class FileWriter {
     for (const FileChange* change : batch.items) {
       const char* name = batch.get_name(*change);
       std::optional<struct stat> status;
-      if (clear_path(*directory, name, change->disk_state)) {
+      if (std::optional<File> file = open_for_rewrite(*directory, name, *change)) {
+        status = rewrite_file(*file, *change);
+      } else if (clear_path(*directory, name, change->disk_state)) {
         status = write_entry(*directory, name, *change);
       }
       if (status) {
@@ -120,7 +129,7 @@ class FileWriter {
 
   // Returns whether the path is free to be written.
   static bool clear_path(const Directory& directory, const char* name, DiskState state) {
-    if (state == DiskState::replaceable) {
+    if (state == DiskState::replaceable || state == DiskState::rewritable) {
       directory.remove_file(name);
     } else if (state == DiskState::directory) {
       remove_empty_directories(directory, name);
@@ -142,14 +151,40 @@ class FileWriter {
       return times_.apply(directory.get_descriptor(), name);
     }
     File file = directory.create_file(name, mode == git::kModeExecutable ? 0777 : 0666);
-    const Conversion conversion = mode == git::kModeSymlink
-                                      ? Conversion()
-                                      : context_.new_attributes.get_conversion(change.path);
-    write_converted_blob(context_.tree.objects, id, conversion, file);
+    const Conversion conversion = mode == git::kModeSymlink ? Conversion() : context_.new_attributes.get_conversion(change.path);
+    if (change.new_content) {
+      write_converted(*change.new_content, id, conversion, file);
+    } else {
+      write_converted_blob(context_.tree.objects, id, conversion, file);
+    }
+    return finish_file(file);
+  }
+
+  // Keeping the inode and its blocks saves half the kernel's time (journal/file-writes.md). No process
+  // can tell, because none has the file open.
+  static std::optional<File> open_for_rewrite(const Directory& directory, const char* name, const FileChange& change) {
+    const bool is_suitable = change.disk_state == DiskState::rewritable && change.new_size && *change.new_size <= kMaxRewrittenBytes;
+    return is_suitable ? directory.try_open_exclusively(name) : std::nullopt;
+  }
+
+  // One write, so that an interruption ends at a page boundary (partial_write.h).
+  std::optional<struct stat> rewrite_file(File& file, const FileChange& change) const {
+    const git::ObjectId& id = change.new_version->id;
+    const Bytes stored = change.new_content ? Bytes() : context_.tree.objects.read(id, git::ObjectType::blob);
+    const ByteView blob = change.new_content.value_or(stored);
+    const std::optional<Bytes> converted = convert_to_file(context_.new_attributes.get_conversion(change.path), id, blob);
+    const ByteView content = converted ? ByteView(*converted) : blob;
+    file.write(content);
+    if (file.get_size() > content.size()) {
+      file.truncate(content.size());
+    }
+    return finish_file(file);
+  }
+
+  std::optional<struct stat> finish_file(const File& file) const {
     const std::optional<struct stat> status = times_.apply(file.get_descriptor(), nullptr);
     if (syncs_separately_) {
-      file.sync();
-    }
+      file.sync(); }
     return status;
   }
 

@@ -4,34 +4,36 @@
 #include <tbb/concurrent_vector.h>
 
 #include "client/workspace/files/batches.h"
+#include "client/workspace/checkout/partial_write.h"
 
 namespace weir::client {
 namespace {
 
-// Whether `entry` can be what an interrupted write of blob `id` left: a prefix of the content, in
-// which a power loss may have left zeros.
-bool is_partial_write(const CheckoutContext& context, const DiskEntry& entry,
-                      const git::ObjectId& id) {
+// Recovery recognises a torn file by the old content, so the store must have it.
+bool is_rewritable(const CheckoutContext& context, const FileChange& change, const struct stat& status) {
+  return change.new_version && change.new_version->mode == change.old_version->mode &&
+         change.new_version->mode != git::kModeSymlink && status.st_nlink == 1 &&
+         (status.st_mode & S_IWUSR) != 0 && static_cast<uint64_t>(status.st_size) <= kMaxRewrittenBytes &&
+         context.tree.objects.contains(change.old_version->id);
+}
+
+bool is_interrupted_write(const CheckoutContext& context, const FileChange& change, const DiskEntry& entry) {
   const std::optional<File> file = S_ISREG(entry.status.st_mode)
                                        ? entry.directory.open_file(entry.name, O_RDONLY)
                                        : std::nullopt;
   if (!file) {
     return false;
   }
-  const MappedFile mapping(*file);
-  ByteView remaining = mapping.get_data();
-  bool is_consistent = true;
-  CallbackSink comparison([&](ByteView expected) {
-    const ByteView actual = remaining.substr(0, expected.size());
-    remaining.remove_prefix(actual.size());
-    is_consistent = is_consistent && std::equal(actual.begin(), actual.end(), expected.begin(),
-                                                [](char byte, char expected_byte) {
-                                                  return byte == expected_byte || byte == '\0';
-                                                });
+  const ObjectStore& objects = context.tree.objects;
+  Bytes old_content;
+  const auto old_header = change.old_version ? objects.try_read_header(change.old_version->id) : std::nullopt;
+  if (old_header && old_header->size <= kMaxRewrittenBytes) {
+    MemorySink output(old_content);
+    write_converted_blob(objects, change.old_version->id, context.old_attributes.get_conversion(change.path), output);
+  }
+  return is_partial_write(MappedFile(*file).get_data(), old_content, [&](Sink& output) {
+    write_converted_blob(objects, change.new_version->id, context.new_attributes.get_conversion(change.path), output);
   });
-  write_converted_blob(context.tree.objects, id, context.new_attributes.get_conversion(entry.path),
-                       comparison);
-  return is_consistent && remaining.empty();
 }
 
 class Inspector {
@@ -66,14 +68,14 @@ class Inspector {
   DiskState inspect_file(const FileChange& change, const DiskEntry& entry) {
     if (change.old_version && is_unmodified(context_.tree, entry, *change.old_version,
                                             change.old_stat, context_.old_attributes)) {
-      return DiskState::replaceable;
+      return is_rewritable(context_, change, entry.status) ? DiskState::rewritable : DiskState::replaceable;
     }
     if (change.writes_blob()) {
       const git::ObjectId& id = change.new_version->id;
       const bool is_mode_edit = change.old_version && change.old_version->id == id &&
                                 !context_.tree.matches_mode(change.new_version->mode, entry.status);
       if ((!is_mode_edit && has_content(context_.tree, entry, id, context_.new_attributes)) ||
-          (is_recovery_ && is_partial_write(context_, entry, id))) {
+          (is_recovery_ && is_interrupted_write(context_, change, entry))) {
         return DiskState::replaceable;
       }
     }

@@ -56,8 +56,13 @@ void check_name_lengths(std::string_view path) {
 // Plans a directory whose entries stay as they are.
 DirectoryPlan keep_directory(const MergedEntry& directory, const CacheTree* cache_tree) {
   DirectoryPlan plan;
-  for (const IndexEntry& entry : directory.index_entries) {
-    plan.add_entry(entry);
+  const Entries entries = directory.index_entries;
+  if (entries.size() == 1) {
+    // It may come from expand_sparse_directory(), whose result does not outlive the parent's plan.
+    plan.add_entry(entries.front());
+  } else {
+    plan.entries.append_borrowed(entries);
+    plan.has_checked_out_file = !std::ranges::all_of(entries, &IndexEntry::skips_worktree);
   }
   if (cache_tree != nullptr) {
     plan.cache_tree = *cache_tree;

@@ -10,10 +10,14 @@
 
 namespace weir::client {
 
+// A larger file is never overwritten in place. Replacing it costs little next to writing it.
+inline constexpr uint64_t kMaxRewrittenBytes = 8 * kMebibyte;
+
 // What inspect_working_tree() found at the path of a change.
 enum class DiskState : uint8_t {
   absent,       // Nothing has to be removed.
   replaceable,  // A file or link whose content the repository has.
+  rewritable,   // A replaceable plain file with one name, whose inode suits the new version.
   directory,    // A directory that holds no file once the removals are done.
   foreign,      // The user's data, which must not be touched.
 };
@@ -25,6 +29,8 @@ struct FileChange {
   std::optional<git::PathEntry> new_version;  // Unset if it is not to be checked out.
   StatData old_stat;
   DiskState disk_state = DiskState::absent;
+  std::optional<uint64_t> new_size;  // Of the blob. Set by check_writable().
+  std::optional<ByteView> new_content;  // The verified blob, if it is still in memory.
 
   bool writes_blob() const { return new_version && new_version->mode != git::kModeGitlink; }
 };

@@ -71,7 +71,8 @@ void check_link_target(const ObjectStore& objects, const FileChange& change, uin
 }
 
 uint64_t get_blob_size(const ObjectStore& objects, const FileChange& change) {
-  const std::optional<git::ObjectHeader> header = objects.try_read_header(change.new_version->id);
+ if (change.new_content) { return change.new_content->size(); }
+ const std::optional<git::ObjectHeader> header = objects.try_read_header(change.new_version->id);
   if (!header || header->type != git::ObjectType::blob) {
     throw Error(ErrorCode::not_found, "blob {} of {} is missing", change.new_version->id,
                 quote_text(change.path));
@@ -82,17 +83,18 @@ uint64_t get_blob_size(const ObjectStore& objects, const FileChange& change) {
 }  // namespace
 
 void check_writable(const CheckoutContext& context, const Config& config,
-                    std::span<const FileChange> changes, Progress& progress) {
+                    std::span<FileChange> changes, Progress& progress) {
   FirstUses drivers;
   FirstUses encodings;
   std::atomic<uint64_t> added_bytes = 0;
   std::atomic<uint64_t> removed_bytes = 0;
-  tbb::parallel_for_each(changes.begin(), changes.end(), [&](const FileChange& change) {
+  tbb::parallel_for_each(changes.begin(), changes.end(), [&](FileChange& change) {
     if (!change.writes_blob()) {
       removed_bytes += change.old_stat.size;
       return;
     }
     const uint64_t size = get_blob_size(context.tree.objects, change);
+change.new_size = size;
     if (change.new_version->mode == git::kModeSymlink) {
       check_link_target(context.tree.objects, change, size);
     } else {

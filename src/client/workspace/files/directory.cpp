@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <csignal>
 
 #include "util/error.h"
 #include "util/text.h"
@@ -108,6 +109,16 @@ std::vector<std::string> Directory::list_names() const {
   return names;
 }
 
+std::optional<File> Directory::try_open_exclusively(const char* name) const {
+  FileDescriptor descriptor(::openat(get_descriptor(), name, O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  // The kernel signals a lease holder when another process waits. SIGURG is ignored; SIGIO would kill.
+  if (!descriptor.is_open() || ::fcntl(descriptor.get(), F_SETSIG, SIGURG) != 0 ||
+      ::fcntl(descriptor.get(), F_SETLEASE, F_WRLCK) != 0) {
+    return std::nullopt;
+  }
+  return File(std::move(descriptor), prefix_ + name);
+}
+
 File Directory::create_file(const char* name, mode_t mode) const {
   FileDescriptor descriptor(
       ::openat(get_descriptor(), name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
@@ -143,6 +154,12 @@ void Directory::sync_file_system() const {
   if (::syncfs(get_descriptor()) != 0) {
     fail("sync the file system of", ".");
   }
+}
+
+void Directory::write_back() const {
+  // syncfs(2) reports an error once to each open file, so this uses another one.
+  const FileDescriptor descriptor(::openat(get_descriptor(), ".", kDirectoryFlags));
+  ::syncfs(descriptor.get());
 }
 
 uint64_t Directory::get_free_bytes() const {

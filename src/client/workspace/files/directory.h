@@ -31,6 +31,10 @@ class Directory {
   std::string read_link(const char* name) const;
   std::vector<std::string> list_names() const;
 
+  // Opens a file to overwrite it. Returns nullopt unless the kernel confirms that no process has it open,
+  // mapped or running. Others that open it then wait until it is closed.
+  std::optional<File> try_open_exclusively(const char* name) const;
+
   // These fail if the entry exists.
   File create_file(const char* name, mode_t mode) const;
   void create_link(const char* name, const std::string& target) const;
@@ -44,6 +48,8 @@ class Directory {
   void sync() const;
   // Makes everything on the directory's file system durable.
   void sync_file_system() const;
+  // As sync_file_system(), but it leaves any write error for that method to report.
+  void write_back() const;
   uint64_t get_free_bytes() const;
 
   int get_descriptor() const { return descriptor_.get(); }

@@ -31,12 +31,6 @@ bool is_checkout_of(const ObjectStore& objects, ByteView file, const git::Object
   return hasher.finish() == git::hash_bytes(id.get_algorithm(), file);
 }
 
-void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion,
-                     Sink& output) {
-  const std::optional<Bytes> converted = convert_to_file(conversion, id, blob);
-  output.write(converted ? ByteView(*converted) : blob);
-}
-
 }  // namespace
 
 WorkingTree WorkingTree::open(const GitDirectory& directory, const Config& config,
@@ -86,6 +80,12 @@ bool is_unmodified(const WorkingTree& tree, const DiskEntry& entry, const git::P
   return tree.matches_mode(version.mode, entry.status) &&
          (version.mode == git::kModeGitlink || stat.matches(entry.status) ||
           has_content(tree, entry, version.id, attributes));
+}
+
+void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion,
+                     Sink& output) {
+  const std::optional<Bytes> converted = convert_to_file(conversion, id, blob);
+  output.write(converted ? ByteView(*converted) : blob);
 }
 
 void write_converted_blob(const ObjectStore& objects, const git::ObjectId& id,

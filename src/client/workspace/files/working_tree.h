@@ -39,6 +39,9 @@ bool has_content(const WorkingTree& tree, const DiskEntry& entry, const git::Obj
 bool is_unmodified(const WorkingTree& tree, const DiskEntry& entry, const git::PathEntry& version,
                    const StatData& stat, const Attributes& attributes);
 
+// Writes the bytes that `blob`, whose id is `id`, has in the working tree.
+void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion, Sink& output);
+
 // Writes the bytes that blob `id` has in the working tree. A large blob is not held in memory
 // unless `conversion` changes it.
 void write_converted_blob(const ObjectStore& objects, const git::ObjectId& id,
