@@ -1,11 +1,12 @@
 """clone, fetch and sync survive SIGKILL and a full disk at any call that changes the file system.
 
-Each test tries a seeded sample of the calls. WEIR_FAULT_POINTS sets its size; 1000 covers them all.
+Each test tries a seeded sample of the calls. WEIR_FAULT_POINTS sets its size; 1000 covers all.
 WEIR_TEST_MOUNTS=1 adds a power loss on an ext4 loop device and a full tmpfs, which need root.
 """
 
 import contextlib
 import fcntl
+import json
 import os
 import random
 import shutil
@@ -16,7 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from support import find_program, run_command, run_weir
+from support import find_program, run_command, run_weir, wait_until
+from support.metering_proxy import MeteringProxy
 from support.programs import get_binary_directory, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
@@ -288,7 +290,8 @@ def mount(source, target, *options):
     try:
         yield
     finally:
-        run_command(["umount", target])
+        # The kernel may release the files of a killed process a moment after its exit.
+        wait_until(lambda: run_command(["umount", target], check=False).returncode == 0, "umount")
 
 
 def cut_power(mount_point, commits_journal):
@@ -339,11 +342,51 @@ def test_full_tmpfs(origin, tmp_path):
             )
             result = workspace.run_weir(*scenario.arguments, check=False)
             exit_codes.add(result.returncode)
+            (disk / "filler").unlink()
             # The space check leaves no half-updated working tree.
             scenario.check_state(workspace, [scenario.old_commit, scenario.new_commit])
-            (disk / "filler").unlink()
             scenario.check_recovery(workspace, runs_verify_first=False)
     assert exit_codes == {0, 9}
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_cut_connection(origin, cluster, tmp_path, is_permanent):
+    scenario = SyncScenario(origin, extra_file_count=150)
+
+    def copy_workspace(name):
+        shutil.copytree(scenario.workspace.path, tmp_path / name, symlinks=True)
+        return Workspace(origin.git, tmp_path / name)
+
+    def try_point(max_bytes):
+        workspace = copy_workspace(f"cut-{max_bytes}")
+        with MeteringProxy(cluster, max_bytes, cut_count=10**6 if is_permanent else 2) as proxy:
+            result = workspace.run_weir(
+                *scenario.arguments, env={"http_proxy": proxy.url}, check=False
+            )
+        assert result.returncode == (6 if is_permanent else 0), result.stderr
+        scenario.check_state(
+            workspace, [scenario.old_commit if is_permanent else scenario.new_commit]
+        )
+        scenario.check_recovery(workspace, runs_verify_first=False)
+
+    total_bytes = copy_workspace("whole").get_json(*scenario.arguments)["transfer"][
+        "received_bytes"
+    ]
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(try_point, [total_bytes * eighths // 8 for eighths in (0, 1, 3, 6)]))
+
+
+def test_large_clone_resumes_after_a_cut_connection(origin, cluster, tmp_path):
+    size = 20 << 20
+    first = origin.commit({f"old/{n}": random.Random(n).randbytes(size // 20) for n in range(20)})
+    origin.commit({"old": None, "new": random.Random(99).randbytes(2 << 20)}, parent=first)
+    arguments = ["clone", origin.url, tmp_path / "clone", "--filter", "blob:limit=1500k", "--json"]
+    with MeteringProxy(cluster, size + (1 << 20), cut_count=10**6) as proxy:
+        result = run_weir(*arguments, env={"http_proxy": proxy.url}, check=False)
+    assert result.returncode == 6 and "can resume" in result.stderr
+    assert not (tmp_path / "clone").exists()
+    assert json.loads(run_weir(*arguments).stdout)["transfer"]["received_bytes"] < size // 4
+    origin.check_workspace(Workspace(origin.git, tmp_path / "clone"), "main")
 
 
 def test_commands_at_once_take_turns(origin):

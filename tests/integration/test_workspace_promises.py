@@ -162,3 +162,44 @@ def test_status_warns_of_a_force_pushed_base(origin, workspace, commits):
     assert not workspace.get_json("status")["expiring"][0]["pinned"]
     result = workspace.run_weir("pin", "HEAD", check=False)
     assert result.returncode == 4 and "never pushed" in result.stderr
+
+
+def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, tmp_path):
+    cluster = start_cluster(retention="8s")
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    first = origin.commit({"src/file": "first", "art/file": "first"})
+    names = ["fetch", "sync", "idle"]
+    workspaces = {}
+    for name in names:
+        origin.commit({"art/file": f"only on {name}"}, branch=name, parent=first)
+        options = ["--branch", name, "--sparse-file", origin.write_sparse_file("src")]
+        workspaces[name] = origin.clone(*options, name=name)
+        workspaces[name].commit_files({"src/file": "my work"})
+    # The idle branch goes last, so the others would have expired before it.
+    for name in names:
+        origin.push(f":{name}")
+
+    def renew_and_find_expiry():
+        workspaces["fetch"].run_weir("fetch")
+        workspaces["sync"].run_weir("sync", "main")
+        return workspaces["idle"].get_json("hydrate", "--dry-run", "art")["bytes"] == 0
+
+    wait_until(renew_and_find_expiry, "the idle branch expires")
+    for name in ["fetch", "sync"]:
+        assert workspaces[name].run_weir("cat", f"{name}:art/file").stdout == f"only on {name}"
+
+    idle = workspaces["idle"]
+    for arguments in [
+        ["profile", "add", "-d", "art"],
+        ["hydrate", "art"],
+        ["cat", "HEAD:art/file"],
+    ]:
+        result = idle.run_weir(*arguments, check=False)
+        assert result.returncode == 5
+        assert "\n  art/file (" in result.stderr and "git rebase --onto" in result.stderr
+    assert idle.run_weir("pin", check=False).returncode == 5
+    assert "can expire at any time" in idle.run_weir("status").stdout
+    idle.run("rebase", "-q", "--onto", "origin/main", "HEAD~1")
+    idle.run_weir("profile", "add", "-d", "art")
+    assert (idle.path / "src/file").read_text() == "my work"
+    assert idle.get_json("status")["expiring"] == []

@@ -4,6 +4,7 @@ import http.client
 import http.server
 import threading
 import urllib.parse
+from typing import Optional
 
 from .cluster import Cluster
 
@@ -11,12 +12,14 @@ from .cluster import Cluster
 class MeteringProxy:
     """Forwards requests to the nodes of `cluster` until their bodies total `max_bytes`.
 
-    It then refuses every request with a status that clients do not retry.
+    It then refuses every request with a status that clients do not retry. With a `cut_count`, it
+    instead closes that many connections in the middle of a response, and then forwards again.
     """
 
-    def __init__(self, cluster: Cluster, max_bytes: int) -> None:
+    def __init__(self, cluster: Cluster, max_bytes: int, cut_count: Optional[int] = None) -> None:
         self._addresses = {urllib.parse.urlsplit(node.url).netloc for node in cluster.nodes}
         self._remaining_bytes = max_bytes
+        self._remaining_cuts = cut_count
         self._lock = threading.Lock()
         self._server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), self._make_handler())
         self.url = f"http://127.0.0.1:{self._server.server_port}"
@@ -32,7 +35,14 @@ class MeteringProxy:
     def _try_spend(self, byte_count: int) -> bool:
         with self._lock:
             self._remaining_bytes -= byte_count
-            return self._remaining_bytes >= 0
+            return self._remaining_bytes >= 0 or self._remaining_cuts is not None
+
+    def _try_cut(self) -> bool:
+        with self._lock:
+            if self._remaining_bytes >= 0 or not self._remaining_cuts:
+                return False
+            self._remaining_cuts -= 1
+            return True
 
     def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
         target = urllib.parse.urlsplit(request.path)
@@ -48,7 +58,7 @@ class MeteringProxy:
         return 403, b"the proxy refuses the request"
 
     def _make_handler(self) -> type[http.server.BaseHTTPRequestHandler]:
-        forward = self._forward
+        forward, try_cut = self._forward, self._try_cut
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -58,7 +68,8 @@ class MeteringProxy:
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(content)))
                 self.end_headers()
-                self.wfile.write(content)
+                self.close_connection = try_cut()
+                self.wfile.write(content[: len(content) // 2] if self.close_connection else content)
 
             do_POST = do_GET
 

@@ -15,6 +15,8 @@
 namespace weir::client {
 namespace {
 
+constexpr size_t kMaxMediumPackCount = 128;
+
 std::string choose_remote_name(const Config& config) {
   constexpr std::string_view kSection = "remote.";
   constexpr std::string_view kUrlKey = ".url";
@@ -108,7 +110,10 @@ void Workspace::fetch_trees(std::vector<git::ObjectId> trees) {
 
 void Workspace::merge_packs() {
   try {
-    merge_small_packs(objects_);
+    // A large sync writes a dozen packs of many megabytes. Merging those after every second sync would
+    // take longer than the sync, so they wait until there are many.
+    merge_small_packs(objects_, {.large_pack_bytes = kMebibyte});
+    merge_small_packs(objects_, {.max_small_pack_count = kMaxMediumPackCount});
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
   }
