@@ -19,11 +19,12 @@ from pathlib import Path
 import pytest
 from support import find_program, run_command, run_weir, wait_until
 from support.metering_proxy import MeteringProxy
-from support.programs import get_binary_directory, make_environment
+from support.programs import inject_faults, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
 POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
 EXIT_CODES = {"WEIR_KILL_AT": {-signal.SIGKILL}, "WEIR_DISK_FULL_AT": {9}}
+ENDLESS = 10**6
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -52,15 +53,17 @@ NEW_FILES = {
 }
 
 
-def inject(**variables):
-    library = get_binary_directory().parent / "tests" / "libfault_injection.so"
-    return {"LD_PRELOAD": str(library), **{name: str(value) for name, value in variables.items()}}
+def use_proxy(proxy):
+    """If `proxy` never recovers, the retries end after a second."""
+    timeout = "1s" if proxy.cut_count == ENDLESS else "2m"
+    settings = {"COUNT": "1", "KEY_0": "weir.retryTimeout", "VALUE_0": timeout}
+    return {"http_proxy": proxy.url, **{f"GIT_CONFIG_{key}": settings[key] for key in settings}}
 
 
 def record_calls(arguments, directory):
     """Runs `weir` and returns the (name, path) of its calls that change the file system."""
     log = directory.parent / f"{directory.name}.log"
-    run_weir(*arguments, cwd=directory, env=inject(WEIR_FAULT_LOG=log))
+    run_weir(*arguments, cwd=directory, env=inject_faults(WEIR_FAULT_LOG=log))
     lines = (line.split(" ", 1) for line in log.read_text().splitlines())
     return [(name, Path(os.path.normpath(path))) for name, path in lines]
 
@@ -73,7 +76,9 @@ def try_fault_points(template, arguments, fault, check):
 
     def try_point(point):
         directory = copy_template(f"point-{point}")
-        result = run_weir(*arguments, cwd=directory, env=inject(**{fault: point}), check=False)
+        result = run_weir(
+            *arguments, cwd=directory, env=inject_faults(**{fault: point}), check=False
+        )
         # The last calls only clean up, and their number varies with the order of threads.
         assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
         check(directory, point)
@@ -192,7 +197,7 @@ def list_fault_points(scenario):
 def kill_before_index_is_replaced(scenario):
     point = list_fault_points(scenario).index(("rename", ".git/index"))
     result = scenario.workspace.run_weir(
-        *scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False
+        *scenario.arguments, env=inject_faults(WEIR_KILL_AT=point), check=False
     )
     assert result.returncode == -signal.SIGKILL
     assert (scenario.workspace.path / ".git/weir-checkout").exists()
@@ -319,7 +324,7 @@ def test_power_loss_on_ext4(origin, tmp_path, extra_file_count):
             shutil.copytree(scenario.workspace.path, workspace.path, symlinks=True)
             run_command(["sync", "--file-system", disk])
             result = workspace.run_weir(
-                *scenario.arguments, env=inject(WEIR_KILL_AT=point), check=False
+                *scenario.arguments, env=inject_faults(WEIR_KILL_AT=point), check=False
             )
             cut_power(disk, commits_journal=point % 2 == 0)
         with mount(image, disk, "-o", "loop"):
@@ -359,10 +364,8 @@ def test_cut_connection(origin, cluster, tmp_path, is_permanent):
 
     def try_point(max_bytes):
         workspace = copy_workspace(f"cut-{max_bytes}")
-        with MeteringProxy(cluster, max_bytes, cut_count=10**6 if is_permanent else 2) as proxy:
-            result = workspace.run_weir(
-                *scenario.arguments, env={"http_proxy": proxy.url}, check=False
-            )
+        with MeteringProxy(cluster, max_bytes, cut_count=ENDLESS if is_permanent else 2) as proxy:
+            result = workspace.run_weir(*scenario.arguments, env=use_proxy(proxy), check=False)
         assert result.returncode == (6 if is_permanent else 0), result.stderr
         scenario.check_state(
             workspace, [scenario.old_commit if is_permanent else scenario.new_commit]
@@ -381,8 +384,8 @@ def test_large_clone_resumes_after_a_cut_connection(origin, cluster, tmp_path):
     first = origin.commit({f"old/{n}": random.Random(n).randbytes(size // 20) for n in range(20)})
     origin.commit({"old": None, "new": random.Random(99).randbytes(2 << 20)}, parent=first)
     arguments = ["clone", origin.url, tmp_path / "clone", "--filter", "blob:limit=1500k", "--json"]
-    with MeteringProxy(cluster, size + (1 << 20), cut_count=10**6) as proxy:
-        result = run_weir(*arguments, env={"http_proxy": proxy.url}, check=False)
+    with MeteringProxy(cluster, size + (1 << 20), cut_count=ENDLESS) as proxy:
+        result = run_weir(*arguments, env=use_proxy(proxy), check=False)
     assert result.returncode == 6 and "can resume" in result.stderr
     assert not (tmp_path / "clone").exists()
     assert json.loads(run_weir(*arguments).stdout)["transfer"]["received_bytes"] < size // 4

@@ -165,7 +165,7 @@ def test_status_warns_of_a_force_pushed_base(origin, workspace, commits):
 
 
 def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, tmp_path):
-    cluster = start_cluster(retention="8s")
+    cluster = start_cluster(retention="10s")
     origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
     first = origin.commit({"src/file": "first", "art/file": "first"})
     names = ["fetch", "sync", "idle"]

@@ -19,7 +19,7 @@ class MeteringProxy:
     def __init__(self, cluster: Cluster, max_bytes: int, cut_count: Optional[int] = None) -> None:
         self._addresses = {urllib.parse.urlsplit(node.url).netloc for node in cluster.nodes}
         self._remaining_bytes = max_bytes
-        self._remaining_cuts = cut_count
+        self.cut_count = self._remaining_cuts = cut_count
         self._lock = threading.Lock()
         self._server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), self._make_handler())
         self.url = f"http://127.0.0.1:{self._server.server_port}"

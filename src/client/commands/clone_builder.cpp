@@ -1,6 +1,5 @@
 #include "client/commands/clone_builder.h"
 
-#include "client/auth/http_settings.h"
 #include "client/commands/fetch.h"
 #include "client/commands/sync.h"
 #include "client/store/staged_file.h"
@@ -33,7 +32,7 @@ CloneBuilder::CloneBuilder(const CloneOptions& options, Progress& progress)
     throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",
                 quote_text(options_.filter));
   }
-  Remote remote(options.url, {.http = load_http_settings(options.url, Config::load_global())});
+  Remote remote(options.url, load_remote_options(options.url, Config::load_global()));
   listing_time_ = get_unix_time();
   listing_ = remote.list_refs({.prefixes = {std::string(kBranchPrefix), std::string(kTagPrefix)}});
   result_.statistics = remote.get_statistics();

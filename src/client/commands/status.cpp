@@ -43,7 +43,7 @@ std::optional<BlobTotals> count_promised_blobs(Workspace& workspace,
 }  // namespace
 
 WorkspaceStatus get_status(Workspace& workspace, bool asks_server) {
-  workspace.set_retry_timeout(kRetryTimeout);
+  workspace.limit_retry_timeout(kRetryTimeout);
   const ObjectStore& objects = workspace.get_objects();
   WorkspaceStatus status{.head = workspace.read_head(),
                          .sparse = read_sparse_state(workspace.get_directory())};

@@ -81,9 +81,10 @@ Remote& Workspace::get_remote() {
                   quote_text(directory_.work_tree.native()));
     }
     create_directories_durably(directory_.get_weir_directory());
-    remote_.emplace(*url, RemoteOptions{.node_file = directory_.get_weir_directory() / "nodes",
-                                        .retry_timeout = retry_timeout_,
-                                        .http = load_http_settings(*url, config_)});
+    RemoteOptions options = load_remote_options(*url, config_);
+    options.node_file = directory_.get_weir_directory() / "nodes";
+    options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
+    remote_.emplace(*url, std::move(options));
   }
   return *remote_;
 }
@@ -110,13 +111,21 @@ void Workspace::fetch_trees(std::vector<git::ObjectId> trees) {
 
 void Workspace::merge_packs() {
   try {
-    // A large sync writes a dozen packs of many megabytes. Merging those after every second sync would
-    // take longer than the sync, so they wait until there are many.
+    // A large sync writes a dozen packs of many megabytes. Merging those after every second sync
+    // would take longer than the sync, so they wait until there are many.
     merge_small_packs(objects_, {.large_pack_bytes = kMebibyte});
     merge_small_packs(objects_, {.max_small_pack_count = kMaxMediumPackCount});
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
   }
+}
+
+RemoteOptions load_remote_options(std::string_view url, const Config& config) {
+  RemoteOptions options{.http = load_http_settings(url, config)};
+  if (const std::optional<std::string> timeout = config.get_string("weir.retrytimeout")) {
+    options.retry_timeout = parse_duration(*timeout);
+  }
+  return options;
 }
 
 std::vector<Path> list_worktree_directories(const GitDirectory& directory) {

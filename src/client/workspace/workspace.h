@@ -59,7 +59,7 @@ class Workspace {
   // Connects on first use. Throws invalid_input if no remote is configured.
   Remote& get_remote();
   // Limits how long a busy cluster is retried. Call it before get_remote().
-  void set_retry_timeout(Milliseconds timeout) { retry_timeout_ = timeout; }
+  void limit_retry_timeout(Milliseconds timeout) { max_retry_timeout_ = timeout; }
   // All zero if the remote was not used.
   RemoteStatistics get_remote_statistics() const;
 
@@ -78,9 +78,12 @@ class Workspace {
   const RefStore refs_;
   const FileTimes file_times_;
   const std::string remote_name_;
-  Milliseconds retry_timeout_ = RemoteOptions().retry_timeout;
+  Milliseconds max_retry_timeout_ = Milliseconds::max();
   std::optional<Remote> remote_;
 };
+
+// Returns the HTTP settings for `url`, and weir.retryTimeout.
+RemoteOptions load_remote_options(std::string_view url, const Config& config);
 
 // Returns the Git directory of the main worktree and of each linked one.
 std::vector<Path> list_worktree_directories(const GitDirectory& directory);

@@ -109,7 +109,8 @@ class Checkout {
       workspace_.fetch_trees(plan_.missing_trees);
     }
     workspace_.get_progress().finish_phase("plan");
-    fetched_blob_count_ += fetch_checkout_blobs(workspace_, plan_.changes, options, old_cone_, arena_);
+    fetched_blob_count_ +=
+        fetch_checkout_blobs(workspace_, plan_.changes, options, old_cone_, arena_);
     workspace_.get_progress().finish_phase("blobs");
   }
 

@@ -16,12 +16,14 @@ namespace {
 std::vector<FileChange*> list_absent(const ObjectStore& objects, std::span<FileChange> changes) {
   constexpr size_t kGrainSize = 512;
   std::vector<FileChange*> absent(changes.size());
-  tbb::parallel_for(tbb::blocked_range<size_t>(0, changes.size(), kGrainSize), [&](const auto& range) {
-    for (size_t index = range.begin(); index < range.end(); ++index) {
-      FileChange& change = changes[index];
-      absent[index] = change.writes_blob() && !objects.contains(change.new_version->id) ? &change : nullptr;
-    }
-  });
+  tbb::parallel_for(
+      tbb::blocked_range<size_t>(0, changes.size(), kGrainSize), [&](const auto& range) {
+        for (size_t index = range.begin(); index < range.end(); ++index) {
+          FileChange& change = changes[index];
+          absent[index] =
+              change.writes_blob() && !objects.contains(change.new_version->id) ? &change : nullptr;
+        }
+      });
   std::erase(absent, nullptr);
   return absent;
 }
@@ -68,10 +70,14 @@ constexpr size_t kMaxKeptBlobBytes = 64 * kKibibyte;
 
 class ContentKeeper final : public BaseFileOpener {
  public:
-  ContentKeeper(const Path& work_tree, std::span<const std::string_view> paths, std::span<FileChange* const> changes, ContentArena& arena) : BaseFileOpener(work_tree, paths), changes_(changes), arena_(arena) {}
+  ContentKeeper(const Path& work_tree, std::span<const std::string_view> paths,
+                std::span<FileChange* const> changes, ContentArena& arena)
+      : BaseFileOpener(work_tree, paths), changes_(changes), arena_(arena) {}
 
   void consume(size_t index, ByteView content) override {
-    if (content.size() <= kMaxKeptBlobBytes) { changes_[index]->new_content = arena_.try_copy(content); }
+    if (content.size() <= kMaxKeptBlobBytes) {
+      changes_[index]->new_content = arena_.try_copy(content);
+    }
   }
 
  private:
@@ -108,7 +114,8 @@ void throw_if_paths_missing(std::span<const MissingObject> missing,
               format_list(lines));
 }
 
-BlobFetchResult fetch_into(Workspace& workspace, const BlobRequest& request, std::span<const std::string_view> paths, BlobConsumer& consumer) {
+BlobFetchResult fetch_into(Workspace& workspace, const BlobRequest& request,
+                           std::span<const std::string_view> paths, BlobConsumer& consumer) {
   BlobFetchResult result = fetch_blobs(workspace.get_remote(), workspace.get_objects(), request,
                                        consumer, workspace.get_progress());
   throw_if_paths_missing(result.missing, request.blobs, paths);
@@ -118,22 +125,25 @@ BlobFetchResult fetch_into(Workspace& workspace, const BlobRequest& request, std
 
 }  // namespace
 
-uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<FileChange> changes, const PlanOptions& options, const git::SparseProfile& old_cone, ContentArena& arena) {
+uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<FileChange> changes,
+                              const PlanOptions& options, const git::SparseProfile& old_cone,
+                              ContentArena& arena) {
   ObjectStore& objects = workspace.get_objects();
   BlobRequest request{.checkout = describe_checkout(options, old_cone)};
   std::vector<std::string_view> paths;
   const std::vector<FileChange*> absent = list_absent(objects, changes);
   for (const FileChange* change : absent) {
-      const bool has_base = change->old_version && change->old_version->mode != git::kModeGitlink;
-      request.blobs.push_back({change->new_version->id,
-                               has_base ? std::optional(change->old_version->id) : std::nullopt});
-      paths.push_back(change->path);
+    const bool has_base = change->old_version && change->old_version->mode != git::kModeGitlink;
+    request.blobs.push_back({change->new_version->id,
+                             has_base ? std::optional(change->old_version->id) : std::nullopt});
+    paths.push_back(change->path);
   }
   ContentKeeper consumer(workspace.get_directory().work_tree, paths, absent, arena);
   return request.blobs.empty() ? 0 : fetch_into(workspace, request, paths, consumer).blob_count;
 }
 
-BlobFetchResult fetch_named_blobs(Workspace& workspace, const BlobRequest& request, std::span<const std::string_view> paths) {
+BlobFetchResult fetch_named_blobs(Workspace& workspace, const BlobRequest& request,
+                                  std::span<const std::string_view> paths) {
   BaseFileOpener consumer(workspace.get_directory().work_tree, paths);
   return fetch_into(workspace, request, paths, consumer);
 }

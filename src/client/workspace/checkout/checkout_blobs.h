@@ -1,8 +1,8 @@
 #pragma once
 
+#include "client/workspace/checkout/content_arena.h"
 #include "client/workspace/checkout/plan.h"
 #include "client/workspace/workspace.h"
-#include "client/workspace/checkout/content_arena.h"
 
 namespace weir::client {
 
@@ -10,7 +10,9 @@ namespace weir::client {
 // `options` are those of the plan, and `old_cone` is what is checked out now. Blobs that fit in
 // `arena` become the `new_content` of their change.
 // Throws expired or not_found, naming the paths, if the cluster cannot supply some.
-uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<FileChange> changes, const PlanOptions& options, const git::SparseProfile& old_cone, ContentArena& arena);
+uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<FileChange> changes,
+                              const PlanOptions& options, const git::SparseProfile& old_cone,
+                              ContentArena& arena);
 
 // Fetches `request.blobs`, where `paths[i]` is a path of blob i. If the cluster cannot supply some,
 // it stores the others and throws expired or not_found, naming the paths.

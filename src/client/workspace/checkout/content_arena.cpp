@@ -8,7 +8,6 @@ ContentArena::ContentArena(uint64_t capacity_bytes) {
   void* address = ::mmap(nullptr, capacity_bytes, PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (address != MAP_FAILED) {
-    
     memory_ = {static_cast<char*>(address), capacity_bytes};
   }
 }

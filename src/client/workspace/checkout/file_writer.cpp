@@ -60,15 +60,17 @@ class FileWriter {
   void run() {
     const std::span<const FileChange> changes = plan_.changes;
     progress_.add_expected_files(changes.size());
- std::optional<PeriodicTask> writeback;
+    std::optional<PeriodicTask> writeback;
     if (!syncs_separately_) {
-      writeback.emplace("writeback", kWritebackInterval, [this](const std::stop_token&) { root_.write_back(); });
+      writeback.emplace("writeback", kWritebackInterval,
+                        [this](const std::stop_token&) { root_.write_back(); });
     }
     for_each_batch(changes, is_removal, [this](const Batch& batch) { remove_batch(batch); });
     remove_emptied_directories();
     for_each_batch(changes, std::not_fn(is_removal),
                    [this](const Batch& batch) { write_batch(batch); });
-    progress_.finish_phase("files"); writeback.reset();
+    progress_.finish_phase("files");
+    writeback.reset();
     sync_changes();
     progress_.finish_phase("flush");
   }
@@ -151,7 +153,9 @@ class FileWriter {
       return times_.apply(directory.get_descriptor(), name);
     }
     File file = directory.create_file(name, mode == git::kModeExecutable ? 0777 : 0666);
-    const Conversion conversion = mode == git::kModeSymlink ? Conversion() : context_.new_attributes.get_conversion(change.path);
+    const Conversion conversion = mode == git::kModeSymlink
+                                      ? Conversion()
+                                      : context_.new_attributes.get_conversion(change.path);
     if (change.new_content) {
       write_converted(*change.new_content, id, conversion, file);
     } else {
@@ -160,19 +164,23 @@ class FileWriter {
     return finish_file(file);
   }
 
-  // Keeping the inode and its blocks saves half the kernel's time (journal/file-writes.md). No process
-  // can tell, because none has the file open.
-  static std::optional<File> open_for_rewrite(const Directory& directory, const char* name, const FileChange& change) {
-    const bool is_suitable = change.disk_state == DiskState::rewritable && change.new_size && *change.new_size <= kMaxRewrittenBytes;
+  // Keeping the inode and its blocks saves half the kernel's time (journal/file-writes.md). No
+  // process can tell, because none has the file open.
+  static std::optional<File> open_for_rewrite(const Directory& directory, const char* name,
+                                              const FileChange& change) {
+    const bool is_suitable = change.disk_state == DiskState::rewritable && change.new_size &&
+                             *change.new_size <= kMaxRewrittenBytes;
     return is_suitable ? directory.try_open_exclusively(name) : std::nullopt;
   }
 
   // One write, so that an interruption ends at a page boundary (partial_write.h).
   std::optional<struct stat> rewrite_file(File& file, const FileChange& change) const {
     const git::ObjectId& id = change.new_version->id;
-    const Bytes stored = change.new_content ? Bytes() : context_.tree.objects.read(id, git::ObjectType::blob);
+    const Bytes stored =
+        change.new_content ? Bytes() : context_.tree.objects.read(id, git::ObjectType::blob);
     const ByteView blob = change.new_content.value_or(stored);
-    const std::optional<Bytes> converted = convert_to_file(context_.new_attributes.get_conversion(change.path), id, blob);
+    const std::optional<Bytes> converted =
+        convert_to_file(context_.new_attributes.get_conversion(change.path), id, blob);
     const ByteView content = converted ? ByteView(*converted) : blob;
     file.write(content);
     if (file.get_size() > content.size()) {
@@ -184,7 +192,8 @@ class FileWriter {
   std::optional<struct stat> finish_file(const File& file) const {
     const std::optional<struct stat> status = times_.apply(file.get_descriptor(), nullptr);
     if (syncs_separately_) {
-      file.sync(); }
+      file.sync();
+    }
     return status;
   }
 

@@ -3,21 +3,24 @@
 #include <fcntl.h>
 #include <tbb/concurrent_vector.h>
 
-#include "client/workspace/files/batches.h"
 #include "client/workspace/checkout/partial_write.h"
+#include "client/workspace/files/batches.h"
 
 namespace weir::client {
 namespace {
 
 // Recovery recognises a torn file by the old content, so the store must have it.
-bool is_rewritable(const CheckoutContext& context, const FileChange& change, const struct stat& status) {
+bool is_rewritable(const CheckoutContext& context, const FileChange& change,
+                   const struct stat& status) {
   return change.new_version && change.new_version->mode == change.old_version->mode &&
          change.new_version->mode != git::kModeSymlink && status.st_nlink == 1 &&
-         (status.st_mode & S_IWUSR) != 0 && static_cast<uint64_t>(status.st_size) <= kMaxRewrittenBytes &&
+         (status.st_mode & S_IWUSR) != 0 &&
+         static_cast<uint64_t>(status.st_size) <= kMaxRewrittenBytes &&
          context.tree.objects.contains(change.old_version->id);
 }
 
-bool is_interrupted_write(const CheckoutContext& context, const FileChange& change, const DiskEntry& entry) {
+bool is_interrupted_write(const CheckoutContext& context, const FileChange& change,
+                          const DiskEntry& entry) {
   const std::optional<File> file = S_ISREG(entry.status.st_mode)
                                        ? entry.directory.open_file(entry.name, O_RDONLY)
                                        : std::nullopt;
@@ -26,13 +29,16 @@ bool is_interrupted_write(const CheckoutContext& context, const FileChange& chan
   }
   const ObjectStore& objects = context.tree.objects;
   Bytes old_content;
-  const auto old_header = change.old_version ? objects.try_read_header(change.old_version->id) : std::nullopt;
+  const auto old_header =
+      change.old_version ? objects.try_read_header(change.old_version->id) : std::nullopt;
   if (old_header && old_header->size <= kMaxRewrittenBytes) {
     MemorySink output(old_content);
-    write_converted_blob(objects, change.old_version->id, context.old_attributes.get_conversion(change.path), output);
+    write_converted_blob(objects, change.old_version->id,
+                         context.old_attributes.get_conversion(change.path), output);
   }
   return is_partial_write(MappedFile(*file).get_data(), old_content, [&](Sink& output) {
-    write_converted_blob(objects, change.new_version->id, context.new_attributes.get_conversion(change.path), output);
+    write_converted_blob(objects, change.new_version->id,
+                         context.new_attributes.get_conversion(change.path), output);
   });
 }
 
@@ -68,7 +74,8 @@ class Inspector {
   DiskState inspect_file(const FileChange& change, const DiskEntry& entry) {
     if (change.old_version && is_unmodified(context_.tree, entry, *change.old_version,
                                             change.old_stat, context_.old_attributes)) {
-      return is_rewritable(context_, change, entry.status) ? DiskState::rewritable : DiskState::replaceable;
+      return is_rewritable(context_, change, entry.status) ? DiskState::rewritable
+                                                           : DiskState::replaceable;
     }
     if (change.writes_blob()) {
       const git::ObjectId& id = change.new_version->id;

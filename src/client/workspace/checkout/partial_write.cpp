@@ -19,7 +19,8 @@ ByteView get_range(ByteView bytes, size_t offset, size_t size) {
 // Finds the sectors of a file that differ from the written bytes, where the two overlap.
 class SectorComparison final : public Sink {
  public:
-  explicit SectorComparison(ByteView file) : file_(file), differs_(file.size() / kSectorBytes + 1) {}
+  explicit SectorComparison(ByteView file)
+      : file_(file), differs_(file.size() / kSectorBytes + 1) {}
 
   void write(ByteView data) override {
     while (!data.empty()) {
@@ -43,7 +44,8 @@ class SectorComparison final : public Sink {
 
 }  // namespace
 
-bool is_partial_write(ByteView file, ByteView old_content, absl::FunctionRef<void(Sink&)> write_new) {
+bool is_partial_write(ByteView file, ByteView old_content,
+                      absl::FunctionRef<void(Sink&)> write_new) {
   SectorComparison comparison(file);
   write_new(comparison);
   const size_t new_size = comparison.get_written_size();
@@ -51,7 +53,8 @@ bool is_partial_write(ByteView file, ByteView old_content, absl::FunctionRef<voi
     return false;
   }
   // An old file with any other size was shortened by the user.
-  if (file.size() != old_content.size() && file.size() != new_size && file.size() % kSectorBytes != 0) {
+  if (file.size() != old_content.size() && file.size() != new_size &&
+      file.size() % kSectorBytes != 0) {
     old_content = {};
   }
   const auto is_unwritten = [&](size_t begin, size_t end) {
@@ -61,7 +64,8 @@ bool is_partial_write(ByteView file, ByteView old_content, absl::FunctionRef<voi
   };
   for (size_t begin = 0; begin < file.size(); begin += kSectorBytes) {
     const size_t end = begin + kSectorBytes;
-    const bool is_written = !comparison.differs_at(begin) && is_unwritten(std::clamp(new_size, begin, end), end);
+    const bool is_written =
+        !comparison.differs_at(begin) && is_unwritten(std::clamp(new_size, begin, end), end);
     if (!is_written && !is_unwritten(begin, end)) {
       return false;
     }

@@ -7,11 +7,13 @@
 namespace weir::client {
 
 // Whether `file` can be what an interrupted write left. `write_new` produces the content that was
-// being written, over `old_content` if the file was rewritten in place, and otherwise that is empty.
+// being written, over `old_content` if the file was rewritten in place, and otherwise that is
+// empty.
 //
 // A killed process stops at a page boundary, and a power loss keeps or drops whole sectors. So each
-// sector is new, old or zero. An edit by a person almost never has that form, and if it does, it holds
-// no byte that the repository lacks.
-bool is_partial_write(ByteView file, ByteView old_content, absl::FunctionRef<void(Sink&)> write_new);
+// sector is new, old or zero. An edit by a person almost never has that form, and if it does, it
+// holds no byte that the repository lacks.
+bool is_partial_write(ByteView file, ByteView old_content,
+                      absl::FunctionRef<void(Sink&)> write_new);
 
 }  // namespace weir::client

@@ -29,7 +29,7 @@ struct FileChange {
   std::optional<git::PathEntry> new_version;  // Unset if it is not to be checked out.
   StatData old_stat;
   DiskState disk_state = DiskState::absent;
-  std::optional<uint64_t> new_size;  // Of the blob. Set by check_writable().
+  std::optional<uint64_t> new_size;     // Of the blob. Set by check_writable().
   std::optional<ByteView> new_content;  // The verified blob, if it is still in memory.
 
   bool writes_blob() const { return new_version && new_version->mode != git::kModeGitlink; }

@@ -71,8 +71,10 @@ void check_link_target(const ObjectStore& objects, const FileChange& change, uin
 }
 
 uint64_t get_blob_size(const ObjectStore& objects, const FileChange& change) {
- if (change.new_content) { return change.new_content->size(); }
- const std::optional<git::ObjectHeader> header = objects.try_read_header(change.new_version->id);
+  if (change.new_content) {
+    return change.new_content->size();
+  }
+  const std::optional<git::ObjectHeader> header = objects.try_read_header(change.new_version->id);
   if (!header || header->type != git::ObjectType::blob) {
     throw Error(ErrorCode::not_found, "blob {} of {} is missing", change.new_version->id,
                 quote_text(change.path));
@@ -94,7 +96,7 @@ void check_writable(const CheckoutContext& context, const Config& config,
       return;
     }
     const uint64_t size = get_blob_size(context.tree.objects, change);
-change.new_size = size;
+    change.new_size = size;
     if (change.new_version->mode == git::kModeSymlink) {
       check_link_target(context.tree.objects, change, size);
     } else {

@@ -8,7 +8,8 @@ namespace weir::client {
 
 // Throws, before anything is changed, if a file of `changes` cannot be written: invalid_input for a
 // conversion that Weir cannot run or an invalid link target, io_failure for too little disk space.
-// `config` says which filter drivers leave the content as it is. Sets the `new_size` of each change.
+// `config` says which filter drivers leave the content as it is. Sets the `new_size` of each
+// change.
 void check_writable(const CheckoutContext& context, const Config& config,
                     std::span<FileChange> changes, Progress& progress);
 

@@ -110,8 +110,10 @@ std::vector<std::string> Directory::list_names() const {
 }
 
 std::optional<File> Directory::try_open_exclusively(const char* name) const {
-  FileDescriptor descriptor(::openat(get_descriptor(), name, O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  // The kernel signals a lease holder when another process waits. SIGURG is ignored; SIGIO would kill.
+  FileDescriptor descriptor(
+      ::openat(get_descriptor(), name, O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  // The kernel signals a lease holder when another process waits. SIGURG is ignored; SIGIO would
+  // kill.
   if (!descriptor.is_open() || ::fcntl(descriptor.get(), F_SETSIG, SIGURG) != 0 ||
       ::fcntl(descriptor.get(), F_SETLEASE, F_WRLCK) != 0) {
     return std::nullopt;

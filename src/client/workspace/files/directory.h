@@ -31,8 +31,8 @@ class Directory {
   std::string read_link(const char* name) const;
   std::vector<std::string> list_names() const;
 
-  // Opens a file to overwrite it. Returns nullopt unless the kernel confirms that no process has it open,
-  // mapped or running. Others that open it then wait until it is closed.
+  // Opens a file to overwrite it. Returns nullopt unless the kernel confirms that no process has it
+  // open, mapped or running. Others that open it then wait until it is closed.
   std::optional<File> try_open_exclusively(const char* name) const;
 
   // These fail if the entry exists.

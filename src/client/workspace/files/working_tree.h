@@ -40,7 +40,8 @@ bool is_unmodified(const WorkingTree& tree, const DiskEntry& entry, const git::P
                    const StatData& stat, const Attributes& attributes);
 
 // Writes the bytes that `blob`, whose id is `id`, has in the working tree.
-void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion, Sink& output);
+void write_converted(ByteView blob, const git::ObjectId& id, const Conversion& conversion,
+                     Sink& output);
 
 // Writes the bytes that blob `id` has in the working tree. A large blob is not held in memory
 // unless `conversion` changes it.

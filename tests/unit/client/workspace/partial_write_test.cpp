@@ -34,7 +34,7 @@ RC_GTEST_PROP(PartialWriteTest, AcceptsEveryMixOfSectors, (bool has_new_size, bo
   Bytes file;
   for (size_t offset = 0; offset < capacity; offset += kSectorBytes) {
     const Bytes source = *rc::gen::element(before, after, Bytes(capacity, '\0'));
- file += source.substr(offset, kSectorBytes);
+    file += source.substr(offset, kSectorBytes);
   }
   file.resize(has_new_size ? new_content.size() : old_content.size());
   RC_ASSERT(is_partial(file, old_content, new_content));
@@ -42,7 +42,8 @@ RC_GTEST_PROP(PartialWriteTest, AcceptsEveryMixOfSectors, (bool has_new_size, bo
 
 RC_GTEST_PROP(PartialWriteTest, AcceptsEveryPrefixOfANewFile, ()) {
   const Bytes content = generate_content('n');
-  RC_ASSERT(is_partial(content.substr(0, *rc::gen::inRange<size_t>(0, content.size() + 1)), "", content));
+  RC_ASSERT(
+      is_partial(content.substr(0, *rc::gen::inRange<size_t>(0, content.size() + 1)), "", content));
 }
 
 TEST(PartialWriteTest, RejectsEdits) {
