@@ -17,12 +17,9 @@ constexpr uint64_t kMaxGroupCount = 16;
 
 wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request) {
   const Bytes body = request.encode();
-  auto plan = remote.download_message<wire::HistoryPlan>(
+  remote.discover_nodes();
+  return remote.download_message<wire::HistoryPlan>(
       {.endpoint = std::string(wire::kHistoryPlanEndpoint), .body = body});
-  if (plan.slices.size() > 1) {
-    remote.discover_nodes();
-  }
-  return plan;
 }
 
 void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,

@@ -15,6 +15,8 @@ namespace {
 // A download is hedged long before its timeout. A stream is not, so it fails over sooner.
 constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
+// The first request goes on meanwhile, so a hedge loses nothing by moving to the next node early.
+constexpr Milliseconds kHedgeStallTimeout = std::chrono::seconds(2);
 constexpr Milliseconds kHedgePollInterval{250};
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
@@ -50,9 +52,7 @@ Remote::Remote(std::string url, RemoteOptions options)
 }
 
 wire::RefList Remote::list_refs(const wire::RefsRequest& request) {
-  if (!options_.node_file.empty()) {
-    discover_nodes();
-  }
+  discover_nodes();
   const Bytes body = request.encode();
   return download_message<wire::RefList>(
       {.endpoint = std::string(wire::kRefsEndpoint), .body = body});
@@ -195,7 +195,7 @@ std::optional<Bytes> Remote::run_hedge(const RemoteRequest& request, const Attem
     const std::stop_callback cancellation(stop_token, [&] { attempt.cancel(); });
     try {
       Bytes body;
-      attempt.open(request, kStreamStallTimeout);
+      attempt.open(request, kHedgeStallTimeout);
       attempt.read_body(body);
       hedge_policy_.record_hedge_win();
       return body;

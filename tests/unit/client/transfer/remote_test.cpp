@@ -19,18 +19,13 @@ FakeNode::Answer make_failing_answer(ErrorCode code) {
   return [code](auto&&...) -> Bytes { throw Error(code, "refused by the test"); };
 }
 
-uint64_t read_version_after_discovery(Remote& remote) {
-  remote.discover_nodes();
-  return remote.list_refs({}).version;
-}
-
 TEST(RemoteTest, TransientErrorsFailOverToAnotherNode) {
   for (const ErrorCode code : {ErrorCode::overloaded, ErrorCode::unavailable, ErrorCode::io_failure,
                                ErrorCode::corruption, ErrorCode::internal}) {
     const FakeNode healthy(answer_refs);
     const FakeNode failing(make_failing_answer(code), {healthy.get_origin()});
     Remote remote(failing.get_url(), make_direct_options());
-    EXPECT_EQ(read_version_after_discovery(remote), 42) << to_string(code);
+    EXPECT_EQ(remote.list_refs({}).version, 42) << to_string(code);
     EXPECT_EQ(healthy.get_request_count(), 1);
   }
 }
@@ -49,7 +44,7 @@ TEST(RemoteTest, WrongBytesAreFetchedFromAnotherNode) {
   const FakeNode healthy(answer_refs);
   const FakeNode damaged([](auto&&...) { return Bytes("damaged"); }, {healthy.get_origin()});
   Remote remote(damaged.get_url(), make_direct_options());
-  EXPECT_EQ(read_version_after_discovery(remote), 42);
+  EXPECT_EQ(remote.list_refs({}).version, 42);
 }
 
 TEST(RemoteTest, ABusyNodeIsRetriedUntilItAnswers) {
@@ -76,7 +71,7 @@ TEST(RemoteTest, ASilentNodeIsHedged) {
       },
       {healthy.get_origin()});
   Remote remote(silent.get_url(), make_direct_options());
-  EXPECT_EQ(read_version_after_discovery(remote), 42);
+  EXPECT_EQ(remote.list_refs({}).version, 42);
   EXPECT_EQ(remote.get_statistics().retry_count, 0);
   EXPECT_EQ(healthy.get_request_count(), 1);
 }
