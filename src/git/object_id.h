@@ -7,7 +7,7 @@
 #include <cstring>
 #include <optional>
 
-#include "util/bytes.h"
+#include "util/codec.h"
 
 namespace weir::git {
 
@@ -57,7 +57,10 @@ class ObjectId {
     return std::memcmp(this, &other, sizeof(ObjectId)) == 0;
   }
   std::strong_ordering operator<=>(const ObjectId& other) const {
-    return std::memcmp(this, &other, sizeof(ObjectId)) <=> 0;
+    // The first word nearly always decides, and needs no call.
+    const auto order =
+        load_big_endian<uint64_t>(bytes_.data()) <=> load_big_endian<uint64_t>(other.bytes_.data());
+    return order != 0 ? order : std::memcmp(this, &other, sizeof(ObjectId)) <=> 0;
   }
 
   template <typename HashState>

@@ -25,7 +25,7 @@ struct HistoryRequest {
 // The values are sent.
 enum class SliceKind : uint8_t {
   history = 0,  // Commits, trees and tags.
-  commits = 1,  // In a plan that has such slices, they come first and no other slice has a commit.
+  commits = 1,  // In a plan that has such slices, no other slice has a commit.
   blobs = 2,
   // Trees, from kTreeDeltasEndpoint. A delta is a REF_DELTA on a tree that the client holds or that
   // is in a slice of another kind. These slices come last.

@@ -32,8 +32,8 @@ struct SliceGroup {
 };
 
 // A large plan gets several packs. They are hashed, indexed and synced in parallel, and are the
-// units in which an interrupted fetch resumes. The boundaries stay the same when later pushes add
-// slices at the end. The slices of a group are of one kind.
+// units in which an interrupted fetch resumes. Later pushes change the small packs at the start of
+// a plan, and leave the others as they are. The slices of a group are of one kind.
 std::vector<SliceGroup> group_slices(const std::vector<wire::HistorySlice>& slices);
 
 }  // namespace weir::client

@@ -10,6 +10,14 @@ namespace {
 
 constexpr size_t kLargeBlobThreadCount = 8;
 
+uint64_t count_objects(const wire::HistoryPlan& plan) {
+  uint64_t count = 0;
+  for (const wire::HistorySlice& slice : plan.slices) {
+    count += std::min<uint64_t>(slice.object_count, UINT32_MAX);
+  }
+  return count;
+}
+
 }  // namespace
 
 HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
@@ -22,11 +30,13 @@ HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
       incoming_(incoming),
       progress_(progress),
       required_(RequiredTypes::for_request(request)),
-      references_(plan.slices.size()) {
-  if (request.haves.empty() && !plan.slices.empty() &&
+      reference_check_(store.get_algorithm(), count_objects(plan)) {
+  if (request.haves.empty() &&
       !std::filesystem::exists(store.get_directory() / "info" / "commit-graph")) {
     commit_graph_.emplace(store.get_algorithm());
-    commit_slice_kind_ = plan.slices.front().kind;
+    if (std::ranges::count(plan.slices, wire::SliceKind::commits, &wire::HistorySlice::kind) > 0) {
+      commit_slice_kind_ = wire::SliceKind::commits;
+    }
     pending_commit_slice_count_ =
         std::ranges::count(plan.slices, commit_slice_kind_, &wire::HistorySlice::kind);
   }
@@ -41,12 +51,12 @@ HistoryFetchResult HistoryTransfer::run(size_t thread_count) {
   process_slices(0, first_tree_delta, thread_count);
   process_slices(first_tree_delta, plan_.slices.size(), thread_count);
   fetch_large_blobs();
+  check_complete();
 
   std::vector<const Pack*> packs;
   for (const IncomingPack& pack : packs_) {
     packs.push_back(pack.store.get_packs().at(0));
   }
-  check_complete(packs);
   // Git takes a tip in a promisor pack as proof of its history, so tips become visible last.
   std::ranges::stable_partition(packs, [&](const Pack* pack) {
     return std::ranges::none_of(request_.wants, [&](const git::ObjectId& id) {
@@ -107,7 +117,7 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
   // A pack on disk must hold the bases of its deltas, so these trees are stored whole. Trees are
   // mostly ids, and compressing them would save an eighth.
   const bool is_encoded_again = slice.kind == wire::SliceKind::tree_deltas;
-  Summary summary(required_);
+  Summary summary;
   EntryRun& run = summary.run;
   resolve_history_slice(
       store_.get_algorithm(), slice, data,
@@ -129,7 +139,7 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
 // The references and commits of a resumed pack were not saved, so they are derived again.
 void HistoryTransfer::reread_pack(const IncomingPack& pack) {
   const Pack& file = *pack.store.get_packs().front();
-  Summary summary(required_);
+  Summary summary;
   git::resolve_run(file.get_data().substr(git::kPackHeaderSize),
                    {.algorithm = store_.get_algorithm()}, [&](const git::ResolvedObject& object) {
                      if (!file.get_index().find_position(object.id)) {
@@ -139,6 +149,10 @@ void HistoryTransfer::reread_pack(const IncomingPack& pack) {
                      summarize(object, summary);
                      summary.run.entries.push_back({.id = object.id});
                    });
+  if (summary.run.entries.size() != pack.slices.object_count) {
+    throw Error(ErrorCode::corruption, "{} has {} objects, not {}", file.get_path().string(),
+                summary.run.entries.size(), pack.slices.object_count);
+  }
   record_summary(summary, pack.slices.begin, pack.slices.end - pack.slices.begin, 0);
 }
 
@@ -153,7 +167,7 @@ std::optional<git::Object> HistoryTransfer::read_base_tree(const git::ObjectId& 
 }
 
 void HistoryTransfer::summarize(const git::ResolvedObject& object, Summary& summary) const {
-  summary.references.add_object(object);
+  append_references(summary.references, object, required_);
   if (commit_graph_ && object.type == git::ObjectType::commit) {
     summary.commits.emplace_back(object.id, object.content);
   }
@@ -161,7 +175,7 @@ void HistoryTransfer::summarize(const git::ResolvedObject& object, Summary& summ
 
 void HistoryTransfer::record_summary(Summary& summary, size_t first_slice, size_t slice_count,
                                      uint64_t byte_count) {
-  references_[first_slice] = summary.references.take_unresolved(summary.run.entries);
+  reference_check_.add_objects(summary.run.entries, summary.references);
   if (commit_graph_ && plan_.slices[first_slice].kind == commit_slice_kind_) {
     commit_graph_->add_commits(summary.commits);
     if ((pending_commit_slice_count_ -= slice_count) == 0) {
@@ -188,16 +202,16 @@ void HistoryTransfer::fetch_large_blobs() {
   });
 }
 
-void HistoryTransfer::check_complete(const std::vector<const Pack*>& packs) {
-  Bytes& wants = references_.emplace_back();
+void HistoryTransfer::check_complete() {
+  Bytes wants;
   for (const git::ObjectId& id : request_.wants) {
     wants.append(id.get_bytes());
   }
-  if (const std::optional<git::ObjectId> id = find_absent_reference(references_, packs, store_)) {
+  reference_check_.add_objects({}, wants);
+  if (const std::optional<git::ObjectId> id = reference_check_.find_absent(store_)) {
     throw Error(ErrorCode::corruption, "the received history is incomplete: it lacks object {}",
                 *id);
   }
-  references_ = {};
 }
 
 }  // namespace weir::client

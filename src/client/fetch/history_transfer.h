@@ -40,10 +40,8 @@ class HistoryTransfer {
 
   // What is kept of the objects of a slice, or of a resumed pack.
   struct Summary {
-    explicit Summary(RequiredTypes required) : references(required) {}
-
-    EntryRun run;  // Its data is empty unless the entries had to be encoded again.
-    ReferenceCollector references;
+    EntryRun run;      // Its data is empty unless the entries had to be encoded again.
+    Bytes references;  // Raw ids.
     std::vector<std::pair<git::ObjectId, Bytes>> commits;
   };
 
@@ -56,7 +54,7 @@ class HistoryTransfer {
   void record_summary(Summary& summary, size_t first_slice, size_t slice_count,
                       uint64_t byte_count);
   void fetch_large_blobs();
-  void check_complete(const std::vector<const Pack*>& packs);
+  void check_complete();
 
   Remote& remote_;
   ObjectStore& store_;
@@ -67,7 +65,7 @@ class HistoryTransfer {
   const RequiredTypes required_;
 
   std::deque<IncomingPack> packs_;
-  std::vector<Bytes> references_;  // By slice.
+  ReferenceCheck reference_check_;
   std::atomic<uint64_t> object_count_ = 0;
   std::atomic<uint64_t> byte_count_ = 0;
 

@@ -2,10 +2,9 @@
 
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "client/store/object_store.h"
 #include "git/delta_resolver.h"
+#include "util/c_pointer.h"
 #include "wire/history.h"
 
 namespace weir::client {
@@ -21,27 +20,45 @@ struct RequiredTypes {
   bool includes(git::ObjectType type) const;
 };
 
-// Collects the references of the objects of one slice. Not thread-safe.
-class ReferenceCollector {
+// Appends the raw ids of the required objects that `object` refers to. For a delta it leaves out
+// those that its base has too. Throws invalid_input for a malformed object.
+void append_references(Bytes& ids, const git::ResolvedObject& object, RequiredTypes required);
+
+// Matches references against received objects, at about one cache miss each. Thread-safe.
+//
+// An object is known by a 64-bit hash of its id, under a random seed, so even with a billion
+// objects a missing one is overlooked with a probability below 1e-10.
+class ReferenceCheck {
  public:
-  explicit ReferenceCollector(RequiredTypes required) : required_(required) {}
+  // Throws limit_exceeded if `max_object_count` is above 2^32.
+  ReferenceCheck(git::HashAlgorithm algorithm, uint64_t max_object_count);
 
-  // The base of a delta must be added too. Throws invalid_input for a malformed object.
-  void add_object(const git::ResolvedObject& object);
+  // Records verified objects, at most `max_object_count` in all, and the raw ids that they refer
+  // to.
+  void add_objects(std::span<const git::PackIndexEntry> objects, ByteView references);
 
-  // Returns the concatenated raw ids that are referred to but were not added.
-  Bytes take_unresolved(std::span<const git::PackIndexEntry> added_objects);
+  // Returns a referenced id that was not added and is not in `store`. Call it after every
+  // add_objects() has returned.
+  std::optional<git::ObjectId> find_absent(const ObjectStore& store) const;
 
  private:
-  void add_reference(const git::ObjectId& id, git::ObjectType type);
+  uint64_t compute_fingerprint(ByteView id) const;
+  size_t get_first_slot(uint64_t fingerprint) const;
+  std::atomic_ref<uint64_t> get_slot(size_t slot) const {
+    return std::atomic_ref(slots_.get()[slot]);
+  }
+  void prefetch_slot(ByteView id) const;
+  // Calls `visit` for each of the raw `ids` that has not been added.
+  void visit_unmatched(ByteView ids, absl::FunctionRef<void(ByteView)> visit) const;
 
-  const RequiredTypes required_;
-  absl::flat_hash_set<git::ObjectId> references_;
+  const git::HashAlgorithm algorithm_;
+  const uint64_t seed_;
+  const size_t slot_count_;
+  // Open addressing with linear probing; 0 is an empty slot.
+  const CPointer<uint64_t, std::free> slots_;
+
+  std::mutex mutex_;
+  std::vector<Bytes> unmatched_;  // References to objects that had not arrived yet.
 };
-
-// Returns an id of `id_lists` that is neither in `packs` nor in `store`. Uses all cores.
-std::optional<git::ObjectId> find_absent_reference(const std::vector<Bytes>& id_lists,
-                                                   const std::vector<const Pack*>& packs,
-                                                   const ObjectStore& store);
 
 }  // namespace weir::client

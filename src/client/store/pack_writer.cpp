@@ -8,6 +8,7 @@ namespace weir::client {
 namespace {
 
 constexpr mode_t kPackFileMode = 0444;
+constexpr uint32_t kMaxReservedEntryCount = 4'000'000;  // The count may come from a server.
 
 // Git also moves a pack into place before its index, and takes no lock that would show it is alive.
 constexpr std::chrono::hours kMinOrphanAge{1};
@@ -36,6 +37,7 @@ PackWriter::PackWriter(const ObjectStore& store, PackWriterOptions options)
       file_(get_pack_directory(store), kPackFileMode),
       output_(file_.get_file()),
       hasher_(store.get_algorithm()) {
+  entries_.reserve(std::min(options_.expected_entry_count.value_or(0), kMaxReservedEntryCount));
   write_locked(git::encode_pack_header(options_.expected_entry_count.value_or(0)));
 }
 

@@ -107,7 +107,7 @@ class NativeService {
     if (query.allows_tree_deltas && !selection.haves.empty()) {
       tree_deltas = tree_deltas_.extract_slices(repository, reader, objects);
     }
-    wire::HistoryPlan plan = plan_history(reader, objects);
+    wire::HistoryPlan plan = history_planner_.plan(repository.get_id(), reader, std::move(objects));
     std::ranges::move(tree_deltas, std::back_inserter(plan.slices));
     response.send(wire::kContentType, plan.encode());
   }
@@ -183,6 +183,7 @@ class NativeService {
  private:
   Services& services_;
   RefListing ref_listing_;
+  HistoryPlanner history_planner_;
   DiffCache diffs_;
   RecordCache records_;
   TreeDeltaCache tree_deltas_;
