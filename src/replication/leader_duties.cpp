@@ -9,7 +9,7 @@ namespace weir::replication {
 namespace {
 
 constexpr Milliseconds kRetentionPollInterval{100};
-constexpr Milliseconds kSweepPollInterval{500};
+constexpr Milliseconds kSweepPollInterval{100};
 constexpr Milliseconds kMembershipPollInterval{200};
 constexpr Milliseconds kTrimPollInterval{1'000};
 
@@ -50,17 +50,17 @@ void LeaderDuties::advance_retention_clock(const std::stop_token& /*stop_token*/
 void LeaderDuties::abort_stuck_sweeps(const std::stop_token& /*stop_token*/) {
   decltype(sweep_start_times_) start_times;
   for (const Repository& repository : list_repositories(*replica_.get_state())) {
-    if (repository.is_sweeping) {
-      const std::pair sweep(repository.id, repository.epoch);
-      start_times[sweep] = sweep_start_times_.try_emplace(sweep, Clock::now()).first->second;
+    if (!repository.is_sweeping) {
+      continue;
+    }
+    const std::pair sweep(repository.id, repository.epoch);
+    start_times[sweep] = sweep_start_times_.try_emplace(sweep, Clock::now()).first->second;
+    if (repository.collector_id != replica_.get_instance_id() ||
+        Clock::now() - start_times[sweep] > kMaxSweepDuration) {
+      replica_.submit(AbortSweep{repository.id, repository.epoch});
     }
   }
   sweep_start_times_ = std::move(start_times);
-  for (const auto& [sweep, start_time] : sweep_start_times_) {
-    if (Clock::now() - start_time > kMaxSweepDuration) {
-      replica_.submit(AbortSweep{sweep.first, sweep.second});
-    }
-  }
 }
 
 void LeaderDuties::reconcile_members(const std::stop_token& stop_token) {

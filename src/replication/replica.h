@@ -81,11 +81,16 @@ class Replica {
 
   ReplicaStatus get_status() const;
   const ReplicaOptions& get_options() const;
+  // Random, so it differs after a restart.
+  const Bytes& get_instance_id() const { return instance_id_; }
 
  private:
   Bytes submit_encoded(ByteView encoded_command, Milliseconds timeout);
 
+  static constexpr size_t kInstanceIdBytes = 8;
+
   class Implementation;
+  const Bytes instance_id_ = generate_random_bytes(kInstanceIdBytes);
   std::unique_ptr<Implementation> implementation_;
 };
 

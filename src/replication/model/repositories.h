@@ -25,6 +25,7 @@ struct Repository {
   uint64_t last_segment_index = 0;        // The index of the newest segment ever committed.
   uint64_t removed_segment_count = 0;     // Segments ever removed from the catalog.
   std::vector<Bytes> staged_segment_ids;  // See BeginSweep. Empty unless is_sweeping.
+  Bytes collector_id;                     // Likewise.
 
   // Whether a command that was verified under `verified_epoch` can take effect.
   bool accepts_epoch(Epoch verified_epoch) const { return !is_sweeping && verified_epoch == epoch; }
@@ -34,7 +35,8 @@ struct Repository {
   static auto get_fields(auto& self) {
     return std::tie(self.id, self.name, self.hash_algorithm, self.default_branch,
                     self.is_default_branch_final, self.epoch, self.is_sweeping, self.refs_version,
-                    self.last_segment_index, self.removed_segment_count, self.staged_segment_ids);
+                    self.last_segment_index, self.removed_segment_count, self.staged_segment_ids,
+                    self.collector_id);
   }
 };
 

@@ -30,6 +30,7 @@ bool is_sweep_open(const Repository& repository, Epoch epoch) {
 void end_sweep(State& state, Repository& repository) {
   repository.is_sweeping = false;
   repository.staged_segment_ids.clear();
+  repository.collector_id.clear();
   ++repository.epoch;
   put_repository(state, repository);
 }
@@ -79,6 +80,7 @@ Epoch BeginSweep::apply(State& state) const {
   repository.check_epoch(epoch);
   repository.is_sweeping = true;
   repository.staged_segment_ids = staged_segment_ids;
+  repository.collector_id = collector_id;
   ++repository.epoch;
   put_repository(state, repository);
   return repository.epoch;

@@ -56,8 +56,9 @@ struct CommitCompaction {
 };
 
 // Opens a sweep and returns the new epoch. Until the sweep ends, no root and no segment is added to
-// the repository. A sweep that stays open for kMaxSweepDuration (replica.h) is aborted.
-// Throws conflict if the repository does not accept `epoch`.
+// the repository. The leading voter aborts a sweep of another process at once, since that process
+// may have died, and one of its own after kMaxSweepDuration (replica.h). Throws conflict if the
+// repository does not accept `epoch`.
 struct BeginSweep {
   static constexpr std::string_view kName = "begin_sweep";
 
@@ -65,10 +66,11 @@ struct BeginSweep {
   Epoch epoch = 0;  // The epoch of the mark.
   // Segments made under `epoch` that CommitSweep may add. They are not abandoned meanwhile.
   std::vector<Bytes> staged_segment_ids;
+  Bytes collector_id;  // Replica::get_instance_id() of the submitter.
 
   Epoch apply(State& state) const;
   static auto get_fields(auto& self) {
-    return std::tie(self.repository_id, self.epoch, self.staged_segment_ids);
+    return std::tie(self.repository_id, self.epoch, self.staged_segment_ids, self.collector_id);
   }
 };
 

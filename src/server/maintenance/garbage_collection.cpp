@@ -117,7 +117,9 @@ class Collector {
   }
 
   replication::Epoch begin_sweep(const SegmentSwap& swap) {
-    replication::BeginSweep command{snapshot_.record.id, snapshot_.record.epoch};
+    replication::BeginSweep command{.repository_id = snapshot_.record.id,
+                                    .epoch = snapshot_.record.epoch,
+                                    .collector_id = replica_.get_instance_id()};
     for (const replication::Segment& segment : swap.added_segments) {
       command.staged_segment_ids.push_back(segment.id);
     }

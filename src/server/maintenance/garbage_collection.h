@@ -5,7 +5,7 @@
 // BeginSweep then stops all additions of roots and segments, and the mark is extended by everything
 // that was added in between. Only if that needs nothing condemned does CommitSweep delete. A push
 // that was verified earlier and arrives later has a stale epoch, and is verified again. If the
-// collector dies at any point, the sweep times out and its segments are abandoned.
+// collector dies at any point, the next leader aborts the sweep, and its segments are abandoned.
 
 #pragma once
 

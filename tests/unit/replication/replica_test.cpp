@@ -63,6 +63,22 @@ TEST(Replica, LetsExactlyOneOfFiftyRacersWinWhileTheLeaderStops) {
   EXPECT_EQ(winner_count, 1);
 }
 
+TEST(Replica, AbortsTheSweepOfALeaderThatStopped) {
+  TestCluster cluster({});
+  const Repository repository = create_repository(cluster);
+  const size_t leader_index = cluster.wait_for_leader();
+  Replica& leader = cluster.get_replica(leader_index);
+  const Epoch sweep_epoch = leader.submit(
+      BeginSweep{repository.id, repository.epoch, {}, leader.get_instance_id()}, kTestTimeout);
+  cluster.stop_node(leader_index);
+
+  const auto read_record = [&] {
+    return get_repository(*cluster.read_state((leader_index + 1) % 3), repository.id);
+  };
+  wait_until([&] { return !read_record().is_sweeping; }, "the sweep ends");
+  EXPECT_EQ(read_record().epoch, sweep_epoch + 1);
+}
+
 TEST(Replica, AppliesAnAtomicPushOfTwoHundredThousandRefs) {
   TestCluster cluster({.edge_count = 1});
   const Repository repository = create_repository(cluster);
