@@ -16,27 +16,27 @@ def erase_disk(injector: FaultInjector) -> None:
     injector.hold()
     voter.kill()
     voter.host.heal()
-    _replace_disk(injector, voter, is_empty=True)
+    replace_disk(injector, voter, is_empty=True)
     voter.start()
 
 
 def roll_back_disk(injector: FaultInjector) -> None:
     machine = injector.mark_faulty(injector.random.choice(injector.cluster.machines))
-    _save_snapshot(injector, machine)
+    save_snapshot(injector, machine)
     injector.hold()
     machine.kill()
-    _replace_disk(injector, machine, is_empty=False)
+    replace_disk(injector, machine, is_empty=False)
     machine.start()
 
 
-def _save_snapshot(injector: FaultInjector, machine: Machine) -> None:
+def save_snapshot(injector: FaultInjector, machine: Machine) -> None:
     machine.kill()
     machine.disk.save_snapshot()
     machine.start()
     injector.cluster.wait_until_recovered()
 
 
-def _replace_disk(injector: FaultInjector, machine: Machine, is_empty: bool) -> None:
+def replace_disk(injector: FaultInjector, machine: Machine, is_empty: bool) -> None:
     if is_empty:
         machine.disk.format()
     else:
@@ -55,13 +55,13 @@ def make_stale_majority(is_empty: bool) -> Fault:
         voters = injector.random.sample(injector.cluster.voters, len(injector.cluster.voters))
         stale, current, lagging = voters[0], voters[1::2], voters[2::2]
         if not is_empty:
-            _save_snapshot(injector, stale)
+            save_snapshot(injector, stale)
         for voter in lagging:
             voter.kill()
         injector.wait_for_push()
         for voter in (stale, *current):
             voter.kill()
-        _replace_disk(injector, stale, is_empty)
+        replace_disk(injector, stale, is_empty)
         for voter in (stale, *lagging):
             voter.start()
         for _ in range(3):

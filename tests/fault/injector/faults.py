@@ -1,6 +1,13 @@
 """The faults. Each starts on a healthy cluster, and stays within what the guarantees tolerate."""
 
-from fault.injector import disk_faults, network_faults, operations, overload, process_faults
+from fault.injector import (
+    compound_faults,
+    disk_faults,
+    network_faults,
+    operations,
+    overload,
+    process_faults,
+)
 from fault.injector.injector import Fault
 from fault.injector.machine import Machine
 
@@ -31,6 +38,9 @@ FAULTS: dict[str, Fault] = {
     "flipped-metadata-bits": disk_faults.flip_metadata_bits,
     "full-disk": disk_faults.fill_disk,
     "clock-jump": process_faults.jump_clocks,
+    "interrupted-rejoin": compound_faults.interrupt_rejoin,
+    "power-loss-in-rejoin": compound_faults.cut_power_during_rejoin,
+    "leader-loss-in-rejoin": compound_faults.kill_leader_during_rejoin,
     "rolling-restart": operations.restart_all_nodes,
     "resize": operations.resize_cluster,
     "replace-voter": operations.replace_voter,

@@ -1,8 +1,10 @@
 """Prepares a repository, runs the clients on threads, and audits every node afterwards."""
 
+import concurrent.futures
 import json
 import threading
 from typing import Callable
+from urllib.parse import urlsplit
 
 from fault.record import Event, Kind, Outcome, Recorder, Update
 from fault.workload.client import Client
@@ -51,8 +53,8 @@ class Workload:
         self.context.stop_event.set()
         for thread in self._threads:
             thread.join()
-        for node in self.context.options.node_urls:
-            self._audit_node(node)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            list(executor.map(self._audit_node, self.context.options.node_urls))
 
     def create_repository(self) -> None:
         options = self.context.options
@@ -83,7 +85,7 @@ class Workload:
         reader = LightClient(self.context, "audit")
         names = sorted(self.context.pushed_refs)
         self._require_success("audit-refs", node, lambda: reader.read_refs(names, node, ["refs/"]))
-        cloner = GitClient(self.context, "audit")
+        cloner = GitClient(self.context, f"audit-{urlsplit(node).netloc.replace(':', '-')}")
         self._require_success("audit-objects", node, lambda: cloner.clone_mirror(node))
 
     def _require_success(self, action: str, node: str, attempt: Callable[[], object]) -> None:
