@@ -3,7 +3,6 @@
 import concurrent.futures
 import json
 import threading
-from typing import Callable
 from urllib.parse import urlsplit
 
 from fault.record import Event, Kind, Outcome, Recorder, Update
@@ -84,13 +83,15 @@ class Workload:
         """Requires that `node` serves every ref that was ever pushed, and all that they reach."""
         reader = LightClient(self.context, "audit")
         names = sorted(self.context.pushed_refs)
-        self._require_success("audit-refs", node, lambda: reader.read_refs(names, node, ["refs/"]))
         cloner = GitClient(self.context, f"audit-{urlsplit(node).netloc.replace(':', '-')}")
-        self._require_success("audit-objects", node, lambda: cloner.clone_mirror(node))
 
-    def _require_success(self, action: str, node: str, attempt: Callable[[], object]) -> None:
-        with self.context.recorder.record(Event(Kind.ASSERTION, action=action, node=node)) as event:
+        def read_everything() -> bool:
+            return bool(reader.read_refs(names, node, ["refs/"])) and cloner.clone_mirror(node)
+
+        with self.context.recorder.record(
+            Event(Kind.ASSERTION, action="audit", node=node)
+        ) as event:
             try:
-                wait_until(attempt, action, RECOVERY_TIMEOUT_SECONDS)
+                wait_until(read_everything, "a full clone", RECOVERY_TIMEOUT_SECONDS)
             except TimeoutError as error:
                 event.outcome, event.detail = Outcome.FAILED, str(error)
