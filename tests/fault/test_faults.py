@@ -31,5 +31,12 @@ def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
     assert exit_code == 0, f"see the captured output and {directory}"
     report = json.loads((directory / "record.report.json").read_text())
     assert set(report["faults"]) == set(FAULT_GROUPS[group])
-    for operation in ("light push", "light read", "light fetch", "weir read", "git fetch"):
+    for operation in (
+        "light push",
+        "light read",
+        "light fetch",
+        "light lock",
+        "weir read",
+        "git fetch",
+    ):
         assert report["operations"][operation]["ok"] > 0

@@ -18,10 +18,11 @@ class Client:
     tool = ""
     interval_factor = 1.0  # Multiplies WorkloadOptions.interval_seconds.
 
-    def __init__(self, context: Context, name: str) -> None:
+    def __init__(self, context: Context, name: str, token: str = "") -> None:
+        """The default `token` is the administrator's."""
         self.context = context
         self.name = name
-        self.token = context.options.token
+        self.token = token or context.options.token
         self.random = random.Random(f"{context.options.seed}/{name}")
         self._nodes = set(self.random.choices(context.options.node_urls, k=2))
 

@@ -13,6 +13,7 @@ from support.packs import ZERO_ID
 
 MAIN_REF = "refs/heads/main"
 ART_REF = "refs/heads/art"  # The only ref with files that are locked.
+LOCKABLE_PATHS = ["art-0", "art-1", "art-2"]
 # Every client competes for these refs. The first ones are far busier than the last.
 SHARED_REFS = [f"refs/heads/shared/{index:02}" for index in range(12)]
 SHARED_REF_WEIGHTS = [1 / (index + 1) ** 1.5 for index in range(len(SHARED_REFS))]

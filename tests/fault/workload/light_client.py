@@ -16,8 +16,8 @@ _LARGE_FILE_PROBABILITY = 0.01
 class LightClient(Client):
     tool = "light"
 
-    def __init__(self, context: Context, name: str) -> None:
-        super().__init__(context, name)
+    def __init__(self, context: Context, name: str, token: str = "") -> None:
+        super().__init__(context, name, token)
         self._connections: dict[str, Connection] = {}
         self.timeout_seconds = context.options.timeout_seconds
         self._branch_count = 0

@@ -6,29 +6,27 @@ from typing import Any, Callable
 
 from fault.record import Kind, Outcome, Update
 from fault.workload.connection import RequestError
-from fault.workload.context import ART_REF, Context
+from fault.workload.context import ART_REF, LOCKABLE_PATHS
 from fault.workload.light_client import LightClient
 from fault.workload.pack_reader import parse_tree
 from support.packs import GitObject
 
-_PATHS = ["art-0", "art-1", "art-2"]
 _REFUSAL_STATUSES = (http.client.FORBIDDEN, http.client.NOT_FOUND, http.client.CONFLICT)
 
 
 class LockClient(LightClient):
-    def __init__(self, context: Context, name: str, token: str) -> None:
-        super().__init__(context, name)
-        self.token = token
-
     def get_operation_weights(self) -> dict[Callable[[], object], float]:
-        return {self.lock_and_edit: 2, lambda: self.edit_file(self.random.choice(_PATHS)): 1}
+        return {
+            self.lock_and_edit: 2,
+            lambda: self.edit_file(self.random.choice(LOCKABLE_PATHS)): 1,
+        }
 
     def lock_and_edit(self) -> None:
         """The lock is held until the next call."""
         # While an earlier lock may remain, a delayed unlock request could release the new grant.
         if not self.release_locks():
             return
-        with self.record(Kind.LOCK, path=self.random.choice(_PATHS)) as event:
+        with self.record(Kind.LOCK, path=self.random.choice(LOCKABLE_PATHS)) as event:
             self._call_api("locks", path=event.path)
         if event.outcome == Outcome.OK:
             self.edit_file(event.path)

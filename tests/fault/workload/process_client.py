@@ -29,8 +29,8 @@ class ProcessClient(Client):
 
     interval_factor = 2.0
 
-    def __init__(self, context: Context, name: str) -> None:
-        super().__init__(context, name)
+    def __init__(self, context: Context, name: str, token: str = "") -> None:
+        super().__init__(context, name, token)
         options = context.options
         self.directory = options.scratch_directory / name
         settings = {
@@ -84,12 +84,12 @@ class ProcessClient(Client):
     def remove_clone(self) -> None:
         shutil.rmtree(self.directory, ignore_errors=True)
 
-    def commit_change(self) -> str:
-        """Commits new content of the file "data" on HEAD, and returns the commit's id."""
-        is_large = self.random.random() < _LARGE_FILE_PROBABILITY
+    def commit_change(self, may_be_large: bool = True) -> str:
+        """Commits the index and new content of the file "data". Returns the commit's id."""
+        is_large = may_be_large and self.random.random() < _LARGE_FILE_PROBABILITY
         content = self.context.make_content(self.random, is_large)
         (self.directory / "data").write_bytes(content)
-        self.run_local_git("-c", "core.compression=0", "commit", "--quiet", "-m", "Edit", "data")
+        self.run_local_git("-c", "core.compression=0", "commit", "--quiet", "-m", "Edit", "--all")
         commit_id = self.run_local_git("rev-parse", "HEAD")
         self.context.blob_ids[commit_id] = GitObject("blob", content).id
         return commit_id

@@ -13,11 +13,13 @@ from fault.workload.light_client import LightClient
 from fault.workload.lock_client import LockClient
 from fault.workload.probe_clients import PollingClient, PushingClient
 from fault.workload.weir_client import WeirClient
+from fault.workload.weir_lock_client import WeirLockClient
 from support.packs import ZERO_ID
 from support.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180.0
-_LOCK_CLIENT_COUNT = 4  # Each needs an identity, so there are none without authentication.
+# Each needs an identity, so there are none without authentication.
+_LOCK_CLIENT_TYPES = [LockClient, LockClient, LockClient, WeirLockClient, WeirLockClient]
 # The types of each ten clients.
 _CLIENT_TYPES = [LightClient, WeirClient, GitClient, LightClient, WeirClient] + [LightClient] * 5
 
@@ -38,12 +40,12 @@ class Workload:
         for index in range(options.client_count):
             client_type = _CLIENT_TYPES[index % len(_CLIENT_TYPES)]
             self.start_client(client_type(self.context, f"client-{index}"))
-        for index in range(_LOCK_CLIENT_COUNT if options.token else 0):
+        for index, lock_type in enumerate(_LOCK_CLIENT_TYPES if options.token else []):
             name = f"locker-{index}"
             output = self._run_admin(
                 "token", "create", name, "--write", options.repository, "--json"
             )
-            self.start_client(LockClient(self.context, name, json.loads(output)["token"]))
+            self.start_client(lock_type(self.context, name, json.loads(output)["token"]))
         for node in options.node_urls:
             self.start_probes(node)
         return self

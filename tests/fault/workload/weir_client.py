@@ -28,7 +28,7 @@ class WeirClient(ProcessClient):
             self.verify_workspace: 1,
             self.remove_clone: 0.5,
         }
-        return {self._require_clone(operation): weight for operation, weight in operations.items()}
+        return {self.require_clone(operation): weight for operation, weight in operations.items()}
 
     def run_weir(self, *arguments: str) -> bytes:
         self.directory.mkdir(exist_ok=True)
@@ -36,7 +36,7 @@ class WeirClient(ProcessClient):
         if result.returncode == 0:
             return result.stdout
         outcome = _OUTCOMES_BY_EXIT_CODE.get(result.returncode, Outcome.FAILED)
-        if arguments[0] == "push" and result.returncode == _CONFLICT_EXIT_CODE:
+        if arguments[0] in ("push", "lock") and result.returncode == _CONFLICT_EXIT_CODE:
             outcome = Outcome.REJECTED
         message = result.stderr.decode(errors="replace")
         raise RequestError(outcome, f"{message} (exit code {result.returncode})")
@@ -107,7 +107,7 @@ class WeirClient(ProcessClient):
         with self.record(Kind.VERIFY, action="verify"):
             self.run_weir("verify", "--clean")
 
-    def _require_clone(self, operation: Callable[[], object]) -> Callable[[], object]:
+    def require_clone(self, operation: Callable[[], object]) -> Callable[[], object]:
         return (
             lambda: ((self.directory / ".git").exists() or self.clone_workspace()) and operation()
         )
