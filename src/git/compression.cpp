@@ -117,6 +117,8 @@ Inflater::Inflater() : stream_(std::make_unique<z_stream>()) {
   if (inflateInit(stream_.get()) != Z_OK) {
     throw std::bad_alloc();
   }
+  // zlib's own Adler-32 takes most of the time for stored blocks, so inflate() checks it instead.
+  inflateValidate(stream_.get(), 0);
 }
 
 Inflater::~Inflater() {
@@ -136,12 +138,25 @@ size_t Inflater::inflate(ByteView& input, MutableByteView output) {
                 stream_->msg != nullptr ? stream_->msg : zError(status));
   }
   is_finished_ = status == Z_STREAM_END;
-  input.remove_prefix(input_size - stream_->avail_in);
-  return output_size - stream_->avail_out;
+  const size_t consumed_size = input_size - stream_->avail_in;
+  const size_t stored_size = output_size - stream_->avail_out;
+  if (stored_size > 0) {
+    adler32_ = libdeflate_adler32(adler32_, output.data(), stored_size);
+  }
+  for (size_t index = consumed_size - std::min<size_t>(consumed_size, 4); index < consumed_size;
+       ++index) {
+    last_input_word_ = (last_input_word_ << 8) | static_cast<uint8_t>(input[index]);
+  }
+  if (is_finished_ && last_input_word_ != adler32_) {
+    throw Error(ErrorCode::invalid_input, "a zlib stream is corrupt: incorrect data check");
+  }
+  input.remove_prefix(consumed_size);
+  return stored_size;
 }
 
 void Inflater::reset() {
   inflateReset(stream_.get());
+  adler32_ = 1;
   is_finished_ = false;
 }
 

@@ -46,6 +46,8 @@ class Inflater {
  private:
   std::unique_ptr<z_stream_s> stream_;
   bool is_finished_ = false;
+  uint32_t adler32_ = 1;
+  uint32_t last_input_word_ = 0;  // At the end of the stream, its trailer.
 };
 
 // Writes one zlib stream to `output`, which must outlive it, in constant memory.

@@ -53,16 +53,18 @@ std::optional<PreviousVersion> open_previous_version(Remote& remote,
 
 // Returns the index of the first chunk of each batch, and then the number of chunks.
 std::vector<size_t> find_batch_boundaries(const git::Manifest& manifest) {
-  std::vector<size_t> boundaries{0};
+  std::vector<size_t> boundaries;
   uint64_t size = 0;
-  for (size_t count = 1; count <= manifest.chunks.size(); ++count) {
-    size += manifest.chunks[count - 1].size;
-    if (size >= kBatchBytes || count - boundaries.back() == wire::kMaxChunksPerRequest ||
-        count == manifest.chunks.size()) {
-      boundaries.push_back(count);
+  for (size_t index = 0; index < manifest.chunks.size(); ++index) {
+    const uint64_t chunk_size = manifest.chunks[index].size;
+    if (index == 0 || size + chunk_size > kBatchBytes ||
+        index - boundaries.back() == wire::kMaxChunksPerRequest) {
+      boundaries.push_back(index);
       size = 0;
     }
+    size += chunk_size;
   }
+  boundaries.push_back(manifest.chunks.size());
   return boundaries;
 }
 
@@ -89,7 +91,7 @@ bool try_download(Remote& remote, const ObjectStore* store, const LargeBlobReque
   const auto collect = [&](size_t index, ChunkCollector::Batch& batch) {
     // Growing in steps would leave freed buffers behind.
     for (Bytes* buffer : {&batch.content, &batch.encoded, &batch.response}) {
-      buffer->reserve(kBatchBytes + (2 * git::kMaxChunkBytes));
+      buffer->reserve(kBatchBytes + git::kMaxChunkBytes);
     }
     collector.collect_batch(boundaries[index], boundaries[index + 1], batch);
   };

@@ -3,6 +3,7 @@
 #include <isa-l/igzip_lib.h>
 #include <libdeflate.h>
 
+#include <array>
 #include <memory>
 
 #include "git/hasher.h"
@@ -13,8 +14,8 @@ namespace {
 
 constexpr size_t kMaxStoredBlockBytes = 65535;
 constexpr ByteView kEmptyFinalBlock("\x01\x00\x00\xff\xff", 5);
-constexpr size_t kSampleBytes = 4 * kKibibyte;
-constexpr size_t kSampleCount = 4;
+constexpr size_t kSampleBytes = 512;
+constexpr size_t kSampleCount = 8;
 
 // Compression that saves less than one part in 32 is not worth the time to inflate.
 size_t get_max_useful_size(size_t content_size) {
@@ -44,18 +45,20 @@ bool try_append_compressed(Bytes& output, ByteView content) {
   return is_useful;
 }
 
+// Estimates the entropy of a few samples from how often two of their bytes are equal. Content that
+// passes has at least 0.3 redundant bits in a byte.
 bool has_compressible_sample(ByteView content) {
-  if (content.size() <= kSampleCount * kSampleBytes) {
-    return content.size() >= kKibibyte;
-  }
-  Bytes scratch;
+  const size_t sample_size = std::min(kSampleBytes, content.size() / kSampleCount);
+  std::array<uint64_t, 256> counts{};
+  uint64_t equal_pair_count = 0;
   for (size_t index = 0; index < kSampleCount; ++index) {
-    const size_t offset = (content.size() - kSampleBytes) * index / (kSampleCount - 1);
-    if (try_append_compressed(scratch, content.substr(offset, kSampleBytes))) {
-      return true;
+    for (const char byte : content.substr(content.size() / kSampleCount * index, sample_size)) {
+      equal_pair_count += counts[static_cast<uint8_t>(byte)]++;
     }
   }
-  return false;
+  const uint64_t byte_count = sample_size * kSampleCount;
+  const uint64_t random_pair_count = byte_count * byte_count / 2 / counts.size();
+  return equal_pair_count > random_pair_count * 5 / 4;
 }
 
 void append_stored_blocks(Bytes& output, ByteView content) {

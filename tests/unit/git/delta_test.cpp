@@ -114,5 +114,26 @@ TEST(CompressionTest, RejectsAWrongSizeOrATruncatedStream) {
   }
 }
 
+TEST(Inflater, ChecksTheTrailerHoweverTheInputIsSplit) {
+  const Bytes content(1000, 'a');
+  Bytes stream;
+  append_deflated(stream, content);
+  const auto inflate_in_pieces = [&](size_t piece_size) {
+    Inflater inflater;
+    Bytes output(content.size(), '\0');
+    for (size_t offset = 0; offset < stream.size(); offset += piece_size) {
+      ByteView piece = ByteView(stream).substr(offset, piece_size);
+      inflater.inflate(piece, output);
+    }
+    return inflater.is_finished();
+  };
+  for (size_t piece_size = 1; piece_size <= stream.size(); ++piece_size) {
+    EXPECT_TRUE(inflate_in_pieces(piece_size));
+    stream[stream.size() - 4] ^= 1;
+    EXPECT_THAT([&] { inflate_in_pieces(piece_size); }, ThrowsError(ErrorCode::invalid_input));
+    stream[stream.size() - 4] ^= 1;
+  }
+}
+
 }  // namespace
 }  // namespace weir::git

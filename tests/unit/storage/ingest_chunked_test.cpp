@@ -30,11 +30,13 @@ class ChunkedIngest : public testing::Test {
       chunk = index < count ? chunks[index] : "";
       return index++ < count;
     };
-    return commit(ingest_chunks(repository.store, repository.database.open_reader(), read_chunk, {}));
+    return commit(
+        ingest_chunks(repository.store, repository.database.open_reader(), read_chunk, {}));
   }
 
   size_t upload_blob(const git::ChunkedBlob& uploaded, const IngestOptions& options = {}) {
-    return commit(ingest_manifests(repository.store, repository.database.open_reader(), {&uploaded, 1}, options));
+    return commit(ingest_manifests(repository.store, repository.database.open_reader(),
+                                   {&uploaded, 1}, options));
   }
 
   TestRepository repository;
