@@ -48,6 +48,10 @@ struct ClientRequest {
   Milliseconds connect_timeout = std::chrono::seconds(2);
   // The longest wait with no byte sent or received. Time spent in the caller does not count.
   Milliseconds stall_timeout = std::chrono::seconds(30);
+  // Optional. Called, on the waiting thread, after each `liveness_check_interval` of a stall. If it
+  // returns false and still no byte has moved, the call fails without waiting for `stall_timeout`.
+  std::function<bool()> is_server_alive;
+  Milliseconds liveness_check_interval{250};
   Deadline deadline = Deadline::max();
   std::stop_token stop_token;  // A stop request cancels the call at once.
 

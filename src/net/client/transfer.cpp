@@ -18,6 +18,13 @@ void set_path_option(CURL* easy, CURLoption option, const Path& path) {
   }
 }
 
+void wait_for_events(CURLM* multi, Deadline deadline) {
+  const BlockingScope blocking;
+  const auto timeout = std::clamp<Milliseconds>(
+      std::chrono::ceil<Milliseconds>(deadline - Clock::now()), {}, std::chrono::hours(1));
+  curl_multi_poll(multi, nullptr, 0, static_cast<int>(timeout.count()), nullptr);
+}
+
 }  // namespace
 
 Transfer::Transfer(CurlSession session, ReleaseSession release_session,
@@ -141,26 +148,35 @@ size_t Transfer::read(MutableByteView buffer) {
 void Transfer::run_until(const std::function<bool()>& is_satisfied) {
   CURLM* multi = session_.multi.get();
   const std::stop_callback wake_on_stop(request_.stop_token, [&] { curl_multi_wakeup(multi); });
+  const auto schedule_liveness_check = [&] {
+    return request_.is_server_alive ? get_deadline_after(request_.liveness_check_interval)
+                                    : Deadline::max();
+  };
   uint64_t transferred_bytes = get_transferred_bytes();
   Deadline stall_deadline = get_deadline_after(request_.stall_timeout);
+  Deadline next_check = schedule_liveness_check();
   for (bool is_first = true; !result_ && !is_satisfied(); is_first = false) {
     if (request_.stop_token.stop_requested()) {
       fail("the request was cancelled");
     }
-    const auto timeout =
-        std::chrono::ceil<Milliseconds>(std::min(request_.deadline, stall_deadline) - Clock::now());
-    if (timeout.count() <= 0) {
+    const Deadline deadline = std::min(request_.deadline, stall_deadline);
+    if (Clock::now() >= deadline) {
       fail("the request timed out");
     }
-    if (!is_first) {
-      const BlockingScope blocking;
-      const auto poll_timeout = std::min<Milliseconds>(timeout, std::chrono::hours(1));
-      curl_multi_poll(multi, nullptr, 0, static_cast<int>(poll_timeout.count()), nullptr);
+    bool is_alive = true;
+    if (Clock::now() >= next_check) {
+      is_alive = request_.is_server_alive();
+      next_check = schedule_liveness_check();
+    } else if (!is_first) {
+      wait_for_events(multi, std::min(deadline, next_check));
     }
     collect_result();
     if (const uint64_t bytes = get_transferred_bytes(); bytes != transferred_bytes) {
       transferred_bytes = bytes;
       stall_deadline = get_deadline_after(request_.stall_timeout);
+      next_check = schedule_liveness_check();
+    } else if (!is_alive && !result_ && !is_satisfied()) {
+      fail("the server does not answer");
     }
   }
   if (upload_error_) {

@@ -56,10 +56,10 @@ Bytes EdgeCache::fetch_value(const std::string& target) {
   const std::string edge_target =
       fmt::format("{}?target={}", kCachePath, net::encode_url_component(target));
   Bytes value;
-  const auto fetch_from = [&](const Peer& peer, Milliseconds stall_timeout) {
+  const auto fetch_from = [&](const Peer& peer, const PeerTimeouts& timeouts) {
     const bool is_edge = peer.role == replication::Role::edge;
-    net::ClientRequest request = peers_.make_request(peer, "GET", is_edge ? edge_target : target);
-    request.stall_timeout = stall_timeout;
+    net::ClientRequest request =
+        peers_.make_request(peer, "GET", is_edge ? edge_target : target, timeouts);
     value = peers_.send(peer, request).body;
     (is_edge ? bytes_from_edges_ : bytes_from_voters_).Increment(value.size());
   };

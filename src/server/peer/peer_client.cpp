@@ -12,13 +12,12 @@ using namespace std::chrono_literals;
 
 constexpr Milliseconds kProbeInterval = 500ms;
 constexpr Milliseconds kProbeTimeout = 1s;
-// The stall timeout doubles with each round: the first finds a peer that answers promptly, and
-// later ones tolerate busy peers. A voter starts at the election timeout, so that losing a peer
-// delays it no longer than losing the leader does. An edge may be far away, and its source may
-// itself be waiting for a fill.
-constexpr Milliseconds kFirstEdgeStallTimeout = 2s;
-constexpr Milliseconds kMaxStallTimeout = 8s;
-// Rounds go on for at least this long, and until one has used kMaxStallTimeout.
+constexpr Milliseconds kProbeRetryInterval = 100ms;
+// The timeouts double with each round: the first finds a peer that answers promptly, and later ones
+// tolerate overloaded peers and links.
+constexpr PeerTimeouts kFirstTimeouts{.silent = 500ms, .busy = 4s};
+constexpr int kMaxTimeoutFactor = 8;
+// Rounds go on for at least this long, and until one has used the longest timeouts.
 constexpr Milliseconds kRetryPeriod = 5s;
 
 uint64_t get_rank(const Peer& peer, ByteView key) {
@@ -72,6 +71,14 @@ net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method
           .stop_token = stop_source_.get_token()};
 }
 
+net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method,
+                                            std::string_view target, const PeerTimeouts& timeouts) {
+  net::ClientRequest request = make_request(peer, std::move(method), target);
+  request.stall_timeout = timeouts.busy;
+  request.is_server_alive = [this, peer, timeouts] { return probe_peer(peer, timeouts.silent); };
+  return request;
+}
+
 net::ClientResponse PeerClient::send(const Peer& peer, const net::ClientRequest& request) {
   try {
     return http_.send(request);
@@ -95,14 +102,12 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
                            Attempt attempt) {
   const Deadline deadline = get_deadline_after(kRetryPeriod);
   Backoff backoff(50ms, 1s);
-  Milliseconds stall_timeout =
-      is_edge() ? kFirstEdgeStallTimeout : replica_.get_options().etcd.election_timeout;
-  for (;; stall_timeout = std::min(2 * stall_timeout, kMaxStallTimeout)) {
+  for (int factor = 1;; factor = std::min(2 * factor, kMaxTimeoutFactor)) {
     std::vector<std::string> failures;
     bool is_transient = false;
     for (const Peer& peer : peers) {
       try {
-        attempt(peer, stall_timeout);
+        attempt(peer, {factor * kFirstTimeouts.silent, factor * kFirstTimeouts.busy});
         return;
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::io_failure) {
@@ -114,7 +119,7 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
         failures.push_back(fmt::format("{}: {}", peer.name, error.what()));
       }
     }
-    if (!is_transient || (stall_timeout == kMaxStallTimeout && Clock::now() > deadline) ||
+    if (!is_transient || (factor == kMaxTimeoutFactor && Clock::now() > deadline) ||
         !sleep_unless_stopped(stop_source_.get_token(), backoff.get_next_delay())) {
       throw Error(ErrorCode::unavailable, "none of {} peers supplied {} [{}]", peers.size(),
                   subject, fmt::join(failures, "; "));
@@ -137,6 +142,25 @@ void PeerClient::record_failure(const Peer& peer, const Error& error) {
   }
 }
 
+bool PeerClient::probe_peer(const Peer& peer, Milliseconds timeout) {
+  return probes_.run({peer.name, timeout.count()}, [&] {
+    net::ClientRequest request = make_request(peer, "GET", "/healthz");
+    request.deadline = get_deadline_after(timeout);
+    // A refused connection is no verdict: a peer that is draining still finishes its requests.
+    while (true) {
+      try {
+        http_.send(request);
+        return true;
+      } catch (const Error&) {
+        if (Clock::now() >= request.deadline ||
+            !sleep_unless_stopped(stop_source_.get_token(), kProbeRetryInterval)) {
+          return false;
+        }
+      }
+    }
+  });
+}
+
 void PeerClient::probe_suspected_peers() {
   std::vector<Peer> peers = replica_.get_membership().members;
   std::erase_if(peers, [&](const Peer& peer) { return !is_suspected(peer); });
@@ -144,15 +168,10 @@ void PeerClient::probe_suspected_peers() {
     return;
   }
   run_on_threads(peers.size(), peers.size(), [&](size_t index) {
-    net::ClientRequest request = make_request(peers[index], "GET", "/healthz");
-    request.deadline = get_deadline_after(kProbeTimeout);
-    try {
-      http_.send(request);
-    } catch (const Error&) {
-      return;
+    if (probe_peer(peers[index], kProbeTimeout)) {
+      const std::scoped_lock lock(mutex_);
+      suspected_names_.erase(peers[index].name);
     }
-    const std::scoped_lock lock(mutex_);
-    suspected_names_.erase(peers[index].name);
   });
 }
 

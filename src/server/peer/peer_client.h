@@ -5,11 +5,19 @@
 
 #include "net/http_client.h"
 #include "replication/replica.h"
+#include "util/single_flight.h"
 #include "util/threads.h"
 
 namespace weir::server {
 
 using Peer = replication::Member;
+
+// How long a request waits while no byte moves. One timeout cannot tell a dead peer from a busy
+// one, so a peer is probed while a request to it is stalled.
+struct PeerTimeouts {
+  Milliseconds silent;  // If the peer does not answer the probe either.
+  Milliseconds busy;    // If it does.
+};
 
 // Calls the other nodes of the cluster, and chooses among them. Thread-safe.
 //
@@ -38,26 +46,31 @@ class PeerClient {
   // Returns a request for `target`, a path and query, that stop() cancels.
   net::ClientRequest make_request(const Peer& peer, std::string method,
                                   std::string_view target) const;
+  net::ClientRequest make_request(const Peer& peer, std::string method, std::string_view target,
+                                  const PeerTimeouts& timeouts);
   // These are net::HttpClient's, and suspect `peer` if it does not answer.
   net::ClientResponse send(const Peer& peer, const net::ClientRequest& request);
   std::unique_ptr<net::ResponseStream> open(const Peer& peer, const net::ClientRequest& request);
 
   // Calls `attempt` with each of `peers` until a call returns. After a round of transient failures
-  // it starts again with a longer stall timeout. Throws unavailable, naming `subject` and each
+  // it starts again with longer timeouts. Throws unavailable, naming `subject` and each
   // peer's failure. An io_failure is taken to be local, and is rethrown at once.
-  using Attempt = absl::FunctionRef<void(const Peer& peer, Milliseconds stall_timeout)>;
+  using Attempt = absl::FunctionRef<void(const Peer& peer, const PeerTimeouts& timeouts)>;
   void try_peers(const std::vector<Peer>& peers, std::string_view subject, Attempt attempt);
 
   bool is_suspected(const Peer& peer) const;
 
  private:
   void record_failure(const Peer& peer, const Error& error);
+  // Returns whether the peer answers within `timeout`. Concurrent calls share one probe.
+  bool probe_peer(const Peer& peer, Milliseconds timeout);
   void probe_suspected_peers();
 
   replication::Replica& replica_;
   net::HttpClient http_;
   std::stop_source stop_source_;
-  mutable std::mutex mutex_;  // Guards `suspected_names_`.
+  SingleFlight<std::pair<std::string, int64_t>, bool> probes_;  // By name and timeout.
+  mutable std::mutex mutex_;                                    // Guards `suspected_names_`.
   absl::flat_hash_set<std::string> suspected_names_;
   PeriodicTask probe_task_;
 };

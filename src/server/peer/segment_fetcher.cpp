@@ -13,9 +13,8 @@ storage::SegmentPointer SegmentFetcher::fetch_segment(replication::RepositoryId 
   const std::string target = make_segment_target(repository_id, id, part);
   return downloads_.run(target, [&] {
     storage::SegmentPointer segment;
-    const auto download = [&](const Peer& peer, Milliseconds stall_timeout) {
-      net::ClientRequest request = peers_.make_request(peer, "GET", target);
-      request.stall_timeout = stall_timeout;
+    const auto download = [&](const Peer& peer, const PeerTimeouts& timeouts) {
+      const net::ClientRequest request = peers_.make_request(peer, "GET", target, timeouts);
       segment = store.install(id, part, *peers_.open(peer, request));
     };
     peers_.try_peers(peers_.list_sources(target), fmt::format("segment {}", id), download);

@@ -6,10 +6,10 @@ namespace weir::server {
 
 void VoterRangeReader::read_range(const storage::SegmentId& id, uint64_t offset,
                                   MutableByteView buffer, absl::FunctionRef<bool()> is_intact) {
-  const auto read_from = [&](const Peer& voter, Milliseconds stall_timeout) {
+  const auto read_from = [&](const Peer& voter, const PeerTimeouts& timeouts) {
     for (size_t done = 0; done < buffer.size(); done += kMaxRangeBytes) {
       const size_t length = std::min(buffer.size() - done, kMaxRangeBytes);
-      download_range(voter, stall_timeout, id, offset + done, buffer.subspan(done, length));
+      download_range(voter, timeouts, id, offset + done, buffer.subspan(done, length));
     }
     if (!is_intact()) {
       throw Error(ErrorCode::corruption, "its copy does not match the checksum");
@@ -20,12 +20,11 @@ void VoterRangeReader::read_range(const storage::SegmentId& id, uint64_t offset,
                    read_from);
 }
 
-void VoterRangeReader::download_range(const Peer& voter, Milliseconds stall_timeout,
+void VoterRangeReader::download_range(const Peer& voter, const PeerTimeouts& timeouts,
                                       const storage::SegmentId& id, uint64_t offset,
                                       MutableByteView buffer) {
   net::ClientRequest request = peers_.make_request(
-      voter, "GET", make_range_target(repository_id_, id, offset, buffer.size()));
-  request.stall_timeout = stall_timeout;
+      voter, "GET", make_range_target(repository_id_, id, offset, buffer.size()), timeouts);
   const net::ClientResponse response = peers_.send(voter, request);
   if (response.body.size() != buffer.size()) {
     throw Error(ErrorCode::corruption, "it sent {} bytes instead of {}", response.body.size(),

@@ -16,7 +16,7 @@ class VoterRangeReader final : public storage::RemoteRangeReader {
                   absl::FunctionRef<bool()> is_intact) override;
 
  private:
-  void download_range(const Peer& voter, Milliseconds stall_timeout, const storage::SegmentId& id,
+  void download_range(const Peer& voter, const PeerTimeouts& timeouts, const storage::SegmentId& id,
                       uint64_t offset, MutableByteView buffer);
 
   PeerClient& peers_;

@@ -9,9 +9,7 @@ constexpr std::string_view kWritablePath = "/peer/v1/writable";
 constexpr std::string_view kForwardedHeader = "Weir-Forwarded-By";
 constexpr Milliseconds kBarrierTimeout = 1500ms;
 // A forwarded request may be queued, or may run a garbage collection, with no byte in between.
-constexpr Milliseconds kStallTimeout = 1h;
-constexpr Milliseconds kWatchInterval = 1s;
-constexpr Milliseconds kVoterSilenceTimeout = 10s;
+constexpr PeerTimeouts kForwardTimeouts{.silent = 10s, .busy = 1h};
 constexpr size_t kRelayBufferBytes = 64 * kKibibyte;
 
 constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept", "Git-Protocol"};
@@ -40,40 +38,6 @@ void relay_response(net::ResponseStream& input, net::Response& response) {
   }
 }
 
-// Tells a busy voter from a paused or partitioned one, which a timeout on the request cannot do:
-// it requests a stop once the voter has not answered its health probe for kVoterSilenceTimeout.
-class VoterWatch {
- public:
-  VoterWatch(PeerClient& peers, const Peer& voter)
-      : thread_([this, &peers, &voter](const std::stop_token& stop_token) {
-          watch_voter(peers, voter, stop_token);
-        }) {}
-
-  std::stop_token get_stop_token() const { return voter_lost_.get_token(); }
-
- private:
-  void watch_voter(PeerClient& peers, const Peer& voter, const std::stop_token& stop_token) {
-    Deadline deadline = get_deadline_after(kVoterSilenceTimeout);
-    while (sleep_unless_stopped(stop_token, kWatchInterval)) {
-      net::ClientRequest probe = peers.make_request(voter, "GET", "/healthz");
-      probe.deadline = deadline;
-      probe.stop_token = stop_token;
-      try {
-        peers.send(voter, probe);
-        deadline = get_deadline_after(kVoterSilenceTimeout);
-      } catch (const Error&) {
-        if (Clock::now() >= deadline) {
-          voter_lost_.request_stop();
-          return;
-        }
-      }
-    }
-  }
-
-  std::stop_source voter_lost_;
-  std::jthread thread_;
-};
-
 }  // namespace
 
 net::Handler WriteForwarder::wrap_handler(net::Handler handler) {
@@ -101,9 +65,8 @@ void WriteForwarder::register_routes(Router& router) {
 // A request cannot be repeated once its body has been read, so the voter is asked first.
 Peer WriteForwarder::choose_voter() {
   Peer chosen_voter;
-  const auto ask_voter = [&](const Peer& voter, Milliseconds stall_timeout) {
-    net::ClientRequest request = peers_.make_request(voter, "GET", kWritablePath);
-    request.stall_timeout = stall_timeout;
+  const auto ask_voter = [&](const Peer& voter, const PeerTimeouts& timeouts) {
+    net::ClientRequest request = peers_.make_request(voter, "GET", kWritablePath, timeouts);
     peers_.send(voter, request);
     chosen_voter = voter;
   };
@@ -114,15 +77,13 @@ Peer WriteForwarder::choose_voter() {
 
 void WriteForwarder::forward_request(net::Request& request, net::Response& response) {
   const Peer voter = choose_voter();
-  const VoterWatch watch(peers_, voter);
-  net::ClientRequest forwarded = peers_.make_request(voter, request.method, request.target);
+  net::ClientRequest forwarded =
+      peers_.make_request(voter, request.method, request.target, kForwardTimeouts);
   copy_headers(kRequestHeaders, request.headers, forwarded.headers);
   forwarded.headers.set(kForwardedHeader, peers_.get_self().name);
   if (request.method != "GET") {
     forwarded.body_source = &request.body;
   }
-  forwarded.stall_timeout = kStallTimeout;
-  forwarded.stop_token = watch.get_stop_token();
   forwarded.is_error_status_accepted = true;
   relay_response(*peers_.open(voter, forwarded), response);
 }

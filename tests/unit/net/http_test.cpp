@@ -125,6 +125,24 @@ TEST_F(HttpTest, StallTimeoutAndCancellationEndAWait) {
       ThrowsError(ErrorCode::unavailable, "cancelled"));
 }
 
+TEST_F(HttpTest, LivenessCheckDecidesWhetherAStallGoesOn) {
+  std::atomic<int> check_count = 0;
+  start_server([&](Request& request, Response& response) {
+    while (response.is_client_connected() && (request.path == "/silent" || check_count < 3)) {
+      std::this_thread::sleep_for(Milliseconds(1));
+    }
+    response.send(kTextContentType, "done");
+  });
+  ClientRequest request{.url = get_url(),
+                        .is_server_alive = [&] { return ++check_count > 0; },
+                        .liveness_check_interval = Milliseconds(5)};
+  EXPECT_EQ(client_.send(request).body, "done");
+  request.url = get_url("/silent");
+  request.is_server_alive = [] { return false; };
+  EXPECT_THAT([&] { client_.send(request); },
+              ThrowsError(ErrorCode::unavailable, "does not answer"));
+}
+
 TEST_F(HttpTest, StopCompletesRequestInProgress) {
   std::latch started(1);
   start_server([&](Request&, Response& response) {
