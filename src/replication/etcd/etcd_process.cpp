@@ -2,12 +2,14 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
 #include "replication/etcd/etcd_client.h"
+#include "replication/etcd/peer_sockets.h"
 
 namespace weir::replication {
 namespace {
@@ -15,6 +17,7 @@ namespace {
 constexpr Milliseconds kShutdownTimeout{500};
 constexpr Milliseconds kShutdownPollInterval{5};
 constexpr uint64_t kMaxLogFileBytes = 16 * kMebibyte;
+constexpr int kElectionTimeoutsPerPeerTimeout = 3;
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 
 void add_tls_arguments(std::vector<std::string>& arguments, const net::TlsCredentials& tls) {
@@ -66,7 +69,8 @@ std::vector<std::string> make_arguments(const ReplicaOptions& options,
       "--snapshot-count=5000",
       fmt::format("--quota-backend-bytes={}", 8 * kGibibyte),
       "--logger=zap",
-      "--log-level=warn",
+      // At level warn, etcd logs a line about the client certificate for every write.
+      "--log-level=error",
   };
   if (options.tls.has_certificate()) {
     add_tls_arguments(arguments, options.tls);
@@ -131,6 +135,16 @@ std::optional<ProcessExit> EtcdProcess::check_exit() {
     log_file_.truncate(0);
   }
   return process_.check_exit();
+}
+
+void EtcdProcess::shorten_peer_timeouts(const ReplicaOptions& options) const {
+  try {
+    set_unacknowledged_data_timeout(
+        process_.get_pid(), net::Url::parse(options.self.etcd_peer_url).address.port,
+        kElectionTimeoutsPerPeerTimeout * options.etcd.election_timeout);
+  } catch (const Error& error) {
+    spdlog::info("removing a dead voter may pause the cluster for a few seconds: {}", error.what());
+  }
 }
 
 Milliseconds EtcdProcess::get_run_time() const {

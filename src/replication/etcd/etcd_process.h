@@ -36,6 +36,9 @@ class EtcdProcess {
   // Returns nullopt while the process runs. Also keeps the log file within its limit.
   std::optional<ProcessExit> check_exit();
 
+  // See etcd/peer_sockets.h. Call it once the member listens. A failure is only logged.
+  void shorten_peer_timeouts(const ReplicaOptions& options) const;
+
   Milliseconds get_run_time() const;
   Clock::time_point get_start_time() const { return start_time_; }
 

@@ -202,7 +202,10 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
     const std::optional<ProcessExit> exit = process.check_exit();
     lock.lock();
     observe_member();
-    had_quorum = had_quorum || has_quorum();
+    if (!had_quorum && has_quorum()) {
+      had_quorum = true;
+      process.shorten_peer_timeouts(options_);
+    }
     if (is_corruption_reported_) {
       controller_.suspect_disk();
       throw Error(ErrorCode::corruption, "the etcd member has returned damaged data");
