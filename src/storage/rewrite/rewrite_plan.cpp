@@ -5,6 +5,10 @@
 namespace weir::storage {
 namespace {
 
+// One thread encodes a group in memory, so a long version list is cut at these sizes.
+constexpr size_t kMaxGroupEntryCount = 2048;
+constexpr uint64_t kMaxGroupStoredBytes = 16 * kMebibyte;
+
 class Planner {
  public:
   explicit Planner(const ObjectReader& reader) : reader_(reader) {}
@@ -18,13 +22,20 @@ class Planner {
   }
 
   void add_versions(const VersionList& versions) {
-    uint32_t chain_length = 0;
+    size_t group_size = 0;
+    uint64_t group_bytes = 0;
     for (const Ordinal version : versions) {
       const EntryLocation source = reader_.locate(version);
-      if (source.get_entry().kind != EntryKind::manifest && planned_.addChecked(version)) {
-        const bool is_whole = chain_length++ % (kMaxMergedDeltaDepth + 1) == 0;
-        get_list(source.get_entry()).push_back({source, version, is_whole ? 0U : 1U});
+      if (source.get_entry().kind == EntryKind::manifest || !planned_.addChecked(version)) {
+        continue;
       }
+      if (group_size == kMaxGroupEntryCount || group_bytes >= kMaxGroupStoredBytes) {
+        group_size = 0;
+        group_bytes = 0;
+      }
+      get_list(source.get_entry()).push_back({source, version, group_size == 0 ? 0U : 1U, true});
+      ++group_size;
+      group_bytes += source.segment->get_table().get_stored_size(source.index);
     }
   }
 

@@ -9,15 +9,13 @@
 
 namespace weir::storage {
 
-// The longest chain that plan_merge() makes. It is Git's default, and trades size for read time.
-inline constexpr uint32_t kMaxMergedDeltaDepth = 50;
-
+// A *group* is an entry with no base and the entries up to the next such one. Deltas stay inside
+// it.
 struct PlannedEntry {
   EntryLocation source;
   Ordinal ordinal = 0;
-  // How many entries earlier in the plan its delta base is, or 0 to store it whole. Every entry
-  // between the two has a base too.
-  uint32_t base_distance = 0;
+  uint32_t base_distance = 0;    // How many entries earlier its delta base is, or 0 if it has none.
+  bool may_choose_base = false;  // Any earlier entry of its group may be the base instead.
 };
 
 // Blobs and history go to different segments, so that history can later be merged without copying
@@ -32,8 +30,8 @@ struct RewritePlan {
 using VersionList = std::vector<Ordinal>;
 
 // Plans to store everything in `sources` once. The objects of a version list are stored together,
-// the newest whole and each other as a delta against the next newer one, because requests mostly
-// want recent versions. Commits are stored in the order of `commit_order`. `sources` must be in the
+// the newest whole and each other as a delta against a newer one, because requests mostly want
+// recent versions. Commits are stored in the order of `commit_order`. `sources` must be in the
 // database of `reader`, and must outlive the plan.
 RewritePlan plan_merge(const ObjectReader& reader, std::span<const SegmentPointer> sources,
                        std::span<const VersionList> version_lists,

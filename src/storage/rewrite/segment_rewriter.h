@@ -13,8 +13,7 @@ struct RewriteOptions {
 };
 
 // Writes `plan` as staged segments, in bounded memory, on the threads of the caller's oneTBB arena.
-// An entry that keeps its base is copied, not compressed again. An object whose planned delta saves
-// too little is stored whole. Throws unavailable after a stop request, and leaves no file behind.
+// Throws unavailable after a stop request, and leaves no file behind.
 std::vector<SegmentPointer> write_planned_segments(SegmentStore& store, const ObjectReader& reader,
                                                    const RewritePlan& plan,
                                                    const RewriteOptions& options);

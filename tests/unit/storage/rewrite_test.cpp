@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "storage/rewrite/entry_recoder.h"
 #include "storage/rewrite/segment_rewriter.h"
 #include "support/error_matchers.h"
 #include "support/object_fixture.h"
@@ -71,16 +72,41 @@ class RewriteTest : public testing::Test {
   std::mt19937 random{1};
 };
 
-TEST_F(RewriteTest, AMergeStoresTheNewestVersionWholeAndBoundsChains) {
-  const VersionList versions = add_versions(kMaxMergedDeltaDepth + 10);
-  const std::vector<SegmentPointer> outputs = merge({versions});
-  ASSERT_EQ(outputs.size(), 1);
-  EXPECT_LT(outputs[0]->get_info().size, 8 * kVersionBytes);
-  for (size_t age = 0; age < versions.size(); ++age) {
-    expect_intact(versions[age]);
-    EXPECT_EQ(get_kind(versions[age]) == EntryKind::full,
-              age == 0 || age == kMaxMergedDeltaDepth + 1);
+TEST_F(RewriteTest, RepeatedMergesStoreTheNewestVersionWholeAndBoundChains) {
+  const VersionList versions = add_versions(10 * kMaxMergedDeltaDepth);
+  for (size_t count = 10; count <= versions.size(); count += 10) {
+    merge({{versions.end() - static_cast<ptrdiff_t>(count), versions.end()}});
   }
+  EXPECT_EQ(get_kind(versions.front()), EntryKind::full);
+  const ObjectReader reader = objects.open_reader();
+  uint64_t stored_bytes = 0;
+  for (const Ordinal version : versions) {
+    expect_intact(version);
+    stored_bytes += reader.get_info(version).stored_size;
+    uint32_t depth = 0;
+    for (EntryLocation link = reader.locate(version); link.get_entry().kind == EntryKind::delta;
+         link.index = link.get_entry().base_index) {
+      ++depth;
+    }
+    EXPECT_LE(depth, kMaxMergedDeltaDepth);
+  }
+  EXPECT_LT(stored_bytes, versions.size() * kVersionBytes / 10);
+}
+
+TEST_F(RewriteTest, AlternatingBranchesEachGetTheirOwnFamily) {
+  const VersionList left = add_versions(10);
+  const VersionList right = add_versions(10);
+  VersionList versions;
+  for (size_t age = 0; age < left.size(); ++age) {
+    versions.insert(versions.end(), {left[age], right[age]});
+  }
+  merge({versions});
+  for (size_t index = 0; index < versions.size(); ++index) {
+    expect_intact(versions[index]);
+    EXPECT_EQ(get_kind(versions[index]), index < 2 ? EntryKind::full : EntryKind::delta);
+  }
+  const ObjectReader reader = objects.open_reader();
+  EXPECT_EQ(reader.locate(right[0]).index, left.size());
 }
 
 TEST_F(RewriteTest, AMergeKeepsUnlistedObjectsAndSeparatesHistoryFromBlobs) {
@@ -94,15 +120,6 @@ TEST_F(RewriteTest, AMergeKeepsUnlistedObjectsAndSeparatesHistoryFromBlobs) {
   for (Ordinal ordinal = 0; ordinal < 6; ++ordinal) {
     expect_intact(ordinal);
   }
-}
-
-TEST_F(RewriteTest, AnUnrelatedVersionIsStoredWhole) {
-  const VersionList first = add_versions(2);
-  const VersionList second = add_versions(2);
-  merge({{second[0], second[1], first[0], first[1]}});
-  EXPECT_EQ(get_kind(first[0]), EntryKind::full);
-  EXPECT_EQ(get_kind(first[1]), EntryKind::delta);
-  expect_intact(first[1]);
 }
 
 TEST_F(RewriteTest, DeletingDeltaBasesKeepsTheOtherVersionsAsDeltas) {
