@@ -98,7 +98,7 @@ def test_an_edit_costs_only_its_chunks(cluster, repository, author, git, tmp_pat
     assert run_json(author, "push")["pushed_large_files"] == 0
 
 
-def test_a_damaged_old_version_is_not_trusted(cluster, repository, author, git, tmp_path):
+def test_an_edited_old_version_is_not_trusted(cluster, repository, author, git, tmp_path):
     content = generate_content(16 * MIB)
     commit_file(author, content)
     run_weir("push", cwd=author.path)
@@ -106,12 +106,31 @@ def test_a_damaged_old_version_is_not_trusted(cluster, repository, author, git, 
     commit_file(author, content + b"appended")
     run_weir("push", cwd=author.path)
 
+    # The download precedes the check for local edits, so it reads the edited file.
     with open(reader.path / "art.bin", "r+b") as file:
         file.write(b"a local edit")
-    assert run_weir("sync", cwd=reader.path, check=False).returncode != 0
+    assert "local edit" in run_weir("sync", cwd=reader.path, check=False).stderr
+    assert author.resolve_revision("HEAD:art.bin") in reader.list_objects()
     reader.run("checkout", "art.bin")
     run_weir("sync", cwd=reader.path)
     assert (reader.path / "art.bin").read_bytes() == content + b"appended"
+
+
+def test_checkout_applies_modes_and_conversions(cluster, repository, author, git, tmp_path):
+    lines = b"line\n" * (2 * MIB)
+    author.commit_files({".gitattributes": "*.txt eol=crlf\n", "a.txt": lines + b"a\n"})
+    for name, mode in [("program", 0o755), ("program-copy", 0o644)]:
+        (author.path / name).write_bytes(lines)
+        (author.path / name).chmod(mode)
+        author.run("add", name)
+    author.run("commit", "-m", "Add programs")
+    run_weir("push", cwd=author.path)
+
+    reader = clone_with_weir(git, cluster.get_url(repository), tmp_path / "reader")
+    assert (reader.path / "a.txt").read_bytes() == b"line\r\n" * (2 * MIB) + b"a\r\n"
+    assert (reader.path / "program-copy").read_bytes() == lines
+    assert (reader.path / "program").stat().st_mode & 0o100
+    assert reader.get_output("status", "--porcelain") == ""
 
 
 def test_interrupted_transfers_resume(cluster, repository, author, git, tmp_path):

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "client/large_files/unnamed_file.h"
 #include "client/workspace/files/directory.h"
 #include "client/workspace/paths.h"
 #include "util/text.h"
@@ -60,6 +61,9 @@ class BaseFileOpener : public BlobConsumer {
                                               : std::nullopt;
   }
 
+ protected:
+  const Path& get_work_tree() const { return work_tree_; }
+
  private:
   const Path& work_tree_;
   const std::span<const std::string_view> paths_;
@@ -80,7 +84,18 @@ class ContentKeeper final : public BaseFileOpener {
     }
   }
 
+  std::unique_ptr<BlobStream> open_stream(size_t index, uint64_t /*size*/) override {
+    FileChange& change = *changes_[index];
+    return unnamed_file_count_++ < kMaxUnnamedFileCount
+               ? open_unnamed_file(get_work_tree(), change.get_new_permissions(), change.new_file)
+               : nullptr;
+  }
+
  private:
+  // Each holds a descriptor. Further large blobs are written from their packs.
+  static constexpr size_t kMaxUnnamedFileCount = 256;
+
+  std::atomic<size_t> unnamed_file_count_ = 0;
   const std::span<FileChange* const> changes_;  // In the order of the request.
   ContentArena& arena_;
 };

@@ -8,7 +8,7 @@ namespace weir::client {
 
 // Fetches the blobs that `changes` write and the workspace lacks, and returns their number.
 // `options` are those of the plan, and `old_cone` is what is checked out now. Blobs that fit in
-// `arena` become the `new_content` of their change.
+// `arena` become the `new_content` of their change, and large ones its `new_file`.
 // Throws expired or not_found, naming the paths, if the cluster cannot supply some.
 uint64_t fetch_checkout_blobs(Workspace& workspace, std::span<FileChange> changes,
                               const PlanOptions& options, const git::SparseProfile& old_cone,

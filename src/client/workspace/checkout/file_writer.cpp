@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/large_files/unnamed_file.h"
 #include "client/workspace/files/batches.h"
 #include "util/text.h"
 #include "util/threads.h"
@@ -152,10 +153,14 @@ class FileWriter {
       directory.create_link(name, context_.tree.objects.read(id, git::ObjectType::blob));
       return times_.apply(directory.get_descriptor(), name);
     }
-    File file = directory.create_file(name, mode == git::kModeExecutable ? 0777 : 0666);
     const Conversion conversion = mode == git::kModeSymlink
                                       ? Conversion()
                                       : context_.new_attributes.get_conversion(change.path);
+    if (change.new_file && !conversion.may_change_blob() &&
+        try_link_unnamed_file(*change.new_file, directory.get_descriptor(), name)) {
+      return finish_file(*change.new_file);
+    }
+    File file = directory.create_file(name, change.get_new_permissions());
     if (change.new_content) {
       write_converted(*change.new_content, id, conversion, file);
     } else {

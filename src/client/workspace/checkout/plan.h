@@ -29,9 +29,14 @@ struct FileChange {
   std::optional<git::PathEntry> new_version;  // Unset if it is not to be checked out.
   StatData old_stat;
   DiskState disk_state = DiskState::absent;
-  std::optional<uint64_t> new_size;     // Of the blob. Set by check_writable().
-  std::optional<ByteView> new_content;  // The verified blob, if it is still in memory.
+  std::optional<uint64_t> new_size;      // Of the blob. Set by check_writable().
+  std::optional<ByteView> new_content;   // The verified blob, if it is still in memory.
+  std::shared_ptr<const File> new_file;  // An unnamed file with the verified blob, if it is large.
 
+  // For open(2), which applies the umask.
+  mode_t get_new_permissions() const {
+    return new_version->mode == git::kModeExecutable ? 0777 : 0666;
+  }
   bool writes_blob() const { return new_version && new_version->mode != git::kModeGitlink; }
 };
 

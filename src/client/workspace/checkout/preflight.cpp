@@ -105,7 +105,8 @@ void check_writable(const CheckoutContext& context, const Config& config,
       encodings.add(conversion.encoding, change.path);
     }
     const uint64_t old_size = std::min<uint64_t>(change.old_stat.size, size);
-    added_bytes += round_up_to_block(size) - round_up_to_block(old_size) + kIndexEntryBytes;
+    const uint64_t growth = round_up_to_block(size) - round_up_to_block(old_size);
+    added_bytes += (change.new_file ? 0 : growth) + kIndexEntryBytes;
   });
 
   for (const auto& [driver, path] : drivers.get_paths()) {

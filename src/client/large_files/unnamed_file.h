@@ -1,0 +1,19 @@
+// The working-tree file of a large blob is written during the download, which saves a second pass
+// over the content. It has no name until it is linked, so a failure or a kill leaves nothing
+// behind.
+
+#pragma once
+
+#include "client/fetch/blob_fetch.h"
+
+namespace weir::client {
+
+// Returns a stream into a new file on the file system of `directory`, with the permissions `mode`
+// of open(2). Its commit() stores the file in `result`. Returns null if no such file can be made.
+std::unique_ptr<BlobStream> open_unnamed_file(const Path& directory, mode_t mode,
+                                              std::shared_ptr<const File>& result);
+
+// Gives `file` the unused `name` in an open directory. Returns false if it cannot be linked there.
+bool try_link_unnamed_file(const File& file, int directory_descriptor, const char* name);
+
+}  // namespace weir::client
