@@ -57,14 +57,24 @@ harmless, since a repeated push takes effect once. But a paused voter may run th
 the ref has been moved back on purpose. So the edge first asks a voter whether it has a quorum and disk space,
 at the cost of one round trip, and then forwards exactly once.
 
-No timeout on the forwarded request can tell a paused voter from a queued push or a long garbage collection.
-The edge probes `/healthz` beside it, and gives up after 10 s of silence.
-
 ## Silent peers
 
-Reads try peers in rendezvous order with a short stall timeout that doubles each round. A peer that fails goes
-last until a background probe reaches it, so it costs one timeout and not one for each request. The first
-timeout was 2 s everywhere. On a voter that alone would use up the 2 s allowed for a failover whenever the dead
-leader was also the first source of a missed segment, so voters now start at the election timeout. Cancelling
-requests in flight when a probe fails was rejected: under overload probes fail too, and healthy transfers
-would be cut.
+Reads try peers in rendezvous order. A peer that fails goes last until a background probe reaches it, so it
+costs one timeout and not one for each request.
+
+That timeout was first 2 s with no byte received. The fault harness showed both of its faults when the leader's
+machine died: pushes through edges resumed after 2.1 to 2.8 s, against a goal of 2 s, and edges suspected *each
+other*, because the owner of a block was itself waiting for the dead voter. One timeout cannot be both short for
+a dead peer and long for a busy one.
+
+| Option | Judgement |
+|---|---|
+| A shorter timeout | Owners that wait for a fill would be suspected all the more |
+| Hedge to the next peer after 300 ms | Each attempt needs its own buffer or file and a thread, and every slow fill would reach a voter twice |
+| Probe all peers constantly, and cancel requests to those that fail | Under overload probes fail too, and transfers that are moving would be cut |
+| **Probe a peer only while a request to it is stalled** | After 250 ms with no byte, the waiting thread asks `/healthz`. Silence for 500 ms ends the request; an answer extends it, up to 4 s. It needs no thread, and never cuts a transfer that moves |
+
+The same mechanism, with 10 s and one hour, replaced a thread that had watched each forwarded push.
+In four further leader losses, with 40 clients, pushes through the two edges resumed after 0.67 to 0.94 s, and on the
+voters after 0.66 to 0.83 s. Whole-run maxima at first looked unchanged: a separate stall, when the dead voter
+rejoined, hid the gain until the gaps were listed by time.

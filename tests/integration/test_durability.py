@@ -1,5 +1,6 @@
 """Segments stay on a majority, and return to every voter, when voters and disks fail."""
 
+import http.client
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -68,7 +69,7 @@ def test_killing_a_voter_during_pushes_loses_nothing(start_cluster, git, tmp_pat
             ref = f"refs/heads/{node.name}-{count}"
             try:
                 acknowledged[ref] = push_change(node.get_repository_url(name), ref, ref.encode())
-            except (OSError, AssertionError):
+            except (OSError, http.client.HTTPException, AssertionError):
                 if node is not victim:
                     raise
                 return

@@ -88,8 +88,12 @@ void send_borrowed_segments(Services& /*services*/, Repository& repository, net:
 void register_segment_routes(Router& router, Services& services) {
   const auto add_route = [&](std::string method, std::string_view path, auto* handler) {
     const auto handle = [&services, handler](net::Request& request, net::Response& response) {
-      const RepositoryPointer repository =
-          services.repositories.get_repository(request.get_unsigned_parameter("repository_id"));
+      // A node that does not know the repository has nothing to send, and must not keep the caller
+      // waiting for a read barrier.
+      const replication::RepositoryId id = request.get_unsigned_parameter("repository_id");
+      const RepositoryPointer repository = request.method == "PUT"
+                                               ? services.repositories.get_repository(id)
+                                               : services.repositories.get_known_repository(id);
       handler(services, *repository, request, response);
     };
     router.add_route({std::move(method),

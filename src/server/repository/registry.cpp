@@ -16,6 +16,15 @@ constexpr Milliseconds kCatalogRetryInterval = 1s;
 // Each change of a catalog also wakes the task.
 constexpr Milliseconds kHistoryUpdateInterval = 10s;
 
+bool try_pass_barrier(replication::Replica& replica) {
+  try {
+    replica.read_current_state(kCatalogRetryInterval);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 RepositoryRegistry::RepositoryRegistry(Path directory, replication::Replica& replica,
@@ -42,6 +51,10 @@ RepositoryPointer RepositoryRegistry::get_repository(replication::RepositoryId i
                                 : replication::get_repository(*replica_.read_current_state(), id));
 }
 
+RepositoryPointer RepositoryRegistry::get_known_repository(replication::RepositoryId id) {
+  return open_repository(replication::get_repository(*replica_.get_state(), id));
+}
+
 RepositoryPointer RepositoryRegistry::get_repository(const net::Request& request) {
   return get_repository(request.get_parameter("repository"));
 }
@@ -65,12 +78,22 @@ RepositoryPointer RepositoryRegistry::open_repository(const replication::Reposit
   return repository;
 }
 
+// The first pass loads what the disk has, which needs no quorum. The second waits for a read
+// barrier, because a node that replays the log passes through catalogs whose segments are gone.
 void RepositoryRegistry::follow_catalogs(const std::stop_token& stop_token) {
+  const bool is_first_pass = !std::exchange(has_started_, true);
+  if (!is_first_pass && !is_loaded_ && !try_pass_barrier(replica_)) {
+    return;
+  }
   const replication::StatePtr state = replica_.get_state();
   for (const replication::Repository& record : replication::list_repositories(*state)) {
     if (!stop_token.stop_requested() && apply_catalog({state, record})) {
       history_task_.wake();
     }
+  }
+  if (is_first_pass) {
+    retry_deadlines_.clear();
+    return;
   }
   is_loaded_ = true;
   remove_deleted_repositories();

@@ -23,10 +23,13 @@ class RepositoryRegistry {
   // The repository that the route's {repository} placeholder names.
   RepositoryPointer get_repository(const net::Request& request);
 
+  // Never waits. Throws not_found also for a repository that this node has not learnt of yet.
+  RepositoryPointer get_known_repository(replication::RepositoryId id);
+
   // In order of creation, according to the replica's latest state.
   std::vector<RepositoryPointer> list_repositories();
 
-  // Whether the repositories that existed at start have been loaded, or have failed to load, once.
+  // Whether every repository has been loaded, or has failed to load, since the first read barrier.
   bool is_loaded() const { return is_loaded_; }
 
   replication::Replica& get_replica() { return replica_; }
@@ -48,8 +51,9 @@ class RepositoryRegistry {
   std::mutex mutex_;  // Guards `repositories_`.
   std::map<replication::RepositoryId, RepositoryPointer> repositories_;
 
-  // When to try again the catalogs that failed to load. Used by `catalog_task_` only.
-  std::map<replication::RepositoryId, Deadline> retry_deadlines_;
+  // Used by `catalog_task_` only.
+  bool has_started_ = false;
+  std::map<replication::RepositoryId, Deadline> retry_deadlines_;  // Of catalogs that failed.
 
   PeriodicTask history_task_;
   PeriodicTask catalog_task_;
