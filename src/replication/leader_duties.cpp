@@ -11,6 +11,7 @@ namespace {
 constexpr Milliseconds kRetentionPollInterval{100};
 constexpr Milliseconds kSweepPollInterval{100};
 constexpr Milliseconds kMembershipPollInterval{200};
+constexpr Milliseconds kAnnouncementInterval{2'000};
 constexpr Milliseconds kTrimPollInterval{1'000};
 
 }  // namespace
@@ -26,6 +27,8 @@ LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers
                   bind_duty(&LeaderDuties::abort_stuck_sweeps)),
       membership_task_("membership change", kMembershipPollInterval,
                        bind_duty(&LeaderDuties::reconcile_members)),
+      announcement_task_("membership announcement", kAnnouncementInterval,
+                         bind_duty(&LeaderDuties::announce_membership)),
       trim_task_("log trimming", kTrimPollInterval, bind_duty(&LeaderDuties::trim_log)) {}
 
 PeriodicTask::Task LeaderDuties::bind_duty(Duty duty) {
@@ -68,6 +71,10 @@ void LeaderDuties::reconcile_members(const std::stop_token& stop_token) {
     replica_.submit(InitializeMembership{replica_.get_options().initial_voters});
   }
   reconcile_etcd_members(etcd_, peers_, replica_, stop_token);
+}
+
+void LeaderDuties::announce_membership(const std::stop_token& stop_token) {
+  peers_.announce_membership(stop_token);
 }
 
 // A trimmed entry survives only in the stored states, so a majority must have synced it there.

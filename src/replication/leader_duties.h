@@ -10,8 +10,8 @@
 namespace weir::replication {
 
 // The periodic work that one voter does for the cluster: retention ticks, aborting stuck sweeps,
-// membership changes in etcd and log trimming. Leadership only avoids duplicate work; every step is
-// safe when two voters take it at once.
+// membership changes and announcements, and log trimming. Leadership only avoids duplicate work;
+// every step is safe when two voters take it at once.
 class LeaderDuties {
  public:
   // All arguments must outlive the duties.
@@ -26,6 +26,7 @@ class LeaderDuties {
   void advance_retention_clock(const std::stop_token& stop_token);
   void abort_stuck_sweeps(const std::stop_token& stop_token);
   void reconcile_members(const std::stop_token& stop_token);
+  void announce_membership(const std::stop_token& stop_token);
   void trim_log(const std::stop_token& stop_token);
 
   Replica& replica_;
@@ -40,6 +41,7 @@ class LeaderDuties {
   PeriodicTask retention_task_;
   PeriodicTask sweep_task_;
   PeriodicTask membership_task_;
+  PeriodicTask announcement_task_;
   PeriodicTask trim_task_;
 };
 

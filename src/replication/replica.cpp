@@ -162,10 +162,12 @@ void Replica::stop() {
 
 std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
   Implementation& parts = *implementation_;
-  if (!parts.is_voter()) {
-    return {};
+  std::vector<PeerEndpoint> endpoints;
+  if (parts.is_voter()) {
+    endpoints = make_voter_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor});
   }
-  return make_peer_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor});
+  endpoints.push_back(make_announcement_endpoint(parts.peers));
+  return endpoints;
 }
 
 StatePtr Replica::get_state() const {

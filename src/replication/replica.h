@@ -76,7 +76,7 @@ class Replica {
     return deserialize<CommandResult<Type>>(submit_encoded(encode_command(command), timeout));
   }
 
-  // The membership in get_state(), or the configured voters until the log has supplied one.
+  // The newest membership that this node has applied or been told, or else the configured voters.
   Membership get_membership() const;
 
   ReplicaStatus get_status() const;

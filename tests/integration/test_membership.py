@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.packs import ZERO_ID, push_change
 from support.programs import run_command, run_weir
-from support.voters import find_leader, read_ref, start_new_voter
+from support.voters import find_leader, read_ref, replace_data_directory, start_new_voter
 
 REF = "refs/heads/topic"
 
@@ -48,6 +48,12 @@ def test_all_founding_voters_are_replaced_and_no_push_fails(start_cluster, tmp_p
     successors = cluster.voters[3:]
     assert names == {node.name for node in [*successors, edge]}
 
+    # Their configurations name only the founders, so the cluster has to find them.
+    for node in (successors[1], edge):
+        node.kill()
+        replace_data_directory(node, None)
+        node.start()
+    run_member(edge, "add", successors[1].url)  # Returns when the voter holds all data again.
     successors[0].kill()
     assert read_ref(successors[1], repository, REF) == pusher.result()
     clone = tmp_path / "clone.git"

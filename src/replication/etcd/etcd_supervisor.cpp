@@ -136,18 +136,15 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
 }
 
 Survey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
-  if (Membership own = peers_.get_membership(); own.version >= membership_.version) {
-    membership_ = std::move(own);
-  }
-  const std::vector<Member> voters = list_voters_except(membership_, options_.self);
+  const std::vector<Member> voters = list_voters_except(peers_.get_membership(), options_.self);
   Survey survey;
   for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
     if (status) {
       survey.reports.push_back(status->report);
-      membership_ =
-          status->membership.version > membership_.version ? status->membership : membership_;
+      peers_.learn_membership(status->membership);
     }
   }
+  membership_ = peers_.get_membership();
   if (membership_.find_member(options_.self.name) == nullptr) {
     throw Error(ErrorCode::not_found, "the cluster has no voter {}; see `weir admin member add`",
                 options_.self.name);

@@ -58,7 +58,7 @@ class EtcdSupervisor {
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;
-  Membership membership_;  // The newest that this node or any surveyed voter has.
+  Membership membership_;  // As of the last survey.
   size_t failed_start_count_ = 0;
 
   mutable std::mutex mutex_;

@@ -59,6 +59,18 @@ struct ReadVoterStatusCall : Empty {
   using Response = VoterStatus;
 };
 
+// From the leader to every member, edges included. A node that has lost its state, and whose
+// configuration names only voters that have since been removed, has no other way to find the
+// cluster.
+struct AnnounceMembershipCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/membership";
+  using Response = Empty;
+
+  Membership membership;
+
+  static auto get_fields(auto& self) { return std::tie(self.membership); }
+};
+
 // Replaces the caller's etcd member, which must be stopped, by a learner. Returns all members.
 struct ReplaceVoterCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/replace";

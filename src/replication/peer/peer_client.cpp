@@ -17,14 +17,36 @@ constexpr uint64_t kMaxResponseBytes = 4 * kGibibyte;
 }  // namespace
 
 PeerClient::PeerClient(const ReplicaOptions& options, const AppliedState& applied_state)
-    : options_(options), applied_state_(applied_state), http_({.tls = options.tls}) {}
+    : options_(options),
+      applied_state_(applied_state),
+      http_({.tls = options.tls}),
+      learned_membership_{.members = options.initial_voters} {}
 
 Membership PeerClient::get_membership() const {
   Membership membership = replication::get_membership(*applied_state_.get());
-  if (membership.version == 0) {
-    membership.members = options_.initial_voters;
+  const std::scoped_lock lock(mutex_);
+  return membership.version > learned_membership_.version ? membership : learned_membership_;
+}
+
+void PeerClient::learn_membership(const Membership& membership) {
+  const std::scoped_lock lock(mutex_);
+  if (membership.version > learned_membership_.version) {
+    learned_membership_ = membership;
   }
-  return membership;
+}
+
+void PeerClient::announce_membership(const std::stop_token& stop_token) {
+  const AnnounceMembershipCall announcement{get_membership()};
+  std::vector<Member> members = announcement.membership.members;
+  std::erase_if(members, [&](const Member& member) { return member.name == options_.self.name; });
+  const Deadline deadline = get_deadline_after(kStatusTimeout);
+  run_on_threads(members.size(), members.size(), [&](size_t index) {
+    try {
+      call(members[index], announcement, deadline, stop_token);
+    } catch (const Error& error) {
+      spdlog::debug("member {} missed an announcement: {}", members[index].name, error.what());
+    }
+  });
 }
 
 std::vector<Member> PeerClient::list_other_voters() const {

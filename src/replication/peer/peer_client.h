@@ -11,8 +11,11 @@ class PeerClient {
   // Both arguments must outlive the client.
   PeerClient(const ReplicaOptions& options, const AppliedState& applied_state);
 
-  // The membership in the applied state, or the configured voters until there is one.
+  // The newest of the applied and the learned membership, or else the configured voters.
   Membership get_membership() const;
+  void learn_membership(const Membership& membership);
+  // Sends get_membership() to all other members. Failures are ignored.
+  void announce_membership(const std::stop_token& stop_token);
 
   // The voters of get_membership() except this node, then any other configured voters, which help
   // a node whose state is older than every current voter.
@@ -40,6 +43,8 @@ class PeerClient {
   const ReplicaOptions& options_;
   const AppliedState& applied_state_;
   net::HttpClient http_;
+  mutable std::mutex mutex_;
+  Membership learned_membership_;  // Version 0 holds the configured voters.
 };
 
 }  // namespace weir::replication

@@ -47,8 +47,13 @@ std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVot
   return replace_etcd_member(context.etcd, context.replica.get_membership(), call.voter);
 }
 
+Empty answer_call(PeerClient* peers, const AnnounceMembershipCall& call) {
+  peers->learn_membership(call.membership);
+  return {};
+}
+
 template <typename Call>
-PeerEndpoint make_endpoint(const PeerContext& context) {
+PeerEndpoint make_endpoint(const auto& context) {
   return {"POST", std::string(Call::kPath),
           [context](net::Request& request, net::Response& response) {
             const Bytes body = request.read_body(kMaxCallBytes);
@@ -60,10 +65,14 @@ PeerEndpoint make_endpoint(const PeerContext& context) {
 
 }  // namespace
 
-std::vector<PeerEndpoint> make_peer_endpoints(const PeerContext& context) {
+std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
   return {make_endpoint<AppendCall>(context),          make_endpoint<ReadHeadCall>(context),
           make_endpoint<ReadEntriesCall>(context),     make_endpoint<ReadSnapshotCall>(context),
           make_endpoint<ReadVoterStatusCall>(context), make_endpoint<ReplaceVoterCall>(context)};
+}
+
+PeerEndpoint make_announcement_endpoint(PeerClient& peers) {
+  return make_endpoint<AnnounceMembershipCall>(&peers);
 }
 
 }  // namespace weir::replication

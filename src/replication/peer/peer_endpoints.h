@@ -13,6 +13,9 @@ struct PeerContext {
   EtcdSupervisor& supervisor;
 };
 
-std::vector<PeerEndpoint> make_peer_endpoints(const PeerContext& context);
+std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context);
+
+// The one endpoint that edges have too. `peers` must outlive it.
+PeerEndpoint make_announcement_endpoint(PeerClient& peers);
 
 }  // namespace weir::replication

@@ -5,11 +5,13 @@ namespace {
 
 // Time for a megabyte of entries on a slow link, on top of the long poll.
 constexpr std::chrono::seconds kEntryTransferTimeout{10};
+constexpr Milliseconds kInitialLagTimeout{500};
 
 }  // namespace
 
 // A random first voter spreads the edges over the voters.
-RemoteLog::RemoteLog(PeerClient& peers) : peers_(peers), selection_(generate_nonce()) {}
+RemoteLog::RemoteLog(PeerClient& peers)
+    : peers_(peers), lag_timeout_(kInitialLagTimeout), selection_(generate_nonce()) {}
 
 template <typename Call>
 typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadline deadline,
@@ -26,15 +28,19 @@ typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadlin
                        selection_ended.get_token());
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::expired) {
-      lock.lock();
-      if (selection_ == selection) {
-        ++selection_;
-        selection_ended_ = std::stop_source();
-      }
-      lock.unlock();
-      selection_ended.request_stop();
+      end_selection(selection);
     }
     throw;
+  }
+}
+
+void RemoteLog::end_selection(uint64_t selection) {
+  std::unique_lock lock(mutex_);
+  if (selection_ == selection) {
+    ++selection_;
+    std::stop_source ended = std::exchange(selection_ended_, {});
+    lock.unlock();
+    ended.request_stop();
   }
 }
 
@@ -43,11 +49,27 @@ void RemoteLog::append(ByteView entry, Deadline deadline, const std::stop_token&
 }
 
 LogPosition RemoteLog::read_head(Deadline deadline, const std::stop_token& stop_token) {
-  return call_selected_voter(ReadHeadCall{}, deadline, stop_token);
+  const LogPosition head = call_selected_voter(ReadHeadCall{}, deadline, stop_token);
+  std::unique_lock lock(mutex_);
+  const uint64_t selection = selection_;
+  if (advanced_.wait_for(lock, stop_token, lag_timeout_,
+                         [&] { return followed_sequence_ >= head.sequence; })) {
+    lag_timeout_ = kInitialLagTimeout;
+  } else {
+    lag_timeout_ = std::min<Milliseconds>(2 * lag_timeout_, kEntryTransferTimeout);
+    lock.unlock();
+    end_selection(selection);
+  }
+  return head;
 }
 
 void RemoteLog::follow(const LogPosition& position, EntryVisitor visitor,
                        const std::stop_token& stop_token) {
+  {
+    const std::scoped_lock lock(mutex_);
+    followed_sequence_ = position.sequence;
+  }
+  advanced_.notify_all();
   const Deadline deadline = get_deadline_after(kEntryPollTimeout + kEntryTransferTimeout);
   const std::vector<Bytes> entries =
       call_selected_voter(ReadEntriesCall{position}, deadline, stop_token);

@@ -6,7 +6,8 @@ namespace weir::replication {
 
 // An edge's view of the log. All calls go to one voter. When any call to it fails, the others are
 // cancelled and all move to the next voter, so the edge never keeps following a voter that its read
-// barriers have found to be cut off.
+// barriers have found to be cut off. It also moves on if the entries up to a head arrive too
+// slowly.
 class RemoteLog final : public Log {
  public:
   // `peers` must outlive the log.
@@ -22,8 +23,15 @@ class RemoteLog final : public Log {
   typename Call::Response call_selected_voter(const Call& call, Deadline deadline,
                                               const std::stop_token& stop_token);
 
+  // Does nothing if `selection` has already ended.
+  void end_selection(uint64_t selection);
+
   PeerClient& peers_;
   std::mutex mutex_;
+  std::condition_variable_any advanced_;
+  Sequence followed_sequence_ = 0;  // Of the latest call to follow().
+  // How long entries may take. It grows while they are late, in case the edge's own link is slow.
+  Milliseconds lag_timeout_;
   uint64_t selection_;                // Modulo the voter count, the index of the selected voter.
   std::stop_source selection_ended_;  // Stopped when `selection_` changes.
 };
