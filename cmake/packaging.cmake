@@ -2,7 +2,7 @@
 
 include(GNUInstallDirs)
 
-install(TARGETS weir COMPONENT client)
+install(TARGETS weir git-remote-weir COMPONENT client)
 install(FILES packaging/man/weir.1 packaging/man/git-remote-weir.1
         DESTINATION ${CMAKE_INSTALL_MANDIR}/man1 COMPONENT client)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT client)

@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "graph/index/blob_origins.h"
 #include "graph/index/index_file.h"
 #include "graph/index/sparse_matcher.h"
 #include "graph/index/tag_index.h"
@@ -44,6 +45,12 @@ class HistoryIndex {
   std::shared_ptr<const SparseMatcher> get_sparse_matcher(const storage::ObjectReader& reader,
                                                           Ordinal blob);
 
+  // Covers the commits that are indexed at the time of the call.
+  const BlobOrigins& get_blob_origins() {
+    blob_origins_.update(graph_);
+    return blob_origins_;
+  }
+
   TagIndex& get_tags() { return tags_; }
   const CommitGraph& get_graph() const { return graph_; }
   const PathTable& get_paths() const { return paths_; }
@@ -54,6 +61,7 @@ class HistoryIndex {
   PathTable paths_;
   CommitGraph graph_;
   TagIndex tags_;
+  BlobOrigins blob_origins_;
   LruCache<Ordinal, SparseMatcher> sparse_matchers_;
 
   std::mutex write_mutex_;  // Serialises changes of `paths_` and `graph_`; guards the fields below.

@@ -1,7 +1,8 @@
-"""An HTTP proxy that interrupts a transfer after an exact number of bytes."""
+"""HTTP proxies that interrupt a transfer after a number of bytes, or simulate overload."""
 
 import http.client
 import http.server
+import sys
 import threading
 import urllib.parse
 from typing import Optional
@@ -49,7 +50,9 @@ class MeteringProxy:
         body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
         if target.netloc in self._addresses and self._try_spend(len(body)):
             connection = http.client.HTTPConnection(target.netloc)
-            connection.request(request.command, target.path, body)
+            names = [name for name in ("Content-Type", "Git-Protocol") if name in request.headers]
+            headers = {name: request.headers[name] for name in names}
+            connection.request(request.command, target.path, body, headers)
             response = connection.getresponse()
             content = response.read()
             connection.close()
@@ -74,3 +77,21 @@ class MeteringProxy:
             do_POST = do_GET
 
         return Handler
+
+
+class OverloadedProxy(MeteringProxy):
+    """Answers `refusal_count` requests with 503, forwards one, and repeats."""
+
+    def __init__(self, cluster: Cluster, refusal_count: int) -> None:
+        super().__init__(cluster, sys.maxsize)
+        self._period = refusal_count + 1
+        self.request_count = 0
+
+    def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
+        with self._lock:
+            self.request_count += 1
+            is_refused = self.request_count % self._period != 0
+        if not is_refused:
+            return super()._forward(request)
+        request.rfile.read(int(request.headers.get("Content-Length", 0)))
+        return 503, b"the node is overloaded"

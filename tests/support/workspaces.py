@@ -144,3 +144,11 @@ class Origin:
         assert workspace.get_git_status() == []
         tree = self.source.resolve_revision(f"{revision}^{{tree}}")
         assert workspace.get_output("write-tree") == tree
+
+
+def count_lazy_fetches(repository: GitRepository, *arguments: Argument) -> tuple[int, str]:
+    """Runs Git, and returns the number of lazy fetches that it started and its output."""
+    result = repository.run(*arguments, env={"GIT_TRACE": "1"})
+    lines = result.stderr.splitlines()
+    count = sum("run_command:" in line and "negotiationAlgorithm=noop fetch" in line for line in lines)
+    return count, result.stdout

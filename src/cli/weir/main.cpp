@@ -10,6 +10,7 @@ namespace {
 
 void add_commands(CLI::App& app, Console& console) {
   add_clone_command(app, console);
+  add_adopt_command(app, console);
   add_sync_command(app, console);
   add_fetch_command(app, console);
   add_add_command(app, console);

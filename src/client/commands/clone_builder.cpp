@@ -2,6 +2,7 @@
 
 #include "client/commands/fetch.h"
 #include "client/commands/sync.h"
+#include "client/remote_helper/setup.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
@@ -53,6 +54,7 @@ void CloneBuilder::create_repository(const Path& work_tree) const {
   if (!options_.filter.empty()) {
     settings.push_back({get_key("partialclonefilter"), {options_.filter}});
   }
+  std::ranges::move(get_helper_settings(kDefaultRemoteName), std::back_inserter(settings));
   update_config(directory, settings);
   write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
 }

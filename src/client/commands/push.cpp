@@ -68,6 +68,12 @@ void record_pushed_refs(const Workspace& workspace, const std::vector<RefPush>& 
 
 PushResult push(Workspace& workspace, const PushOptions& options) {
   PushResult result{plan_push(workspace, options)};
+  send_pending_refs(workspace, options, result);
+  record_pushed_refs(workspace, result.refs, options);
+  return result;
+}
+
+void send_pending_refs(Workspace& workspace, const PushOptions& options, PushResult& result) {
   std::vector<RefPush*> updates;
   for (RefPush& ref : result.refs) {
     if (ref.status == PushStatus::pending) {
@@ -77,8 +83,6 @@ PushResult push(Workspace& workspace, const PushOptions& options) {
   if (!updates.empty()) {
     send_push_with_retries(workspace, updates, options, result);
   }
-  record_pushed_refs(workspace, result.refs, options);
-  return result;
 }
 
 }  // namespace weir::client

@@ -14,4 +14,7 @@ struct PushResult {
 // downloads no object. A rejected ref is a result and not an exception.
 PushResult push(Workspace& workspace, const PushOptions& options);
 
+// The part of push() that changes the remote: it settles each pending ref of `result`.
+void send_pending_refs(Workspace& workspace, const PushOptions& options, PushResult& result);
+
 }  // namespace weir::client

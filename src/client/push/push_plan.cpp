@@ -145,12 +145,7 @@ std::vector<RefPush> plan_push(Workspace& workspace, const PushOptions& options)
     request.prefixes.push_back(refspec.push.name);
     request.prefixes.push_back(refspec.alternative_name.value_or(refspec.push.name));
   }
-  const wire::RefList remote_refs = workspace.get_remote().list_refs(request);
-  if (remote_refs.algorithm != workspace.get_algorithm()) {
-    throw Error(ErrorCode::invalid_input,
-                "the workspace has object format {}, but the remote has {}",
-                git::to_string(workspace.get_algorithm()), git::to_string(remote_refs.algorithm));
-  }
+  const wire::RefList remote_refs = workspace.list_remote_refs(request);
 
   std::vector<RefPush> pushes;
   for (ParsedRefspec& refspec : refspecs) {
@@ -160,14 +155,21 @@ std::vector<RefPush> plan_push(Workspace& workspace, const PushOptions& options)
     }
     pushes.push_back(std::move(push));
   }
-  if (options.is_atomic && std::ranges::count(pushes, PushStatus::rejected, &RefPush::status) > 0) {
-    for (RefPush& push : pushes) {
-      if (push.status == PushStatus::pending) {
-        push.reject("another ref of the atomic push was rejected");
-      }
-    }
+  if (options.is_atomic) {
+    propagate_rejection(pushes);
   }
   return pushes;
+}
+
+void propagate_rejection(std::vector<RefPush>& pushes) {
+  if (std::ranges::count(pushes, PushStatus::rejected, &RefPush::status) == 0) {
+    return;
+  }
+  for (RefPush& push : pushes) {
+    if (push.status == PushStatus::pending) {
+      push.reject("another ref of the atomic push was rejected");
+    }
+  }
 }
 
 }  // namespace weir::client

@@ -38,4 +38,7 @@ struct RefPush {
 // malformed refspec and not_found for an unknown source.
 std::vector<RefPush> plan_push(Workspace& workspace, const PushOptions& options);
 
+// For an atomic push: rejects the pending refs if any ref is rejected.
+void propagate_rejection(std::vector<RefPush>& pushes);
+
 }  // namespace weir::client

@@ -71,6 +71,15 @@ git::HashAlgorithm read_repository_format(const Path& common_dir) {
   return git::parse_hash_algorithm(config.get_string("extensions.objectFormat").value_or("sha1"));
 }
 
+// Sets the fields that follow from `git_dir`.
+GitDirectory complete_directory(GitDirectory directory) {
+  const Path common_link = directory.git_dir / "commondir";
+  directory.common_dir =
+      exists(common_link) ? read_linked_path(common_link, "") : directory.git_dir;
+  directory.algorithm = read_repository_format(directory.common_dir);
+  return directory;
+}
+
 }  // namespace
 
 GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algorithm,
@@ -109,11 +118,11 @@ GitDirectory GitDirectory::open(const Path& work_tree) {
                 quote_text(directory.work_tree.native()));
   }
   check_ownership(directory);
-  const Path common_link = directory.git_dir / "commondir";
-  directory.common_dir =
-      exists(common_link) ? read_linked_path(common_link, "") : directory.git_dir;
-  directory.algorithm = read_repository_format(directory.common_dir);
-  return directory;
+  return complete_directory(std::move(directory));
+}
+
+GitDirectory GitDirectory::open_without_work_tree(const Path& git_dir) {
+  return complete_directory({.git_dir = std::filesystem::weakly_canonical(absolute(git_dir))});
 }
 
 GitDirectory GitDirectory::discover(const Path& start_directory) {

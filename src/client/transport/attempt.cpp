@@ -29,6 +29,9 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
                              ? fmt::format("application/x-{}-request", request.endpoint)
                              : std::string(wire::kContentType));
   }
+  if (request.is_git_service) {
+    request_.headers.set("Git-Protocol", "version=2");  // A push has no versions and ignores it.
+  }
   ++remote_.request_count_;
   remote_.sent_bytes_ += request_.body.size();
   try {

@@ -58,6 +58,11 @@ std::string Workspace::get_relative_path(const Path& path) const {
   return relative == "." ? "" : std::string(strip_trailing_slash(relative.native()));
 }
 
+void Workspace::select_remote(std::string name, std::string url) {
+  remote_name_ = std::move(name);
+  selected_url_ = std::move(url);
+}
+
 std::optional<std::string> Workspace::get_remote_setting(std::string_view key) const {
   return config_.get_string(fmt::format("remote.{}.{}", remote_name_, key));
 }
@@ -75,7 +80,7 @@ bool Workspace::has_all_trees() const {
 
 Remote& Workspace::get_remote() {
   if (!remote_) {
-    const std::optional<std::string> url = get_remote_setting("url");
+    const std::optional<std::string> url = selected_url_ ? selected_url_ : get_remote_setting("url");
     if (!url) {
       throw Error(ErrorCode::invalid_input, "the repository at {} has no remote",
                   quote_text(directory_.work_tree.native()));
@@ -87,6 +92,16 @@ Remote& Workspace::get_remote() {
     remote_.emplace(*url, std::move(options));
   }
   return *remote_;
+}
+
+wire::RefList Workspace::list_remote_refs(const wire::RefsRequest& request) {
+  wire::RefList listing = get_remote().list_refs(request);
+  if (listing.algorithm != get_algorithm()) {
+    throw Error(ErrorCode::invalid_input,
+                "the workspace has object format {}, but the remote has {}",
+                git::to_string(get_algorithm()), git::to_string(listing.algorithm));
+  }
+  return listing;
 }
 
 RemoteStatistics Workspace::get_remote_statistics() const {

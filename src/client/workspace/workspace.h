@@ -50,6 +50,8 @@ class Workspace {
 
   // "origin" if it exists, or else the first remote in the configuration.
   const std::string& get_remote_name() const { return remote_name_; }
+  // Uses the remote `name` at `url` instead. Call it before get_remote().
+  void select_remote(std::string name, std::string url);
   // The value of remote.NAME.`key`.
   std::optional<std::string> get_remote_setting(std::string_view key) const;
   // The spec of the partial clone filter. Empty for a full clone.
@@ -58,6 +60,8 @@ class Workspace {
   bool has_all_trees() const;
   // Connects on first use. Throws invalid_input if no remote is configured.
   Remote& get_remote();
+  // As Remote::list_refs(). Throws invalid_input if the remote has another object format.
+  wire::RefList list_remote_refs(const wire::RefsRequest& request);
   // Limits how long a busy cluster is retried. Call it before get_remote().
   void limit_retry_timeout(Milliseconds timeout) { max_retry_timeout_ = timeout; }
   // All zero if the remote was not used.
@@ -77,7 +81,8 @@ class Workspace {
   ObjectStore objects_;
   const RefStore refs_;
   const FileTimes file_times_;
-  const std::string remote_name_;
+  std::string remote_name_;
+  std::optional<std::string> selected_url_;
   Milliseconds max_retry_timeout_ = Milliseconds::max();
   std::optional<Remote> remote_;
 };

@@ -16,6 +16,7 @@
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
 #include "server/peer/segment_routes.h"
+#include "server/prefetch/routes.h"
 #include "server/promises/routes.h"
 #include "server/push/receive_pack.h"
 #include "server/upload_pack/routes.h"
@@ -127,6 +128,7 @@ void Node::register_routes() {
   register_lock_routes(router_, services_);
   register_lfs_lock_routes(router_, services_);
   register_promise_routes(router_, services_);
+  register_prefetch_routes(router_, services_);
   register_backup_routes(router_, services_);
 }
 

@@ -1,0 +1,45 @@
+#include <unistd.h>
+
+#include <csignal>
+
+#include "client/remote_helper/helper.h"
+#include "client/remote_helper/messages.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr char kUsage[] =
+    "Git runs git-remote-weir REMOTE URL in a workspace that 'weir clone' or 'weir adopt' has set "
+    "up. It is not run directly.\n";
+
+[[noreturn]] void execute_stock_helper(const client::HelperTarget& target) {
+  ::execlp("git", "git", "remote-http", target.remote_name.c_str(), target.url.c_str(), nullptr);
+  throw_system_error("run", "git remote-http");
+}
+
+int run(const client::HelperTarget& target) {
+  try {
+    const std::optional<client::GitDirectory> directory = client::find_served_repository(target);
+    if (!directory) {
+      execute_stock_helper(target);
+    }
+    // A file size limit then fails the write, like a full disk, and does not kill the process.
+    std::signal(SIGXFSZ, SIG_IGN);
+    client::run_remote_helper(*directory, target);
+    return EXIT_SUCCESS;
+  } catch (const std::exception& exception) {
+    fmt::print(stderr, "weir: error: {}\n", client::describe_failure(to_error(exception)));
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace
+}  // namespace weir::cli
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    std::fputs(weir::cli::kUsage, stderr);
+    return EXIT_FAILURE;
+  }
+  return weir::cli::run({.remote_name = arguments[1], .url = arguments[2]});
+}

@@ -1,0 +1,95 @@
+#include "client/remote_helper/lazy_fetch.h"
+
+#include <algorithm>
+
+#include "client/fetch/history_fetch.h"
+#include "client/remote_helper/miss_run.h"
+#include "wire/prefetch.h"
+
+namespace weir::client {
+namespace {
+
+constexpr int64_t kDefaultPrefetchLimitBytes = 256 * kMebibyte;
+// A larger request is a batch that Git made itself, such as a checkout's.
+constexpr size_t kMaxWantsForPrefetch = 256;
+// Keeps a request far below wire::kMaxRequestBytes.
+constexpr size_t kMaxWantsPerPlan = 1'000'000;
+
+uint64_t get_prefetch_limit(const Workspace& workspace) {
+  return std::max<int64_t>(
+      0, workspace.get_config().get_integer("weir.prefetchlimit").value_or(kDefaultPrefetchLimitBytes));
+}
+
+wire::PrefetchPlan request_plan(Workspace& workspace, std::span<const git::ObjectId> wants,
+                                const MissRun& run) {
+  wire::PrefetchRequest request{workspace.get_algorithm(), {wants.begin(), wants.end()}};
+  if (wants.size() <= kMaxWantsForPrefetch) {
+    request.previous_id = run.previous_id;
+    request.max_content_bytes = run.get_budget_bytes(get_prefetch_limit(workspace));
+  }
+  const Bytes body = request.encode();
+  auto plan = workspace.get_remote().download_message<wire::PrefetchPlan>(
+      {.endpoint = std::string(wire::kPrefetchEndpoint), .body = body});
+  if (plan.want_types.size() != wants.size()) {
+    throw Error(ErrorCode::corruption, "the prefetch plan describes {} objects instead of {}",
+                plan.want_types.size(), wants.size());
+  }
+  return plan;
+}
+
+// A history plan carries the blobs as the server stores them, so versions of a file stay deltas.
+// Returns the size of the content that it stored.
+uint64_t prefetch_blobs(Workspace& workspace, const std::vector<wire::PredictedBlob>& blobs) {
+  wire::HistoryRequest request{.algorithm = workspace.get_algorithm()};
+  uint64_t content_bytes = 0;
+  for (const wire::PredictedBlob& blob : blobs) {
+    if (!workspace.get_objects().contains(blob.id)) {
+      request.wants.push_back(blob.id);
+      content_bytes += blob.size;
+    }
+  }
+  try {
+    fetch_history(workspace.get_remote(), workspace.get_objects(), std::move(request),
+                  workspace.get_progress());
+  } catch (const Error&) {
+    return 0;  // Git did not ask for these. It asks again for any that it needs.
+  }
+  return content_bytes;
+}
+
+}  // namespace
+
+std::vector<git::ObjectId> fetch_missed_objects(Workspace& workspace,
+                                                const std::vector<git::ObjectId>& wants) {
+  MissRun run = read_miss_run(workspace.get_directory());
+  BlobRequest request;  // Also has the missing objects, so that the answer says why.
+  std::vector<git::ObjectId> trees;
+  std::vector<git::ObjectId> commits_and_tags;
+  wire::PrefetchPlan plan;
+  for (size_t index = 0; index < wants.size(); ++index) {
+    if (index % kMaxWantsPerPlan == 0) {
+      const size_t count = std::min(kMaxWantsPerPlan, wants.size() - index);
+      plan = request_plan(workspace, std::span(wants).subspan(index, count), run);
+    }
+    const auto type = plan.want_types[index % kMaxWantsPerPlan].value_or(git::ObjectType::blob);
+    if (type == git::ObjectType::blob) {
+      request.blobs.push_back({wants[index]});
+    } else {
+      (type == git::ObjectType::tree ? trees : commits_and_tags).push_back(wants[index]);
+    }
+  }
+  workspace.fetch_trees(std::move(trees));
+  if (!request.blobs.empty()) {
+    BlobConsumer ignore_content;
+    throw_if_missing(fetch_blobs(workspace.get_remote(), workspace.get_objects(), request,
+                                 ignore_content, workspace.get_progress())
+                         .missing);
+    run.prefetched_bytes += prefetch_blobs(workspace, plan.predicted_blobs);
+    run.previous_id = request.blobs.front().id;
+    ++run.fetch_count;
+    write_miss_run(workspace.get_directory(), run);
+  }
+  return commits_and_tags;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,62 @@
+#include "client/remote_helper/miss_run.h"
+
+#include <algorithm>
+
+#include "util/codec.h"
+
+namespace weir::client {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+constexpr std::chrono::seconds kMaxGap{5};
+// The first miss adds nothing: most commands that miss once do not miss again.
+constexpr uint64_t kSecondFetchBudgetBytes = 16 * kMebibyte;
+constexpr uint64_t kLaterFetchBudgetBytes = 64 * kMebibyte;
+
+Path get_path(const GitDirectory& directory) {
+  return directory.get_weir_directory() / "miss-run";
+}
+
+}  // namespace
+
+uint64_t MissRun::get_budget_bytes(uint64_t limit_bytes) const {
+  if (fetch_count == 0 || prefetched_bytes >= limit_bytes) {
+    return 0;
+  }
+  return std::min(fetch_count == 1 ? kSecondFetchBudgetBytes : kLaterFetchBudgetBytes,
+                  limit_bytes - prefetched_bytes);
+}
+
+MissRun read_miss_run(const GitDirectory& directory) {
+  const Path path = get_path(directory);
+  std::error_code failure;
+  const auto write_time = last_write_time(path, failure);
+  if (failure || std::chrono::abs(std::chrono::file_clock::now() - write_time) > kMaxGap) {
+    return {};
+  }
+  try {
+    const Bytes content = read_file(path);
+    Decoder decoder(content, "miss run");
+    decoder.expect_version(kFormatVersion);
+    return {decoder.read_varint(), decoder.read_varint(),
+            git::ObjectId::parse_hex(directory.algorithm, decoder.read_string())};
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+void write_miss_run(const GitDirectory& directory, const MissRun& run) {
+  Bytes content;
+  Encoder encoder(content);
+  encoder.write_varint(kFormatVersion);
+  encoder.write_varint(run.fetch_count);
+  encoder.write_varint(run.prefetched_bytes);
+  encoder.write_string(run.previous_id->to_hex());
+  try {
+    write_file(get_path(directory), content);
+  } catch (const Error&) {
+    return;
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,134 @@
+#include "client/remote_helper/push_bridge.h"
+
+#include <absl/strings/escaping.h>
+
+#include "client/commands/push.h"
+#include "client/remote_helper/messages.h"
+#include "git/object_walk.h"
+#include "util/child_process.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+std::string unquote_value(std::string_view value) {
+  std::string text;
+  if (value.size() >= 2 && value.starts_with('"') &&
+      absl::CUnescape(std::string(value.substr(1, value.size() - 2)), &text)) {
+    return text;
+  }
+  return std::string(value);
+}
+
+// The reasons are those that Git knows, so it prints its usual advice.
+std::optional<std::string> find_rejection(const ObjectStore& objects, const RefPush& update) {
+  if (update.old_id.is_zero() || update.new_id.is_zero()) {
+    return std::nullopt;
+  }
+  if (update.name.starts_with(kTagPrefix)) {
+    return "already exists";
+  }
+  if (!objects.try_read_header(update.old_id)) {
+    return "fetch first";
+  }
+  const git::PeeledObject old_object = git::peel_tags(objects, update.old_id);
+  const git::PeeledObject new_object = git::peel_tags(objects, update.new_id);
+  if (old_object.type != git::ObjectType::commit || new_object.type != git::ObjectType::commit) {
+    return "needs force";
+  }
+  if (!git::is_ancestor(objects, old_object.id, new_object.id)) {
+    return "non-fast forward";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool PushBridge::set_option(std::string_view name, std::string_view value) {
+  if (name == "dry-run") {
+    is_dry_run_ = value == "true";
+  } else if (name == "atomic") {
+    options_.is_atomic = value == "true";
+  } else if (name == "push-option") {
+    options_.server_options.push_back(unquote_value(value));
+  } else if (name == "cas") {
+    leased_refs_.emplace(split_word(unquote_value(value), ':').first);
+  } else if (name == "object-format") {
+    lists_object_format_ = true;
+  } else {
+    return name == "force-if-includes" || (name == "pushcert" && value != "true");
+  }
+  return true;
+}
+
+std::string PushBridge::list_refs() {
+  listing_ = workspace_.list_remote_refs({});
+  std::string reply;
+  if (lists_object_format_) {
+    reply = fmt::format(":object-format {}\n", git::to_string(listing_.algorithm));
+  }
+  for (const wire::Ref& ref : listing_.refs) {
+    fmt::format_to(std::back_inserter(reply), "{} {}\n", ref.id, ref.name);
+  }
+  return reply;
+}
+
+std::string PushBridge::push(const std::vector<std::string>& refspecs) {
+  PushResult result;
+  for (const std::string& refspec : refspecs) {
+    result.refs.push_back(plan_update(refspec));
+  }
+  if (options_.is_atomic) {
+    propagate_rejection(result.refs);
+  }
+  if (!is_dry_run_) {
+    send_pending_refs(workspace_, options_, result);
+  }
+  std::string reply;
+  for (const RefPush& ref : result.refs) {
+    reply += ref.status == PushStatus::rejected ? fmt::format("error {} {}\n", ref.name, ref.reason)
+                                                : fmt::format("ok {}\n", ref.name);
+  }
+  return reply;
+}
+
+RefPush PushBridge::plan_update(std::string_view refspec) const {
+  const bool is_forced = refspec.starts_with('+');
+  refspec.remove_prefix(is_forced ? 1 : 0);
+  const size_t colon = refspec.rfind(':');
+  if (colon == std::string_view::npos) {
+    throw Error(ErrorCode::invalid_input, "refspec {} has no destination", quote_text(refspec));
+  }
+  RefPush update{.name = std::string(refspec.substr(colon + 1)),
+                 .new_id = resolve_source(refspec.substr(0, colon))};
+  const wire::Ref* old_ref = listing_.find(update.name);
+  update.old_id = old_ref != nullptr ? old_ref->id : git::ObjectId(workspace_.get_algorithm());
+  if (update.old_id == update.new_id) {
+    update.status = PushStatus::up_to_date;
+  } else if (!is_forced && !leased_refs_.contains(update.name)) {
+    if (std::optional<std::string> reason = find_rejection(workspace_.get_objects(), update)) {
+      update.reject(std::move(*reason));
+    }
+  }
+  return update;
+}
+
+// Git passes a full ref name, or else the expression as the user typed it.
+git::ObjectId PushBridge::resolve_source(std::string_view source) const {
+  if (source.empty()) {
+    return git::ObjectId(workspace_.get_algorithm());
+  }
+  if (source == "HEAD" || source.starts_with("refs/")) {
+    if (const std::optional<git::ObjectId> id = workspace_.get_refs().resolve(source)) {
+      return *id;
+    }
+  }
+  const ProcessResult result = run_process(
+      {.arguments = {"git", "rev-parse", "--verify", "--end-of-options", std::string(source)}});
+  if (result.exit.code != 0) {
+    throw Error(ErrorCode::not_found, "cannot resolve {}", quote_text(source));
+  }
+  return git::ObjectId::parse_hex(workspace_.get_algorithm(), split_word(result.output, '\n').first);
+}
+
+}  // namespace weir::client

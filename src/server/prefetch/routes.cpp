@@ -1,0 +1,49 @@
+#include "server/prefetch/routes.h"
+
+#include "graph/blob_prediction.h"
+#include "wire/prefetch.h"
+#include "wire/protocol.h"
+
+namespace weir::server {
+namespace {
+
+wire::PrefetchPlan plan_prefetch(Services& services, Repository& repository,
+                                 const wire::PrefetchRequest& query) {
+  repository.check_algorithm(query.algorithm);
+  const storage::ObjectReader reader = repository.open_reader(query.wants);
+  const auto ticket = services.admission.admit(CostClass::small);
+
+  wire::PrefetchPlan plan{.algorithm = query.algorithm};
+  graph::PredictionRequest prediction{.max_content_bytes = query.max_content_bytes};
+  for (const git::ObjectId& id : query.wants) {
+    const std::optional<storage::Ordinal> ordinal = reader.find(id);
+    plan.want_types.push_back(ordinal ? std::optional(reader.get_type(*ordinal)) : std::nullopt);
+    if (plan.want_types.back() == git::ObjectType::blob) {
+      prediction.missed_blobs.push_back(*ordinal);
+    }
+  }
+  if (const auto previous = query.previous_id ? reader.find(*query.previous_id) : std::nullopt) {
+    prediction.previous_blob = *previous;
+    for (const storage::Ordinal blob :
+         graph::predict_blobs(reader, repository.get_history(), prediction)) {
+      plan.predicted_blobs.push_back({reader.get_id(blob), reader.get_size(blob)});
+    }
+  }
+  return plan;
+}
+
+}  // namespace
+
+void register_prefetch_routes(Router& router, Services& services) {
+  router.add_route(
+      {.method = "POST",
+       .pattern = fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, wire::kPrefetchEndpoint),
+       .access = Access::read,
+       .handler = [&services](net::Request& request, net::Response& response) {
+         const RepositoryPointer repository = services.repositories.get_repository(request);
+         const auto query = wire::PrefetchRequest::decode(request.read_body(wire::kMaxRequestBytes));
+         response.send(wire::kContentType, plan_prefetch(services, *repository, query).encode());
+       }});
+}
+
+}  // namespace weir::server

@@ -1,0 +1,99 @@
+"""Runs of lazy fetches become batches, within a budget."""
+
+import random
+
+import pytest
+
+from support.workspaces import count_lazy_fetches
+
+MAX_FETCH_COUNT = 5
+
+
+def push_commits(origin, changes):
+    """Pushes one commit for each dictionary of paths and contents."""
+    stream = b""
+    for index, files in enumerate(changes):
+        stream += b"commit refs/heads/main\ncommitter T <t@example.com> %d +0000\ndata 0\n" % index
+        for path, content in files.items():
+            stream += b"M 100644 inline %s\ndata %d\n%s\n" % (path.encode(), len(content), content)
+    origin.source.run("fast-import", "--quiet", stdin=stream)
+    origin.push("main")
+
+
+def make_versions(path, count):
+    lines = [b"line %d of %s\n" % (index, path.encode()) for index in range(count)]
+    for index in range(count):
+        lines[index] = b"changed in version %d of %s\n" % (index, path.encode())
+        yield {path: b"".join(lines)}
+
+
+def check_command(origin, workspace, *arguments):
+    count, output = count_lazy_fetches(workspace, *arguments)
+    assert output == origin.source.run(*arguments).stdout
+    assert 1 <= count <= MAX_FETCH_COUNT
+    workspace.check_integrity()
+
+
+@pytest.mark.parametrize("command", [["blame"], ["log", "-p", "--no-decorate", "--full-index"]])
+def test_history_of_one_file(origin, command):
+    pairs = zip(make_versions("src/file", 500), make_versions("src/other", 500))
+    push_commits(origin, [change for pair in pairs for change in pair])
+    workspace = origin.clone()
+    check_command(origin, workspace, *command, "main", "--", "src/file")
+    assert origin.source.resolve_revision("main~9:src/other") not in workspace.list_objects()
+
+
+def test_log_of_every_file(origin):
+    generator = random.Random(1)
+    paths = [f"directory{index % 7}/file{index}" for index in range(60)]
+    changes = [
+        {path: b"%d %s\n" % (index, path.encode()) for path in generator.sample(paths, 3)}
+        for index in range(300)
+    ]
+    push_commits(origin, changes)
+    check_command(origin, origin.clone(), "log", "-p", "--no-decorate", "--full-index", "main")
+
+
+def test_listing_of_a_directory(origin):
+    paths = [f"library/{index % 10}/{index}" for index in range(300)]
+    push_commits(origin, [{path: path.encode()} for path in paths + ["unrelated/file"]])
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file())
+    check_command(origin, workspace, "ls-tree", "-r", "-l", "main", "library")
+    assert origin.source.resolve_revision("main:unrelated/file") not in workspace.list_objects()
+
+
+def test_single_miss_fetches_one_blob(origin):
+    push_commits(origin, make_versions("file", 20))
+    workspace = origin.clone()
+    before = workspace.list_objects()
+    workspace.run("show", "main~5:file")
+    assert workspace.list_objects() - before == {origin.source.resolve_revision("main~5:file")}
+
+
+def test_art_is_not_prefetched(origin):
+    generator = random.Random(1)
+    push_commits(origin, [{"texture": generator.randbytes(200_000)} for _ in range(10)])
+    workspace = origin.clone()
+    before = workspace.list_objects()
+    for distance in range(1, 5):
+        workspace.run("cat-file", "-s", f"main~{distance}:texture")
+    assert len(workspace.list_objects() - before) == 4
+
+
+def test_prefetch_stays_within_its_limit(origin):
+    push_commits(origin, [{"file": b"%04d" % index * 250} for index in range(100)])
+    workspace = origin.clone()
+    workspace.run("config", "weir.prefetchLimit", "10k")
+    before = workspace.list_objects()
+    names = "".join(f"main~{distance}:file\n" for distance in (1, 2, 50, 70))
+    workspace.run("cat-file", "--batch-check", stdin=names)
+    assert len(workspace.list_objects() - before) == 4 + 10
+
+
+def test_pack_count_stays_bounded(origin):
+    push_commits(origin, [{f"art/{index}": b"%d" % index for index in range(120)}])
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file())
+    workspace.run("config", "weir.prefetchLimit", "0")
+    assert count_lazy_fetches(workspace, "ls-tree", "-l", "main:art")[0] == 120
+    assert len(list((workspace.path / ".git/objects/pack").glob("*.pack"))) < 30
+    workspace.check_integrity()
