@@ -101,7 +101,8 @@ class Prediction {
   }
 
   std::optional<CommitPosition> find_replacing_commit(const Origin& origin) const {
-    const std::vector<BlobVersion> next = origins_.list_newer_versions(origin.path, origin.commit, 1);
+    const std::vector<BlobVersion> next =
+        origins_.list_newer_versions(origin.path, origin.commit, 1);
     return next.empty() ? std::nullopt : std::optional(next.front().commit);
   }
 
@@ -145,8 +146,9 @@ class Prediction {
   // Returns the tree of a commit that has both missed blobs, as new as possible.
   std::optional<Ordinal> find_root_tree(const Origin& origin, const Origin& previous) const {
     const CommitPosition begin = std::max(origin.commit, previous.commit);
-    const CommitPosition end = std::min(find_replacing_commit(origin).value_or(graph_.get_count()),
-                                        find_replacing_commit(previous).value_or(graph_.get_count()));
+    const CommitPosition end =
+        std::min(find_replacing_commit(origin).value_or(graph_.get_count()),
+                 find_replacing_commit(previous).value_or(graph_.get_count()));
     for (CommitPosition index = 0; index <= kMaxCandidateCommits; ++index) {
       const bool is_last = index == kMaxCandidateCommits || begin + index + 1 >= end;
       const Ordinal tree = graph_.get_record(is_last ? begin : end - 1 - index).tree;
@@ -172,8 +174,9 @@ class Prediction {
     do {
       const PathTable::Entry& entry = paths_.get_entry(path);
       path = entry.parent;
-      add_entries_after(git::find_path(trees_, reader_.get_id(*root_tree), paths_.get_text(path))->id,
-                        entry.name);
+      add_entries_after(
+          git::find_path(trees_, reader_.get_id(*root_tree), paths_.get_text(path))->id,
+          entry.name);
     } while (!is_below(previous.path, path) && take_step());
   }
 

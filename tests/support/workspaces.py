@@ -41,8 +41,9 @@ def read_working_tree(root: Path) -> dict[str, tuple[str, bytes]]:
     """Returns the kind and content of everything below `root` except .git."""
     entries = {}
     for directory, subdirectories, files in os.walk(root):
-        if Path(directory) == root and ".git" in subdirectories:
-            subdirectories.remove(".git")
+        for names in (subdirectories, files):
+            if Path(directory) == root and ".git" in names:
+                names.remove(".git")
         for path in (Path(directory, name) for name in subdirectories + files):
             mode = path.lstat().st_mode
             if stat.S_ISLNK(mode):

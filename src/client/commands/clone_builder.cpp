@@ -62,6 +62,7 @@ void CloneBuilder::create_repository(const Path& work_tree) const {
 void CloneBuilder::populate(const Path& work_tree) {
   Workspace workspace(GitDirectory::open(work_tree), progress_);
   const WorkspaceLock lock(workspace);
+  workspace.get_remote().discover_nodes();  // The next command survives the loss of the URL's node.
   fetch_listed_refs(workspace, {.commit = options_.revision ? target_ : std::nullopt}, listing_,
                     listing_time_);
   if (listing_.find(listing_.head_target) != nullptr) {

@@ -99,7 +99,8 @@ std::optional<GitDirectory> find_served_repository(const HelperTarget& target) {
     GitDirectory directory = GitDirectory::open_without_work_tree(git_dir);
     const Config config = Config::load(directory);
     const std::string prefix = fmt::format("remote.{}.", target.remote_name);
-    if (config.get_string(prefix + "vcs") == "weir" && config.get_bool(prefix + "promisor") == true &&
+    if (config.get_string(prefix + "vcs") == "weir" &&
+        config.get_bool(prefix + "promisor") == true &&
         config.get_integer("protocol.version").value_or(2) == 2) {
       return directory;
     }

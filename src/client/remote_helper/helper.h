@@ -12,9 +12,9 @@ struct HelperTarget {
   std::string url;
 };
 
-// Returns the repository in $GIT_DIR if the helper can serve `target` in it, or nullopt if Git's own
-// HTTP transport should: outside a repository, for a remote that is no promisor, or with a format
-// or a protocol version that Weir does not implement. Throws invalid_input if neither can.
+// Returns the repository in $GIT_DIR if the helper can serve `target` in it, or nullopt if Git's
+// own HTTP transport should: outside a repository, for a remote that is no promisor, or with a
+// format or a protocol version that Weir does not implement. Throws invalid_input if neither can.
 std::optional<GitDirectory> find_served_repository(const HelperTarget& target);
 
 // Serves Git's commands from standard input until it ends.

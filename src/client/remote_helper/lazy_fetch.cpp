@@ -16,8 +16,9 @@ constexpr size_t kMaxWantsForPrefetch = 256;
 constexpr size_t kMaxWantsPerPlan = 1'000'000;
 
 uint64_t get_prefetch_limit(const Workspace& workspace) {
-  return std::max<int64_t>(
-      0, workspace.get_config().get_integer("weir.prefetchlimit").value_or(kDefaultPrefetchLimitBytes));
+  return std::max<int64_t>(0, workspace.get_config()
+                                  .get_integer("weir.prefetchlimit")
+                                  .value_or(kDefaultPrefetchLimitBytes));
 }
 
 wire::PrefetchPlan request_plan(Workspace& workspace, std::span<const git::ObjectId> wants,

@@ -50,8 +50,9 @@ void ProgressLine::finish() {
 }
 
 void ProgressLine::draw(std::string_view ending) const {
-  fmt::print(stderr, "Transferring objects: {}/{}, {}{}", std::min(finished_count_, expected_count_),
-             expected_count_, format_byte_count(byte_count_), ending);
+  fmt::print(stderr, "Transferring objects: {}/{}, {}{}",
+             std::min(finished_count_, expected_count_), expected_count_,
+             format_byte_count(byte_count_), ending);
 }
 
 }  // namespace weir::client

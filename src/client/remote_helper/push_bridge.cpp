@@ -128,7 +128,8 @@ git::ObjectId PushBridge::resolve_source(std::string_view source) const {
   if (result.exit.code != 0) {
     throw Error(ErrorCode::not_found, "cannot resolve {}", quote_text(source));
   }
-  return git::ObjectId::parse_hex(workspace_.get_algorithm(), split_word(result.output, '\n').first);
+  return git::ObjectId::parse_hex(workspace_.get_algorithm(),
+                                  split_word(result.output, '\n').first);
 }
 
 }  // namespace weir::client

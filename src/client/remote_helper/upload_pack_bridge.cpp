@@ -163,7 +163,8 @@ bool UploadPackBridge::try_fetch_natively(const Request& request) {
 
 // Any request may be treated as one: that changes how its objects arrive, not which.
 bool UploadPackBridge::is_lazy_fetch(const Request& request) const {
-  return request.is_done && request.haves.empty() && request.filter == normalize_filter("blob:none") &&
+  return request.is_done && request.haves.empty() &&
+         request.filter == normalize_filter("blob:none") &&
          std::ranges::none_of(request.wants, [&](const git::ObjectId& id) {
            return listed_ids_.contains(id) || workspace_.get_objects().contains(id);
          });
@@ -211,7 +212,8 @@ void UploadPackBridge::forward(const Request& request) {
   workspace_.get_remote().stream(
       {.endpoint = "git-upload-pack", .body = request.encoded, .is_git_service = true},
       [&](Source& body) {
-        copy_stream(body, response.emplace(File::create_anonymous(workspace_.get_directory().git_dir)));
+        copy_stream(body,
+                    response.emplace(File::create_anonymous(workspace_.get_directory().git_dir)));
       });
   output_.write(MappedFile(*response).get_data());
 }

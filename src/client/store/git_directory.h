@@ -25,7 +25,8 @@ struct GitDirectory {
   // it.
   static GitDirectory open(const Path& work_tree);
 
-  // Opens the Git directory `git_dir`, which Git itself has found and trusted. `work_tree` is empty.
+  // Opens the Git directory `git_dir`, which Git itself has found and trusted. `work_tree` is
+  // empty.
   static GitDirectory open_without_work_tree(const Path& git_dir);
 
   // Opens the nearest repository at or above `start_directory`. Throws as open() does.

@@ -80,7 +80,8 @@ bool Workspace::has_all_trees() const {
 
 Remote& Workspace::get_remote() {
   if (!remote_) {
-    const std::optional<std::string> url = selected_url_ ? selected_url_ : get_remote_setting("url");
+    const std::optional<std::string> url =
+        selected_url_ ? selected_url_ : get_remote_setting("url");
     if (!url) {
       throw Error(ErrorCode::invalid_input, "the repository at {} has no remote",
                   quote_text(directory_.work_tree.native()));

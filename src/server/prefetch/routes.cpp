@@ -37,11 +37,13 @@ wire::PrefetchPlan plan_prefetch(Services& services, Repository& repository,
 void register_prefetch_routes(Router& router, Services& services) {
   router.add_route(
       {.method = "POST",
-       .pattern = fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, wire::kPrefetchEndpoint),
+       .pattern =
+           fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, wire::kPrefetchEndpoint),
        .access = Access::read,
        .handler = [&services](net::Request& request, net::Response& response) {
          const RepositoryPointer repository = services.repositories.get_repository(request);
-         const auto query = wire::PrefetchRequest::decode(request.read_body(wire::kMaxRequestBytes));
+         const auto query =
+             wire::PrefetchRequest::decode(request.read_body(wire::kMaxRequestBytes));
          response.send(wire::kContentType, plan_prefetch(services, *repository, query).encode());
        }});
 }
