@@ -151,8 +151,8 @@ class Run:
             self.environment |= {f"GIT_CONFIG_KEY_{index}": key, f"GIT_CONFIG_VALUE_{index}": value}
 
     def run_git(self, directory: Path, *arguments: Any) -> None:
-        command = [self.git, *arguments]
-        subprocess.run(command, cwd=directory, env=self.environment, capture_output=True, check=True)
+        settings: dict[str, Any] = {"cwd": directory, "env": self.environment}
+        subprocess.run([self.git, *arguments], capture_output=True, check=True, **settings)
 
     def measure(self, name: str, directory: Path, *arguments: Any) -> None:
         command = [self.program, *arguments, *(["--json"] if self.side == "weir" else [])]
@@ -256,7 +256,7 @@ def run_side(options: argparse.Namespace, side: str, size: int) -> dict[str, Any
             if stored_bytes > 0:
                 added_bytes = count_stored_bytes(server_directory) - stored_bytes
                 run.steps["edit_push"]["stored_bytes"] = added_bytes
-        return {"side": side, "size": size, **run.steps}
+    return {"side": side, "size": size, **run.steps}
 
 
 def main() -> None:

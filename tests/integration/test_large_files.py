@@ -86,7 +86,8 @@ def test_an_edit_costs_only_its_chunks(cluster, repository, author, git, tmp_pat
     reader = clone_with_weir(git, cluster.get_url(repository, 1), tmp_path / "reader")
     stored_bytes = measure_stored_bytes(cluster)
 
-    content = content[: 10 * MIB] + b"inserted" * 1000 + content[10 * MIB :]
+    offset = 10 * MIB
+    content = content[:offset] + b"inserted" * 1000 + content[offset:]
     commit_file(author, content)
     assert run_json(author, "push")["transfer"]["sent_bytes"] < 2 * MIB
     assert measure_stored_bytes(cluster) - stored_bytes < 2 * MIB
@@ -173,7 +174,8 @@ def test_transfers_work_through_an_edge_with_a_voter_down(start_cluster, git, tm
     content = generate_content(40 * MIB)
     commit_file(source, content)
     run_weir("push", cwd=source.path)
-    for copy in [clone_with_weir(git, url, tmp_path / "native"), git.clone(url, tmp_path / "stock")]:
+    native = clone_with_weir(git, url, tmp_path / "native")
+    for copy in [native, git.clone(url, tmp_path / "stock")]:
         assert (copy.path / "art.bin").read_bytes() == content
     shutil.rmtree(tmp_path)
 

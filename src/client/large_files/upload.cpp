@@ -19,7 +19,7 @@ constexpr size_t kMaxIdsPerQuery = 100'000;
 constexpr uint64_t kTargetRequestCount = 200;
 constexpr size_t kMaxRunningRequests = 6;
 constexpr uint64_t kMinRequestBytes = 2 * kMebibyte;
-constexpr uint64_t kMaxRequestBytes = 16 * kMebibyte;
+constexpr uint64_t kMaxRequestBytes = 12 * kMebibyte;
 // Blobs are committed in groups of about this size, which keeps each request small and short.
 constexpr uint64_t kMaxBlobGroupBytes = kGibibyte;
 // The server is silent while it replicates an upload, and while it hashes blobs.
