@@ -39,6 +39,10 @@ XXH3-128 would be ten times faster than SHA-256, but chunks are shared by id wit
 with push access could corrupt another's future file. The repository's own SHA-1 has the same weakness.
 SHA-256 runs on other cores than the object hash, so it costs CPU and no wall time.
 
+The first version hashed the bare content. In a SHA-256 repository, a chunk that spelt out an object with its
+header then had that object's id, and hid it from the query that decides what `weir push` sends. A review
+found it; ids now hash a prefix that no object header has.
+
 ## Encoding
 
 A chunk must be a piece of a deflate stream that is not final. libdeflate, which compresses best, always

@@ -1,5 +1,8 @@
 #include "client/commands/push.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <thread>
 
 #include "client/large_files/upload.h"
@@ -13,38 +16,83 @@ namespace {
 // it, and a voter can fail while it stores the pack. Another attempt sends only what is missing.
 constexpr int kMaxAttempts = 4;
 
-void send_push(Workspace& workspace, std::span<RefPush* const> updates, const PushOptions& options,
-               PushResult& result) {
-  std::vector<git::ObjectId> tips;
-  for (const RefPush* update : updates) {
-    tips.push_back(update->new_id);
-  }
-  Remote& remote = workspace.get_remote();
-  const OutgoingObjects outgoing = find_outgoing_objects(remote, workspace.get_objects(), tips);
-  result.large_blob_count = outgoing.large_blobs.size();
-  result.object_count = outgoing.small_objects.size() + outgoing.large_blobs.size();
-  workspace.get_progress().add_expected(TransferPhase::upload, result.object_count);
-  upload_large_blobs(remote, workspace.get_objects(), outgoing.large_blobs,
-                     workspace.get_progress());
-  send_ref_updates(workspace, updates, outgoing.small_objects, options);
-}
+// Not thread-safe.
+class PushSender {
+ public:
+  PushSender(Workspace& workspace, std::span<RefPush* const> updates, const PushOptions& options,
+             PushResult& result)
+      : workspace_(workspace),
+        remote_(workspace.get_remote()),
+        updates_(updates),
+        options_(options),
+        result_(result) {}
 
-void send_push_with_retries(Workspace& workspace, std::span<RefPush* const> updates,
-                            const PushOptions& options, PushResult& result) {
-  Backoff backoff(Milliseconds(100), Milliseconds(2000));
-  for (int attempt = 1;; ++attempt) {
-    try {
-      send_push(workspace, updates, options, result);
-      return;
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::conflict || attempt == kMaxAttempts) {
-        throw;
+  void send_with_retries() {
+    Backoff backoff(Milliseconds(100), Milliseconds(2000));
+    for (int attempt = 1; !try_send(attempt == kMaxAttempts); ++attempt) {
+      remote_.avoid_preferred_node();
+      std::this_thread::sleep_for(backoff.get_next_delay());
+    }
+    for (const RefPush* update : updates_) {
+      if (update->status == PushStatus::rejected) {
+        check_outcome_is_known(update->reason);
       }
     }
-    workspace.get_remote().avoid_preferred_node();
-    std::this_thread::sleep_for(backoff.get_next_delay());
   }
-}
+
+ private:
+  bool try_send(bool is_last_attempt) {
+    try {
+      const std::vector<OutgoingObject> small_objects = upload_objects();
+      const uint64_t retry_count = remote_.get_statistics().retry_count;
+      const absl::Cleanup note_repetition = [&] {
+        is_update_repeated_ |= remote_.get_statistics().retry_count != retry_count;
+      };
+      send_ref_updates(workspace_, updates_, small_objects, options_);
+      return true;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::conflict) {
+        throw;
+      }
+      if (is_last_attempt) {
+        check_outcome_is_known(error.what());
+        throw;
+      }
+      return false;
+    }
+  }
+
+  // Uploads the large blobs, and returns the objects that are left for the pack.
+  std::vector<OutgoingObject> upload_objects() {
+    std::vector<git::ObjectId> tips(updates_.size());
+    std::ranges::transform(updates_, tips.begin(), &RefPush::new_id);
+    OutgoingObjects outgoing = find_outgoing_objects(remote_, workspace_.get_objects(), tips);
+    result_.large_blob_count = outgoing.large_blobs.size();
+    result_.object_count = outgoing.small_objects.size() + outgoing.large_blobs.size();
+    workspace_.get_progress().add_expected(TransferPhase::upload, result_.object_count);
+    upload_large_blobs(remote_, workspace_.get_objects(), outgoing.large_blobs,
+                       workspace_.get_progress());
+    return std::move(outgoing.small_objects);
+  }
+
+  // A request whose response was lost may have taken effect. If the ref has moved on since, its
+  // repetition is refused, and that refusal must not be reported as "nothing changed".
+  void check_outcome_is_known(std::string_view refusal) const {
+    if (is_update_repeated_) {
+      throw Error(ErrorCode::unavailable,
+                  "the push was interrupted and may have taken effect; fetch to find out (its "
+                  "repetition was refused: {})",
+                  refusal);
+    }
+  }
+
+  Workspace& workspace_;
+  Remote& remote_;
+  const std::span<RefPush* const> updates_;
+  const PushOptions& options_;
+  PushResult& result_;
+  bool is_update_repeated_ = false;
+};
 
 void record_pushed_refs(const Workspace& workspace, const std::vector<RefPush>& refs,
                         const PushOptions& options) {
@@ -81,7 +129,7 @@ void send_pending_refs(Workspace& workspace, const PushOptions& options, PushRes
     }
   }
   if (!updates.empty()) {
-    send_push_with_retries(workspace, updates, options, result);
+    PushSender(workspace, updates, options, result).send_with_retries();
   }
 }
 

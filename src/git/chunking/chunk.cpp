@@ -12,6 +12,8 @@
 namespace weir::git {
 namespace {
 
+// No object's header starts with it, so no chunk has the id of an object.
+constexpr ByteView kChunkIdPrefix = "chunk ";
 constexpr size_t kMaxStoredBlockBytes = 65535;
 constexpr ByteView kEmptyFinalBlock("\x01\x00\x00\xff\xff", 5);
 constexpr size_t kSampleBytes = 512;
@@ -78,7 +80,10 @@ void append_stored_blocks(Bytes& output, ByteView content) {
 }  // namespace
 
 ObjectId compute_chunk_id(HashAlgorithm algorithm, ByteView content) {
-  return {algorithm, hash_bytes(HashAlgorithm::sha256, content).get_bytes().data()};
+  Hasher hasher(HashAlgorithm::sha256);
+  hasher.write(kChunkIdPrefix);
+  hasher.write(content);
+  return {algorithm, hasher.finish().get_bytes().data()};
 }
 
 void append_encoded_chunk(Bytes& output, ByteView content) {

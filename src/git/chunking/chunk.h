@@ -12,8 +12,8 @@ inline constexpr uint64_t kMaxChunkBytes = kMebibyte;
 // Incompressible content grows by 5 bytes in 65,535.
 inline constexpr uint64_t kMaxEncodedChunkBytes = kMaxChunkBytes + kKibibyte;
 
-// SHA-256 of `content`, cut to the id size of `algorithm`. SHA-1 is not used: a chunk is shared by
-// its id alone, with no comparison of content.
+// SHA-256 of a prefix and `content`, cut to the id size of `algorithm`. SHA-1 is not used: a chunk
+// is shared by its id alone, with no comparison of content.
 ObjectId compute_chunk_id(HashAlgorithm algorithm, ByteView content);
 
 // Appends `content` as raw-deflate blocks that are not final, end on a byte boundary and refer to

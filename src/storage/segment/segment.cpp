@@ -201,9 +201,23 @@ void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
                 "segment {}: {} bytes at offset {} are damaged or absent, and there is no peer",
                 get_id(), buffer.size(), offset);
   }
-  environment_->remote_reader->read_range(get_id(), offset, buffer, [&] {
-    return table_.is_intact(range, {buffer.data(), buffer.size()});
-  });
+  bool has_damaged_copy = false;
+  try {
+    environment_->remote_reader->read_range(get_id(), offset, buffer, [&] {
+      const bool is_intact = table_.is_intact(range, {buffer.data(), buffer.size()});
+      has_damaged_copy |= !is_intact;
+      return is_intact;
+    });
+  } catch (const Error&) {
+    if (!has_damaged_copy || range.get_count() == 1) {
+      throw;
+    }
+    // Every copy may be damaged in a different entry.
+    const EntryIndex middle = range.begin + (range.get_count() / 2);
+    const uint64_t first_size = table_.get_stored_size({range.begin, middle});
+    read_entries({range.begin, middle}, buffer.first(first_size));
+    read_entries({middle, range.end}, buffer.subspan(first_size));
+  }
 }
 
 // A repair that fails is not an error: the caller has intact bytes, and the next read tries again.

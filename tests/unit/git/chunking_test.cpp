@@ -68,6 +68,11 @@ TEST(Chunking, DecodingRejectsAWrongSizeAndTrailingBytes) {
   EXPECT_FALSE(try_decode_chunk(encoded, decoded));
 }
 
+TEST(Chunking, AChunkNeverHasTheIdOfAnObject) {
+  EXPECT_NE(compute_chunk_id(HashAlgorithm::sha256, ByteView("blob 1\0a", 8)),
+            hash_object(HashAlgorithm::sha256, ObjectType::blob, "a"));
+}
+
 TEST(Chunking, ManifestRejectsAnOversizedChunk) {
   const Manifest manifest{{{ObjectId(), kMaxChunkBytes + 1}}};
   EXPECT_THAT([&] { Manifest::decode(HashAlgorithm::sha1, manifest.encode()); },

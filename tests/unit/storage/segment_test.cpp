@@ -112,6 +112,16 @@ TEST_F(SegmentReplica, ReadRepairsDamageFromThePeer) {
   EXPECT_EQ(read_file(path), intact);
 }
 
+TEST_F(SegmentReplica, CombinesCopiesThatAreDamagedInDifferentEntries) {
+  const SegmentPointer installed = install(SegmentPart::whole);
+  const Path path = get_segment_path(*replica, segment->get_id());
+  const Bytes intact = read_file(path);
+  flip_bit(path, segment->get_table().get_offset(1));
+  flip_bit(get_segment_path(origin, segment->get_id()), segment->get_table().get_offset(2));
+  EXPECT_EQ(serialize_part(*installed, SegmentPart::whole), intact);
+  EXPECT_EQ(read_file(path), intact);
+}
+
 TEST_F(SegmentReplica, DamageWithNoPeerIsAnError) {
   flip_bit(get_segment_path(origin, segment->get_id()), segment->get_info().tail_offset - 1);
   EXPECT_THAT([&] { origin.read(blob_id); }, ThrowsError(ErrorCode::corruption));
