@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <random>
 
+#include "client/cache/cached_blobs.h"
 #include "client/fetch/record_receiver.h"
 #include "client/fetch/workers.h"
 #include "client/large_files/download.h"
@@ -221,7 +222,12 @@ BlobFetchResult fetch_blobs(Remote& remote, ObjectStore& store, const BlobReques
     buffer = std::move(object->data);
     return buffer;
   };
-  return BlobFetch(remote, &store, read_base, request, consumer, progress).run();
+  const auto download = [&](const BlobRequest& part, BlobConsumer& part_consumer) {
+    return BlobFetch(remote, &store, read_base, part, part_consumer, progress).run();
+  };
+  SharedCache* cache = remote.get_cache();
+  return cache ? fetch_blobs_through_cache(*cache, store, request, consumer, progress, download)
+               : download(request, consumer);
 }
 
 BlobFetchResult stream_blobs(Remote& remote, const BaseReader& read_base,

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "client/cache/shared_cache.h"
 #include "client/fetch/verification.h"
 #include "util/codec.h"
 #include "util/text.h"
@@ -31,7 +32,12 @@ void download_history_slice(Remote& remote, const wire::HistorySlice& slice, boo
   if (is_one_of_many) {
     request.affinity = compute_checksum(slice.key);
   }
-  remote.download(request, buffer, accept);
+  const auto download = [&] { remote.download(request, buffer, accept); };
+  if (SharedCache* cache = remote.get_cache()) {
+    cache->read_or_download(request.endpoint, buffer, accept, download);
+  } else {
+    download();
+  }
 }
 
 void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,

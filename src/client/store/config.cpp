@@ -158,6 +158,11 @@ std::optional<std::string> Config::get_string(const std::string& key) const {
   return entry != nullptr ? std::optional(entry->value.value_or("true")) : std::nullopt;
 }
 
+std::optional<Path> Config::get_path(const std::string& key) const {
+  const std::optional<std::string> value = get_string(key);
+  return value ? std::optional<Path>(expand_home(*value)) : std::nullopt;
+}
+
 std::optional<bool> Config::get_bool(const std::string& key) const {
   const auto text = get_string(key);
   return text ? std::optional(parse_bool(key, *text)) : std::nullopt;

@@ -24,6 +24,8 @@ class Config {
   static Config load_file(const Path& path);
 
   std::optional<std::string> get_string(const std::string& key) const;
+  // Expands a leading "~/".
+  std::optional<Path> get_path(const std::string& key) const;
   std::optional<bool> get_bool(const std::string& key) const;
   std::optional<int64_t> get_integer(const std::string& key) const;
   // Every value of a multi-valued key, in file order.

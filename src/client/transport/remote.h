@@ -14,6 +14,8 @@
 
 namespace weir::client {
 
+class SharedCache;
+
 struct RemoteOptions {
   // A file that remembers the cluster's nodes, so that a later command survives the loss of the
   // node in its URL. Empty keeps them in memory only.
@@ -23,6 +25,7 @@ struct RemoteOptions {
   // How long one request is retried while nodes answer but are busy or have no quorum.
   Milliseconds retry_timeout = std::chrono::minutes(2);
   net::HttpClientOptions http = {.proxy = std::nullopt};
+  std::shared_ptr<SharedCache> cache;  // If set, the fetchers look in it first.
 };
 
 // A request of the native protocol. It must be safe to repeat. The views must outlive the call.
@@ -79,6 +82,7 @@ class Remote {
   void avoid_preferred_node();
 
   const std::string& get_url() const { return url_; }
+  SharedCache* get_cache() const { return options_.cache.get(); }
   RemoteStatistics get_statistics() const;
 
  private:

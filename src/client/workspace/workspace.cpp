@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/auth/http_settings.h"
+#include "client/cache/shared_cache.h"
 #include "client/fetch/history_fetch.h"
 #include "client/store/pack_merge.h"
 #include "client/store/staged_file.h"
@@ -137,7 +138,8 @@ void Workspace::merge_packs() {
 }
 
 RemoteOptions load_remote_options(std::string_view url, const Config& config) {
-  RemoteOptions options{.http = load_http_settings(url, config)};
+  RemoteOptions options{.http = load_http_settings(url, config),
+                        .cache = SharedCache::open(config, url)};
   if (const std::optional<std::string> timeout = config.get_string("weir.retrytimeout")) {
     options.retry_timeout = parse_duration(*timeout);
   }
