@@ -102,9 +102,8 @@ def compare_shapes(weir: Path, url: str, directory: Path, run_count: int) -> Non
         print(f"{area_count * team_count * FILES_PER_TEAM} files, median (range) of {run_count}:")
         for metric in samples[name][0]:
             values = [sample[metric] for sample in samples[name]]
-            print(
-                f"  {metric}: {statistics.median(values):.1f} ({min(values):.1f} to {max(values):.1f})"
-            )
+            median = statistics.median(values)
+            print(f"  {metric}: {median:.1f} ({min(values):.1f} to {max(values):.1f})")
 
 
 def main() -> None:

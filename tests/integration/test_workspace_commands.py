@@ -168,6 +168,16 @@ def test_cat(origin):
         assert workspace.run_weir("cat", name, check=False).returncode == 4
 
 
+def test_cat_of_a_new_commit_leaves_no_gap_in_the_history(origin):
+    origin.commit({"file": "0"})
+    workspace = origin.clone()
+    commits = [origin.commit({"file": str(number)}) for number in range(1, 4)]
+    assert workspace.run_weir("cat", f"{commits[-1]}:file").stdout == "3"
+    assert set(commits) <= workspace.list_objects()
+    workspace.run_weir("sync", commits[-1])
+    workspace.check_integrity()
+
+
 def test_verify_tells_edits_from_damage(origin):
     origin.commit({"file": "content " * 50})
     workspace = origin.clone()

@@ -231,6 +231,17 @@ def test_recovery_yields_to_a_later_git_commit(origin):
     assert workspace.resolve_revision() == commit
 
 
+def test_sigterm_waits_for_the_working_tree(origin):
+    scenario = SyncScenario(origin)
+    environment = inject_faults(
+        WEIR_TERMINATE_AT=list_fault_points(scenario).index(("write", "src/0/3"))
+    )
+    result = scenario.workspace.run_weir(*scenario.arguments, env=environment, check=False)
+    assert result.returncode == -signal.SIGTERM
+    scenario.check_state(scenario.workspace, [scenario.new_commit])
+    assert list_leftovers(scenario.workspace) == []
+
+
 class VolatileDisk:
     """Tracks the file contents and directory entries that a power loss could undo."""
 

@@ -104,6 +104,7 @@ def test_evict_keeps_local_and_expiring_blobs(origin, workspace, commits, runs_g
     workspace.commit_files({"src/local": "second version"})
     if runs_gc:
         workspace.run("gc", "-q")
+        workspace.run("multi-pack-index", "write")
     before = workspace.list_objects()
 
     assert get_totals(workspace.get_json("evict", "--dry-run")) == (7, 10060)

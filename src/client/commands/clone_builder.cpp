@@ -50,6 +50,9 @@ void CloneBuilder::create_repository(const Path& work_tree) const {
       {get_key("url"), {options_.url}},
       {get_key("fetch"), {fmt::format("+refs/heads/*:refs/remotes/{}/*", kDefaultRemoteName)}},
       {get_key("promisor"), {"true"}},
+      // Weir merges packs itself. At Git's default of 50, `git gc --auto` would rewrite all of
+      // them.
+      {"gc.autoPackLimit", {"200"}},
   };
   if (!options_.filter.empty()) {
     settings.push_back({get_key("partialclonefilter"), {options_.filter}});

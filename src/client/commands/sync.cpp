@@ -1,10 +1,13 @@
 #include "client/commands/sync.h"
 
+#include <algorithm>
+
 #include "client/commands/fetch.h"
 #include "client/commands/pin.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
+#include "git/commit.h"
 #include "git/ref_name.h"
 #include "util/text.h"
 
@@ -37,11 +40,20 @@ std::vector<std::string> list_candidate_refs(const Workspace& workspace, std::st
   return refs;
 }
 
+// An interrupted `weir cat` can leave a commit without its parents.
+bool has_history(const ObjectStore& objects, const git::ObjectId& id) {
+  const std::optional<git::Object> object = objects.try_read(id);
+  return object && (object->type != git::ObjectType::commit ||
+                    std::ranges::all_of(
+                        git::parse_commit(id.get_algorithm(), object->data).parents,
+                        [&](const git::ObjectId& parent) { return objects.contains(parent); }));
+}
+
 void fetch_revision(Workspace& workspace, std::string_view revision) {
   const std::string_view name = get_revision_base(revision);
   if (const std::optional<git::ObjectId> id = git::ObjectId::try_parse_hex(name)) {
     if (id->get_algorithm() == workspace.get_algorithm() &&
-        !workspace.get_objects().contains(*id)) {
+        !has_history(workspace.get_objects(), *id)) {
       fetch(workspace, {.ref_names = std::vector<std::string>(), .commit = id});
     }
   } else if (name != "HEAD" && name != "@") {

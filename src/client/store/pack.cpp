@@ -41,6 +41,9 @@ ByteView Pack::get_data_from(uint64_t offset) const {
 }
 
 void remove_pack_files(const Path& path) {
+  // Git's multi-pack index is derived data, and must not name a removed pack.
+  remove_file(path.parent_path() / "multi-pack-index");
+  remove_file(path.parent_path() / "multi-pack-index.d/multi-pack-index-chain");
   // Readers find a pack through its index, and must never see it without its .promisor file.
   for (const char* extension : {".idx", ".pack", ".rev", ".bitmap", ".mtimes", ".promisor"}) {
     remove_file(Path(path).replace_extension(extension));

@@ -160,9 +160,6 @@ size_t merge_small_packs(const ObjectStore& store, const PackMergeOptions& optio
   // A new pack has the name of an old one if their bytes are equal.
   std::erase_if(packs,
                 [&](const Pack* pack) { return std::ranges::count(new_paths, pack->get_path()); });
-  // Git's multi-pack index is derived data, and must not name a removed pack.
-  remove_file(store.get_directory() / "pack/multi-pack-index");
-  remove_file(store.get_directory() / "pack/multi-pack-index.d/multi-pack-index-chain");
   for (const Pack* pack : packs) {
     remove_pack_files(pack->get_path());
   }

@@ -5,6 +5,7 @@
 #include "client/auth/http_settings.h"
 #include "client/cache/shared_cache.h"
 #include "client/fetch/history_fetch.h"
+#include "client/promises/promisor_objects.h"
 #include "client/store/pack_merge.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/paths.h"
@@ -116,8 +117,22 @@ void Workspace::fetch_object(const git::ObjectId& id) {
     const BlobRequest request{.blobs = {{id}}};
     throw_if_missing(
         fetch_blobs(get_remote(), objects_, request, ignore_content, progress_).missing);
+    // A stored commit is taken as proof of its history, by Git and by the next fetch.
+    const git::ObjectType type = objects_.try_read_header(id).value_or(git::ObjectHeader()).type;
+    if (type == git::ObjectType::commit || type == git::ObjectType::tag) {
+      fetch_ancestors(id);
+    }
     merge_packs();
   }
+}
+
+void Workspace::fetch_ancestors(const git::ObjectId& id) {
+  wire::HistoryRequest request{.algorithm = get_algorithm(), .wants = {id}, .filter = get_filter()};
+  std::ranges::transform(refs_.list(fmt::format("refs/remotes/{}/", remote_name_)),
+                         std::back_inserter(request.haves), &LocalRef::id);
+  sort_and_deduplicate(request.haves);
+  copy_pushed_objects(objects_, request.haves);
+  fetch_history(get_remote(), objects_, request, progress_);
 }
 
 void Workspace::fetch_trees(std::vector<git::ObjectId> trees) {

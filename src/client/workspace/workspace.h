@@ -67,7 +67,8 @@ class Workspace {
   // All zero if the remote was not used.
   RemoteStatistics get_remote_statistics() const;
 
-  // Fetches the object `id` alone, unless it is present. Throws expired or not_found.
+  // Fetches the object `id` unless it is present: a blob or a tree alone, a commit or a tag with
+  // its history. Throws expired or not_found.
   void fetch_object(const git::ObjectId& id);
   // Fetches `trees` with all their subtrees, which a filter such as tree:0 has left out.
   void fetch_trees(std::vector<git::ObjectId> trees);
@@ -75,6 +76,8 @@ class Workspace {
   void merge_packs();
 
  private:
+  void fetch_ancestors(const git::ObjectId& id);
+
   const GitDirectory directory_;
   const Config config_;
   Progress& progress_;

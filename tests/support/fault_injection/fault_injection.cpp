@@ -3,6 +3,7 @@
 //
 //   WEIR_FAULT_LOG=FILE    appends "NAME PATH" for each call
 //   WEIR_KILL_AT=N         sends SIGKILL in place of call N, after half the sectors of a write
+//   WEIR_TERMINATE_AT=N    sends SIGTERM before call N
 //   WEIR_DISK_FULL_AT=N    fails call N and all later ones that need space with ENOSPC
 //   WEIR_SYNC_FAILS_UNDER=DIRECTORY   fails the sync of each regular file below it with EIO
 
@@ -55,9 +56,13 @@ enum class Fault { none, kill, disk_full };
 Fault count_call(const char* name, int descriptor, const char* path) {
   static const long kill_number = read_call_number("WEIR_KILL_AT");
   static const long disk_full_number = read_call_number("WEIR_DISK_FULL_AT");
+  static const long terminate_number = read_call_number("WEIR_TERMINATE_AT");
   static std::atomic<long> call_count = 0;
   const long number = call_count++;
   log_call(name, descriptor, path);
+  if (number == terminate_number) {
+    std::raise(SIGTERM);
+  }
   if (number >= kill_number) {
     return Fault::kill;
   }

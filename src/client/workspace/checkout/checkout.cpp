@@ -4,6 +4,7 @@
 
 #include "client/store/lock_file.h"
 #include "client/workspace/checkout/checkout_blobs.h"
+#include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/file_writer.h"
 #include "client/workspace/checkout/inspection.h"
 #include "client/workspace/checkout/intent.h"
@@ -55,7 +56,7 @@ class Checkout {
     // The download runs without the index lock, so Git stays usable during it.
     const StatData index_identity = get_file_identity(workspace_.get_index_path());
     prepare();
-    index_lock_.acquire(workspace_.get_index_path());
+    lock_index();
     const std::optional<std::string>& branch = intent_.new_head.branch;
     if (workspace_.read_head() != intent_.old_head ||
         (branch && workspace_.get_refs().resolve(*branch) != intent_.branch_base)) {
@@ -83,7 +84,7 @@ class Checkout {
   }
 
   void recover() {
-    index_lock_.acquire(workspace_.get_index_path());
+    lock_index();
     prepare();
     const CheckoutContext context = create_context();
     if (const std::string conflicts = find_conflicts(context, true); !conflicts.empty()) {
@@ -94,6 +95,11 @@ class Checkout {
   }
 
  private:
+  void lock_index() {
+    deferred_signals_.emplace();
+    index_lock_.acquire(workspace_.get_index_path());
+  }
+
   void prepare() {
     old_index_ = read_index(workspace_.get_index_path(), directory_.algorithm);
     check_merged(old_index_);
@@ -198,6 +204,7 @@ class Checkout {
   const CheckoutIntent intent_;
   const git::SparseProfile old_cone_;
   const WorkingTree tree_;
+  std::optional<DeferredSignals> deferred_signals_;  // Outlives the lock.
   LockSet index_lock_;
   ContentArena arena_{kArenaBytes};
   Index old_index_;

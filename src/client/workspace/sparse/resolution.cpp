@@ -16,6 +16,10 @@ SparseState resolve_sparse_state(Workspace& workspace, const git::ObjectId& tree
       throw Error(ErrorCode::not_found, "the commit does not have these directories:{}",
                   format_list(missing));
     }
+    if (cone.get_directories().empty()) {
+      workspace.get_progress().warn(
+          "the selection has no directory, so only the files of the root are checked out");
+    }
     return {*selection, cone};
   }
   if (!current) {

@@ -1,0 +1,59 @@
+# Crash safety of the client
+
+## Problem
+A checkout changes thousands of files and cannot be atomic. After SIGKILL, a power loss or a full disk, the
+workspace must reach the old or the new state with no lock to remove, and without overwriting an edit that
+the user made before or after the crash.
+
+## Options
+Reasoned about; only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| Roll back from copies of the old files | Doubles the writes, and needs space exactly when the disk is full |
+| Log each file as it is written | One more write for each file, and the log can be ahead of the data after a power loss |
+| **Log only the two commits and the profile; plan again and look at the files** | Chosen. The log is about 100 bytes |
+
+Recovery must tell a torn file from an edit. The first rule was "a prefix of the new content, with zeros
+allowed". Overwriting in place broke it. "Each byte is old, new or zero" would have taken the edit `2.0.0`
+between `1.0.0` and `2.1.0` for a torn file, so the rule is now by 512-byte sector. Anything else is kept
+and reported as an edit.
+
+The free space is checked before the first file changes, so a full disk almost always fails with the old
+state and no recovery at all.
+
+A clone into an existing empty directory is built in place. Renaming over it fails for a mount point, and
+would leave `weir clone URL .` in a deleted directory.
+
+## How it is tested
+Killing at random times would mostly hit the download. A preloaded library instead numbers every call that
+changes the file system, and kills the process or reports ENOSPC at call N. CI tries a seeded sample. Every
+call was tried with `WEIR_FAULT_POINTS=1000`:
+
+| Command | Calls | Interrupted by SIGKILL | Interrupted by ENOSPC |
+|---|---|---|---|
+| sync, with a profile change and a local edit | 163 | 163 | 161 |
+| fetch | 67 | 67 | 62 |
+| clone into a new directory | 246 | 246 | 246 |
+| clone into an empty directory | 248 | 247 | 244 |
+
+At the other points the command succeeded, because the call only cleaned up or was not reached.
+
+After each, `git fsck` and `weir verify` pass, the state is old or new, and the command succeeds again.
+
+A power loss is tested twice. One test replays the recorded calls against a model that forgets unsynced
+data. The other, which needs root, stops a real ext4 with `EXT4_IOC_SHUTDOWN`, with and without a journal
+commit just before.
+
+## What the tests found
+- The sample of 12 points passed; the full sweep did not. A kill between two renames that publish a history
+  pack left a pack that looked resumable but had lost its `.promisor` file, and every later fetch failed.
+- Two atomic writes left temporary files that nothing removed.
+- With every connection cut, a command took two minutes to give up, with no way to shorten that. Hence
+  `weir.retryTimeout`.
+
+## Known limits
+- An edit saved between the conflict check and the write of that file, a window of the length of the write
+  phase, is overwritten. Git has the same window.
+- A torn file is kept as an edit, with a warning, if its old content was not what checking out the old blob
+  gives, as for a file with CRLF that `git add` normalised.

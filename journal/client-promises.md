@@ -1,0 +1,39 @@
+# Showing, evicting and renewing promises
+
+None of these options was benchmarked; they were decided by reasoning and are covered by tests.
+
+## Counting what is promised
+The client has every tree, so it could list the absent blobs itself. That reads all history (2.6 GB of trees
+for Git's own), and still gives no sizes. The server has the set as a bitmap. So `weir status` sends its tips
+and the ids of its blobs, and subtracts. The upload is 20 bytes for each stored blob. Offline, the count is
+unknown.
+
+## What may be evicted
+"It is in a promisor pack" is not enough. The branch may have been force-pushed since, and then the local
+copy may soon be the only one. "The server has it" is not enough either, for the same reason. `weir evict`
+fetches, and asks which blobs the server's current refs reach. The same `survey` request serves status, evict
+and the dry run of hydrate.
+
+## What to pin
+Pinning every local branch would spend a log entry on each sync of 12,000 clients, and fail for unpushed
+commits. Only a commit that came from the server, and that no ref of the server reaches, can expire, so only
+the newest of those are pinned. Usually there are none, and no request is made.
+
+Sync fetches one ref, so it cannot see that another branch was force-pushed. It therefore looks 16 times in a
+retention period, and fetches every ref only if the one that it has does not reach all local branches.
+A detached HEAD is not pinned automatically: 3,000 agents that share an identity would exhaust its quota.
+
+## `git gc` losing a pushed commit
+Commit, push, fetch a child, run `git gc` in Git 2.39: the commit is gone. The child's promisor pack makes Git
+take the commit for the remote's, so it is left out of the local pack, but it is in no promisor pack either.
+
+| Option | Verdict |
+|---|---|
+| `gc.pruneExpire=never` | `git gc --prune=now` overrides it |
+| `extensions.preciousObjects` | Turns off all repacking, and other libraries refuse unknown extensions |
+| Do not offer pushed commits as haves | Downloads them again, and their blobs stay at risk |
+| **Before a fetch, copy the local objects that the haves reach into a promisor pack** | Chosen. It costs what was pushed, once, and a crash before the fetch is harmless |
+
+## A commit by id
+`weir cat COMMIT:PATH` first stored the commit alone. A later `weir sync COMMIT` took its presence as proof of
+its history, and would have offered it as a have. A commit now always comes with its ancestors.

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+#include <csignal>
+
+namespace weir::client {
+
+// While it exists, the first SIGINT, SIGTERM or SIGHUP is held back, and the destructor delivers
+// it. So Ctrl-C or a cancelled job leaves a whole working tree and no lock. A second signal of the
+// same kind takes effect at once. At most one object exists at a time.
+class DeferredSignals {
+ public:
+  DeferredSignals();
+  DeferredSignals(DeferredSignals&&) = delete;
+  ~DeferredSignals();
+
+ private:
+  static constexpr std::array kSignals = {SIGINT, SIGTERM, SIGHUP};
+
+  std::array<struct sigaction, kSignals.size()> previous_actions_{};
+};
+
+}  // namespace weir::client
