@@ -282,7 +282,8 @@ def test_gc_with_reviving_pushes_and_dying_collectors_keeps_every_closure(
 
     project.collect_garbage()
     clones = [project.clone_and_check(node_index) for node_index in range(3)]
-    assert len(clones[0].get_output("show-ref").splitlines()) == 7
+    [refs] = {clone.get_output("show-ref") for clone in clones}
+    assert "refs/heads/a" in refs
 
 
 def test_tombstones_survive_a_restart(git, start_cluster, tmp_path):

@@ -16,10 +16,10 @@ constexpr int kCyclesPerRetentionPeriod = 8;
 constexpr Milliseconds kMaxCollectionInterval = 24h;
 // A new epoch makes the pushes in progress verify again, so idle cycles seldom start one.
 constexpr int kCyclesPerIdleEpoch = 4;
+constexpr Milliseconds kMinIdleEpochInterval = 30s;
 constexpr Milliseconds kMaxRetryDelay = 5min;
 
 constexpr int kMaxManualAttemptCount = 8;
-// Together with the attempts, this outlasts a sweep that a dead node left open.
 constexpr Milliseconds kFirstManualRetryDelay = 200ms;
 constexpr Milliseconds kMaxManualRetryDelay = 8s;
 
@@ -101,7 +101,8 @@ void Maintainer::collect_if_due(Repository& repository) {
       run_cycle(repository, {.spares_large_segments = true, .always_advances_epoch = is_epoch_due});
   schedule.next_cycle = get_deadline_after(collection_interval_);
   if (is_epoch_due || result.deleted_object_count > 0) {
-    schedule.next_epoch = get_deadline_after(kCyclesPerIdleEpoch * collection_interval_);
+    schedule.next_epoch = get_deadline_after(
+        std::max(kCyclesPerIdleEpoch * collection_interval_, kMinIdleEpochInterval));
   }
 }
 
