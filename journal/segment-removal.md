@@ -38,3 +38,11 @@ collected, and sees the file stay until the response ends.
 A directory is removed only if this process saw the repository in the log and then saw it go. Removing every
 directory that the log does not name is simpler, and would erase a node that is started with an empty or wrong
 log. The cost: a node that crashes between the two leaves the directory behind.
+
+## A race that the fault harness found
+
+An edge logged a "damaged" read of a tail whose file did not exist. A lagging edge had asked it for a retired
+segment at the moment of its removal: opening the file and deleting it were not ordered, and neither were opening it
+and the destructor of the last reader. The bytes came from a peer, so no answer was wrong, but the disk-damage alert
+would have fired. Opening and removing now share a lock for each id, and a removed segment cannot be opened again.
+A unit test with four threads failed over a thousand reads before the change and none in 40 runs after it.

@@ -88,6 +88,10 @@ SegmentPointer SegmentStore::find_segment(const SegmentId& id) {
   if (SegmentPointer segment = find_open_segment(id)) {
     return segment;
   }
+  const std::scoped_lock lock(get_file_mutex(id));
+  if (is_being_removed(id)) {
+    return find_open_segment(id);
+  }
   for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
     const Path path = environment_->get_path(id, part);
     if (const std::optional<File> file = File::open_if_exists(path, O_RDONLY)) {
@@ -119,7 +123,7 @@ SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Sour
   check_entries(staged.get_file(), table, part);
   staged.get_file().sync();
 
-  const std::scoped_lock lock(install_mutexes_[absl::HashOf(id) % install_mutexes_.size()]);
+  const std::scoped_lock lock(get_file_mutex(id));
   SegmentPointer segment;
   try {
     segment = find_segment(id);
@@ -136,16 +140,14 @@ SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Sour
     sync_directory(get_directory());
     return register_segment(std::make_shared<Segment>(environment_, std::move(table), path, part));
   }
-  segment->set_removed(false);
+  set_removed(id, false);
   segment->replace_file(staged.get_file().get_path(), part);
   return segment;
 }
 
 void SegmentStore::remove(const SegmentId& id) {
-  const SegmentPointer segment = find_open_segment(id);
-  if (segment) {
-    segment->set_removed(true);
-  }
+  const std::scoped_lock lock(get_file_mutex(id));
+  const SegmentPointer segment = set_removed(id, true);
   for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
     if (!segment || segment->get_local_part() != part) {
       std::filesystem::remove(environment_->get_path(id, part));
@@ -158,23 +160,43 @@ SegmentPointer SegmentStore::adopt(StagedFile& file, EntryTable table) {
                                                     SegmentPart::whole));
 }
 
+std::recursive_mutex& SegmentStore::get_file_mutex(const SegmentId& id) {
+  return file_mutexes_[absl::HashOf(id) % file_mutexes_.size()];
+}
+
+SegmentPointer SegmentStore::set_removed(const SegmentId& id, bool is_removed) {
+  SegmentPointer segment = find_open_segment(id);
+  if (segment) {
+    segment->set_removed(is_removed);
+    const std::scoped_lock lock(mutex_);
+    open_segments_.at(id).is_removed = is_removed;
+  }
+  return segment;
+}
+
+bool SegmentStore::is_being_removed(const SegmentId& id) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = open_segments_.find(id);
+  return position != open_segments_.end() && position->second.is_removed;
+}
+
 SegmentPointer SegmentStore::find_open_segment(const SegmentId& id) {
   const std::scoped_lock lock(mutex_);
   const auto position = open_segments_.find(id);
-  return position == open_segments_.end() ? nullptr : position->second.lock();
+  return position == open_segments_.end() ? nullptr : position->second.segment.lock();
 }
 
 SegmentPointer SegmentStore::register_segment(SegmentPointer segment) {
   const std::scoped_lock lock(mutex_);
   if (open_segments_.size() >= prune_threshold_) {
-    absl::erase_if(open_segments_, [](const auto& item) { return item.second.expired(); });
+    absl::erase_if(open_segments_, [](const auto& item) { return item.second.segment.expired(); });
     prune_threshold_ = std::max(kMinPruneThreshold, 2 * open_segments_.size());
   }
-  std::weak_ptr<Segment>& registered = open_segments_[segment->get_id()];
-  if (SegmentPointer existing = registered.lock()) {
+  OpenSegment& registered = open_segments_[segment->get_id()];
+  if (SegmentPointer existing = registered.segment.lock()) {
     return existing;
   }
-  registered = segment;
+  registered = {segment};
   return segment;
 }
 

@@ -65,7 +65,18 @@ class SegmentStore {
   SegmentPointer adopt(StagedFile& file, EntryTable table);
 
  private:
+  struct OpenSegment {
+    std::weak_ptr<Segment> segment;
+    // Its destructor deletes the file a moment after `segment` has expired. The file must not be
+    // opened again in between.
+    bool is_removed = false;
+  };
+
+  std::recursive_mutex& get_file_mutex(const SegmentId& id);
   SegmentPointer find_open_segment(const SegmentId& id);
+  // Returns the open segment, if there is one.
+  SegmentPointer set_removed(const SegmentId& id, bool is_removed);
+  bool is_being_removed(const SegmentId& id);
   // Returns the segment that is already open under the same id, if there is one.
   SegmentPointer register_segment(SegmentPointer segment);
   EntryTable read_table(const File& file, const SegmentId& id, SegmentPart part) const;
@@ -73,11 +84,11 @@ class SegmentStore {
   const git::HashAlgorithm algorithm_;
   const std::shared_ptr<const SegmentEnvironment> environment_;
 
-  // Serialise the last step of install() for one id. Taken before `mutex_`.
-  std::array<std::mutex, 64> install_mutexes_;
+  // Serialise opening, installing and removing the files of one id. Taken before `mutex_`.
+  std::array<std::recursive_mutex, 64> file_mutexes_;
 
   std::mutex mutex_;  // Guards the fields below.
-  absl::flat_hash_map<SegmentId, std::weak_ptr<Segment>> open_segments_;
+  absl::flat_hash_map<SegmentId, OpenSegment> open_segments_;
   size_t prune_threshold_ = 0;  // The size at which expired pointers are next erased.
 };
 

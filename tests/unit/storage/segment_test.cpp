@@ -2,6 +2,7 @@
 
 #include "git/tree.h"
 #include "test_repository.h"
+#include "util/threads.h"
 
 namespace weir::storage {
 namespace {
@@ -153,6 +154,26 @@ TEST(SegmentStore, RemovesAFileOnlyAfterItsLastReader) {
     EXPECT_EQ(*reader.read_content(reader.get_ordinal(id)), "text");
   }
   EXPECT_EQ(repository.count_files(), 0);
+}
+
+TEST(SegmentStore, NeverReturnsASegmentWhoseFileIsRemovedAtTheSameTime) {
+  TestRepository repository;
+  for (int round = 0; round < 200; ++round) {
+    TestPack pack;
+    pack.add_blob(std::to_string(round));
+    const SegmentId id = repository.push(pack).at(0)->get_id();
+    repository.database.replace_segments({&id, 1}, {});
+    run_on_threads(4, 4, [&](size_t index) {
+      if (index == 3) {
+        repository.store.remove(id);
+      }
+      for (int attempt = 0; attempt < 20; ++attempt) {
+        if (const SegmentPointer segment = repository.store.find_segment(id)) {
+          EXPECT_NO_THROW(segment->read_entry(0));
+        }
+      }
+    });
+  }
 }
 
 TEST(SegmentStore, KeepsFewDescriptorsOpen) {
