@@ -79,7 +79,7 @@ def test_other_bases_and_profiles_reuse_the_records(git, start_cluster, source, 
     sparse_file.write_text("area1\n")
     first = clone_at(git, source, url, tmp_path / "first", "old")
     other_base = clone_at(git, source, url, tmp_path / "other_base", "near")
-    sparse = clone_at(git, source, url, tmp_path / "sparse_clone", "old", "--sparse-file", sparse_file)
+    sparse = clone_at(git, source, url, tmp_path / "area1", "old", "--sparse-file", sparse_file)
     built_count = sum_metric(cluster, BUILT_RECORDS)
 
     sync_to_merge(source, first)

@@ -54,6 +54,7 @@ HistoryFetchResult HistoryTransfer::run(size_t thread_count) {
   check_complete();
 
   std::vector<const Pack*> packs;
+  packs.reserve(packs_.size());
   for (const IncomingPack& pack : packs_) {
     packs.push_back(pack.store.get_packs().at(0));
   }
@@ -178,7 +179,7 @@ void HistoryTransfer::record_summary(Summary& summary, size_t first_slice, size_
   reference_check_.add_objects(summary.run.entries, summary.references);
   if (commit_graph_ && plan_.slices[first_slice].kind == commit_slice_kind_) {
     commit_graph_->add_commits(summary.commits);
-    if ((pending_commit_slice_count_ -= slice_count) == 0) {
+    if (pending_commit_slice_count_.fetch_sub(slice_count) == slice_count) {
       is_commit_graph_staged_ = std::async(
           std::launch::async, [this] { return commit_graph_->stage(store_.get_directory()); });
     }
