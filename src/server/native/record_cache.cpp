@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/native/record_encoder.h"
+#include "util/experiment.h"
 
 namespace weir::server {
 namespace {
@@ -57,7 +58,9 @@ RecordCache::RecordPointer RecordCache::build_record(const Key& key,
   }
   const absl::Cleanup finish = [&] { finish_building(key); };
   auto record = std::make_shared<const Bytes>(encode_record(reader, key.id, key.base_id));
-  records_.insert(key, record, record->capacity());
+  if (!is_experiment_enabled("no-record-cache")) {
+    records_.insert(key, record, record->capacity());
+  }
   built_count_.Increment();
   return record;
 }

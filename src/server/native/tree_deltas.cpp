@@ -6,6 +6,7 @@
 #include "git/pack_format.h"
 #include "git/tree.h"
 #include "graph/history_index.h"
+#include "util/experiment.h"
 #include "wire/fields.h"
 
 namespace weir::server {
@@ -100,7 +101,8 @@ std::vector<wire::HistorySlice> TreeDeltaCache::extract_slices(Repository& repos
                                                                const storage::ObjectReader& reader,
                                                                storage::ObjectSet& objects) {
   const uint64_t object_count = objects.cardinality();
-  if (object_count < kMinTreeCount || object_count > kMaxObjectCount) {
+  if (is_experiment_enabled("no-tree-deltas") || object_count < kMinTreeCount ||
+      object_count > kMaxObjectCount) {
     return {};
   }
   const std::optional<TreePair> trees =

@@ -2,6 +2,7 @@
 
 #include "git/tree_diff.h"
 #include "util/error.h"
+#include "util/experiment.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -48,7 +49,9 @@ std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees,
   std::shared_ptr<const DirectoryDiff> diff = cache_.diffs.find({repository_, trees});
   if (!diff) {
     diff = std::make_shared<const DirectoryDiff>(compute_diff(trees));
-    cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
+    if (!is_experiment_enabled("no-diff-cache")) {
+      cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
+    }
   }
   return diff;
 }
@@ -65,7 +68,9 @@ ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
   for (const ChangedDirectory& directory : diff->directories) {
     totals += get_totals(directory.trees, depth + 1);
   }
-  cache_.totals.insert({repository_, trees}, std::make_shared<const ChangeTotals>(totals), 0);
+  if (!is_experiment_enabled("no-diff-cache")) {
+    cache_.totals.insert({repository_, trees}, std::make_shared<const ChangeTotals>(totals), 0);
+  }
   return totals;
 }
 
