@@ -2,7 +2,6 @@
 
 #include "client/fetch/verification.h"
 #include "git/delta.h"
-#include "util/experiment.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -154,11 +153,9 @@ std::optional<RecordReceiver::Base> RecordReceiver::read_base(const git::ObjectI
 void RecordReceiver::store_delta(const wire::Record& record, git::EntryHeader header,
                                  const Base& base, ByteView content, EntryRun& run) {
   uint64_t offset = run.data.size();
-  const bool is_uncompressed = is_experiment_enabled("store-uncompressed");
-  if (is_uncompressed || is_experiment_enabled("store-recompressed") || base.entry.empty() ||
-      wanted_.contains(header.base_id) || !packs_->try_claim_base(header.base_id)) {
-    git::append_object_entry(run.data, git::ObjectType::blob, content,
-                             is_uncompressed ? git::kNoCompression : git::kFastCompression);
+  if (base.entry.empty() || wanted_.contains(header.base_id) ||
+      !packs_->try_claim_base(header.base_id)) {
+    git::append_object_entry(run.data, git::ObjectType::blob, content, git::kFastCompression);
     run.finish_entry(record.id, offset);
     return;
   }

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/native/record_encoder.h"
-#include "util/experiment.h"
 
 namespace weir::server {
 namespace {
@@ -58,9 +57,7 @@ RecordCache::RecordPointer RecordCache::build_record(const Key& key,
   }
   const absl::Cleanup finish = [&] { finish_building(key); };
   auto record = std::make_shared<const Bytes>(encode_record(reader, key.id, key.base_id));
-  if (!is_experiment_enabled("no-record-cache")) {
-    records_.insert(key, record, record->capacity());
-  }
+  records_.insert(key, record, record->capacity());
   built_count_.Increment();
   return record;
 }

@@ -3,7 +3,6 @@
 #include "git/delta.h"
 #include "git/pack_format.h"
 #include "storage/pack/pack_assembler.h"
-#include "util/experiment.h"
 #include "wire/protocol.h"
 #include "wire/records.h"
 
@@ -33,8 +32,7 @@ Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal o
 std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
                                         storage::Ordinal ordinal, const git::ObjectId& base_id) {
   const std::optional<storage::Ordinal> base = reader.find(base_id);
-  if (is_experiment_enabled("no-blob-deltas") || !base || !is_small_blob(reader, *base) ||
-      !is_small_blob(reader, ordinal)) {
+  if (!base || !is_small_blob(reader, *base) || !is_small_blob(reader, ordinal)) {
     return std::nullopt;
   }
   const storage::ContentPointer content = reader.read_content(ordinal);

@@ -6,7 +6,6 @@
 #include "git/pack_format.h"
 #include "git/tree.h"
 #include "graph/history_index.h"
-#include "util/experiment.h"
 #include "wire/fields.h"
 
 namespace weir::server {
@@ -101,8 +100,7 @@ std::vector<wire::HistorySlice> TreeDeltaCache::extract_slices(Repository& repos
                                                                const storage::ObjectReader& reader,
                                                                storage::ObjectSet& objects) {
   const uint64_t object_count = objects.cardinality();
-  if (is_experiment_enabled("no-tree-deltas") || object_count < kMinTreeCount ||
-      object_count > kMaxObjectCount) {
+  if (object_count < kMinTreeCount || object_count > kMaxObjectCount) {
     return {};
   }
   const std::optional<TreePair> trees =

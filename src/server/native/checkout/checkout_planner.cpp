@@ -4,7 +4,6 @@
 
 #include "git/sparse_profile.h"
 #include "server/native/checkout/slice_key.h"
-#include "util/experiment.h"
 
 namespace weir::server {
 namespace {
@@ -115,8 +114,7 @@ class CheckoutPlanner {
         finish_slice();
       }
       if (key_.parts.empty()) {
-        slice_.affinity = compute_checksum(
-            is_experiment_enabled("no-affinity") ? generate_random_bytes(8) : directory_path);
+        slice_.affinity = compute_checksum(directory_path);
       }
       key_.parts.push_back({.trees = trees, .begin = item, .end = item + 1});
     }

@@ -2,7 +2,6 @@
 
 #include "git/tree_diff.h"
 #include "util/error.h"
-#include "util/experiment.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -49,9 +48,7 @@ std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees,
   std::shared_ptr<const DirectoryDiff> diff = cache_.diffs.find({repository_, trees});
   if (!diff) {
     diff = std::make_shared<const DirectoryDiff>(compute_diff(trees));
-    if (!is_experiment_enabled("no-diff-cache")) {
-      cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
-    }
+    cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
   }
   return diff;
 }
@@ -68,9 +65,7 @@ ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
   for (const ChangedDirectory& directory : diff->directories) {
     totals += get_totals(directory.trees, depth + 1);
   }
-  if (!is_experiment_enabled("no-diff-cache")) {
-    cache_.totals.insert({repository_, trees}, std::make_shared<const ChangeTotals>(totals), 0);
-  }
+  cache_.totals.insert({repository_, trees}, std::make_shared<const ChangeTotals>(totals), 0);
   return totals;
 }
 
