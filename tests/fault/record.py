@@ -33,6 +33,7 @@ class Outcome(StrEnum):
     NOT_FOUND = auto()
     TRUNCATED = auto()  # The response ended after the first byte of its pack.
     CORRUPT = auto()  # Wrong or missing content in a complete response, or on the client's disk.
+    LOST = auto()  # With no fault in force, a node serves refs but not all that they reach.
     KILLED = auto()  # By the workload, on purpose.
 
 

@@ -95,6 +95,7 @@ INVALID_RECORDS = {
             make_push(2, 3, "a", "b"),
             Event(Kind.READ, 8, 9, client="audit", refs={"x": "a"}),
         ],
+        "the audit cannot clone": [Event(Kind.ASSERTION, 8, 9, Outcome.LOST)],
         "a push is acknowledged without a quorum": [
             Event(Kind.NO_QUORUM, 2, 9),
             make_push(3, 4, "a", "b"),

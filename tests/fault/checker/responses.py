@@ -31,7 +31,9 @@ def check_outcomes(record: Record) -> Iterator[Violation]:
     for event in record.events:
         if event.outcome == Outcome.OK:
             continue
-        if event.kind in (Kind.ASSERTION, Kind.FAULT):
+        if event.outcome == Outcome.LOST:
+            yield Violation(Guarantee.SAVED, "objects of current refs cannot be fetched", [event])
+        elif event.kind in (Kind.ASSERTION, Kind.FAULT):
             yield Violation(Guarantee.RECOVERY, f"{event.action} did not complete", [event])
         elif event.outcome == Outcome.CORRUPT or event.kind == Kind.VERIFY:
             yield Violation(Guarantee.VERIFIED, "content is wrong or missing", [event])

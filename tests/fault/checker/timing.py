@@ -40,9 +40,11 @@ def measure_max_gap_seconds(record: Record, kind: Kind, fault: Event) -> float:
     """
     times_by_node: dict[str, list[float]] = collections.defaultdict(list)
     for event in record.select(kind):
-        if event.node and event.node not in fault.nodes:
+        is_overlapping = event.start < fault.end and fault.start < event.end
+        if is_overlapping and event.node and event.node not in fault.nodes:
             times = times_by_node[event.node]
             if event.outcome == Outcome.OK and fault.start < event.end < fault.end:
                 times.append(event.end)
     bounds = ([fault.start, *sorted(times), fault.end] for times in times_by_node.values())
-    return max(end - start for times in bounds for start, end in itertools.pairwise(times))
+    gaps = (end - start for times in bounds for start, end in itertools.pairwise(times))
+    return max(gaps, default=fault.end - fault.start)

@@ -1,6 +1,7 @@
 """Prepares a repository, runs the clients on threads, and audits every node afterwards."""
 
 import concurrent.futures
+import contextlib
 import json
 import threading
 from urllib.parse import urlsplit
@@ -84,16 +85,16 @@ class Workload:
     def _audit_node(self, node: str) -> None:
         """Requires that `node` serves every ref that was ever pushed, and all that they reach."""
         reader = LightClient(self.context, "audit")
-        names = sorted(self.context.pushed_refs)
         cloner = GitClient(self.context, f"audit-{urlsplit(node).netloc.replace(':', '-')}")
+        names = sorted(self.context.pushed_refs)
+        event = Event(Kind.ASSERTION, action="audit", node=node)
 
         def read_everything() -> bool:
-            return bool(reader.read_refs(names, node, ["refs/"])) and cloner.clone_mirror(node)
+            if not reader.read_refs(names, node, ["refs/"]):
+                event.outcome = Outcome.FAILED
+            else:
+                event.outcome = Outcome.OK if cloner.clone_mirror(node) else Outcome.LOST
+            return event.outcome == Outcome.OK
 
-        with self.context.recorder.record(
-            Event(Kind.ASSERTION, action="audit", node=node)
-        ) as event:
-            try:
-                wait_until(read_everything, "a full clone", RECOVERY_TIMEOUT_SECONDS)
-            except TimeoutError as error:
-                event.outcome, event.detail = Outcome.FAILED, str(error)
+        with self.context.recorder.record(event), contextlib.suppress(TimeoutError):
+            wait_until(read_everything, "a mirror clone", RECOVERY_TIMEOUT_SECONDS)
