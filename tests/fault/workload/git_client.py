@@ -1,17 +1,11 @@
 """A client that runs stock Git, against a randomly chosen node each time."""
 
-import re
 from typing import Callable
 
 from fault.record import Event, Kind, Outcome, Update
-from fault.workload.connection import RequestError, classify_fetch_error
 from fault.workload.context import SHARED_REFS
 from fault.workload.process_client import ProcessClient, get_branch_name
 from support.packs import ZERO_ID
-
-_CORRUPTION = re.compile("did not send all|inflate|corrupt|fsck error|unresolved delta|collision")
-_TRUNCATION = re.compile("early EOF")
-_CLIENT_TIMEOUT = re.compile("Operation too slow")
 
 
 class GitClient(ProcessClient):
@@ -24,21 +18,6 @@ class GitClient(ProcessClient):
             self.push_change: 3,
             self.clone_partially: 1,
         }
-
-    def run_git(self, *arguments: str) -> str:
-        self.directory.mkdir(exist_ok=True)
-        result = self.run_process(["git", *arguments])
-        if result.returncode == 0:
-            return result.stdout.decode()
-        message = (result.stdout + result.stderr).decode(errors="replace")
-        outcome = classify_fetch_error(message)
-        if re.search(r"\[(remote )?rejected\]", message) and "may or may not" not in message:
-            outcome = Outcome.REJECTED
-        elif _CORRUPTION.search(message):
-            outcome = Outcome.CORRUPT
-        elif _TRUNCATION.search(message) and not _CLIENT_TIMEOUT.search(message):
-            outcome = Outcome.TRUNCATED if "retry" not in message else outcome
-        raise RequestError(outcome, message)
 
     def list_refs(self) -> None:
         version = self.random.choice([0, 2])

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,7 @@ from typing import Optional, Sequence
 
 from fault.record import Kind, Outcome
 from fault.workload.client import Client
-from fault.workload.connection import RequestError
+from fault.workload.connection import RequestError, classify_fetch_error
 from fault.workload.context import Context
 from support.packs import GitObject
 from support.programs import make_environment
@@ -18,6 +19,9 @@ from support.programs import make_environment
 # Longer than the 2 minutes for which `weir` waits for a quorum.
 COMMAND_TIMEOUT_SECONDS = 300.0
 _LARGE_FILE_PROBABILITY = 0.15
+_CORRUPTION = re.compile("did not send all|inflate|corrupt|fsck error|unresolved delta|collision")
+_TRUNCATION = re.compile("early EOF")
+_CLIENT_TIMEOUT = re.compile("Operation too slow")
 
 
 def get_branch_name(ref: str) -> str:
@@ -72,6 +76,22 @@ class ProcessClient(Client):
                     os.killpg(process.pid, signal.SIGKILL)
                 output = process.communicate()
         return subprocess.CompletedProcess(arguments, process.returncode, *output)
+
+    def run_git(self, *arguments: str) -> str:
+        """Runs a command that talks to a server. Raises RequestError if it fails."""
+        self.directory.mkdir(exist_ok=True)
+        result = self.run_process(["git", *arguments])
+        if result.returncode == 0:
+            return result.stdout.decode()
+        message = (result.stdout + result.stderr).decode(errors="replace")
+        outcome = classify_fetch_error(message)
+        if re.search(r"\[(remote )?rejected\]", message) and "may or may not" not in message:
+            outcome = Outcome.REJECTED
+        elif _CORRUPTION.search(message):
+            outcome = Outcome.CORRUPT
+        elif _TRUNCATION.search(message) and not _CLIENT_TIMEOUT.search(message):
+            outcome = Outcome.TRUNCATED if "retry" not in message else outcome
+        raise RequestError(outcome, message)
 
     def run_local_git(self, *arguments: str) -> str:
         """Runs a command that needs no server, so that a failure means a damaged clone."""

@@ -24,6 +24,7 @@ class WeirClient(ProcessClient):
             self.sync_served_value: 2,
             self.read_blob: 4,
             self.push_change: 4,
+            self.push_through_helper: 3,
             self.kill_sync: 1,
             self.verify_workspace: 1,
             self.remove_clone: 0.5,
@@ -90,6 +91,25 @@ class WeirClient(ProcessClient):
             update = Update(ref, parent_id, self.commit_change())
             with self.record(Kind.PUSH, action="push", updates=[update], root_id=parent_id):
                 self.run_weir("push", f"HEAD:{ref}")
+
+    def push_through_helper(self) -> None:
+        """Fetches, checks out and pushes with stock Git, which runs git-remote-weir."""
+        ref = self.random.choice(SHARED_REFS)
+        tracking_ref = f"refs/remotes/origin/{get_branch_name(ref)}"
+        with self.record(Kind.READ, action="git fetch") as event:
+            self.run_git("fetch", "origin", f"+{ref}:{tracking_ref}")
+            event.refs = {ref: self.run_local_git("rev-parse", tracking_ref)}
+        if not (parent_id := event.refs.get(ref)):
+            return
+        with self.record(Kind.FETCH, action="git checkout", root_id=parent_id) as event:
+            self.run_git("checkout", "--quiet", "--detach", parent_id)
+        if event.outcome != Outcome.OK:
+            self.remove_clone()  # Git leaves a failed checkout half done.
+            return
+        update = Update(ref, parent_id, self.commit_change())
+        with self.record(Kind.PUSH, action="git push", updates=[update], root_id=parent_id):
+            lease = f"--force-with-lease={ref}:{parent_id}"
+            self.run_git("push", "--porcelain", lease, "origin", f"HEAD:{ref}")
 
     def kill_sync(self) -> None:
         """Sends SIGKILL to a sync, then checks the workspace and repeats the command."""
