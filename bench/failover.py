@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Measures how long pushes and ref reads stall when the etcd leader dies under load.
 
-Each run starts three voters and an edge, loads the survivors with `weir-bench push`, and stops the
+Each run starts three voters and an edge, loads two voters with `weir-bench push`, and stops the
 leader's process group. With SIGSTOP its connections stay open and silent, as when a machine dies.
-A probe on each survivor pushes in a loop, and after each push reads the ref from every survivor.
+Probes push to the surviving voters and read from every survivor. No push goes through the edge: one
+that it is forwarding to the leader at that moment fails, like one sent to the leader directly.
 """
 
 import argparse
@@ -65,18 +66,19 @@ def measure_failover(cluster: Cluster, fault: signal.Signals, client_count: int)
     push_change(cluster.get_url(cluster.create_repository("load")), "refs/heads/main", b"")
     leader = find_leader(cluster)
     survivors = [node for node in cluster.nodes if node is not leader]
+    voters = [node for node in survivors if node.role == "voter"]
     seconds = SECONDS_BEFORE_FAULT + SECONDS_AFTER_FAULT
     command = [str(find_program("weir-bench")), "push", "--repo=load", f"--duration={seconds}s"]
-    command += [f"--clients={client_count}", *(f"--url={node.url}" for node in survivors)]
+    command += [f"--clients={client_count}", *(f"--url={node.url}" for node in voters)]
     deadline = time.monotonic() + seconds
     with ThreadPoolExecutor(2 * len(survivors) + 2) as pool:
         load = pool.submit(lambda: subprocess.run(command, capture_output=True))
-        pushes = [pool.submit(probe_pushes, node, repository, deadline) for node in survivors]
+        pushes = [pool.submit(probe_pushes, node, repository, deadline) for node in voters]
         reads = [pool.submit(probe_reads, node, repository, deadline) for node in survivors]
         visibility = pool.submit(probe_visibility, survivors, repository, deadline)
         time.sleep(SECONDS_BEFORE_FAULT)
         leader.send_signal(fault)
-    assert load.result().returncode == 0, load.result().stderr
+    assert load.result().returncode == 0, load.result().stdout
     return (
         f"| {fault.name} | {max(push.result() for push in pushes):.2f} s "
         f"| {max(read.result() for read in reads):.2f} s | {visibility.result():.2f} s |"

@@ -56,6 +56,7 @@ void lock_paths(Workspace& workspace, const std::vector<std::string>& paths, boo
   const wire::LockList conflicts =
       send_request(workspace, wire::kAcquireLocksEndpoint, request.encode());
   std::vector<std::string> lines;
+  lines.reserve(conflicts.locks.size());
   for (const wire::Lock& lock : conflicts.locks) {
     lines.push_back(
         fmt::format("{} is locked by {}{}", lock.path, lock.owner,

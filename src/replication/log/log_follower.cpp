@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 namespace weir::replication {
 namespace {
 
@@ -21,6 +23,7 @@ std::string LogFollower::get_problem() const {
 }
 
 void LogFollower::run(const std::stop_token& stop_token) {
+  bool has_diverged = false;
   while (!stop_token.stop_requested()) {
     try {
       follow_or_install_snapshot(stop_token);
@@ -29,7 +32,10 @@ void LogFollower::run(const std::stop_token& stop_token) {
         sleep_unless_stopped(stop_token, kRetryDelay);
         continue;
       }
-      if (error.get_code() == ErrorCode::corruption) {
+      // Damage to the local log can look like a divergence. If a new copy diverges too, it was not.
+      const bool is_first_divergence =
+          error.get_code() == ErrorCode::conflict && !std::exchange(has_diverged, true);
+      if (error.get_code() == ErrorCode::corruption || is_first_divergence) {
         callbacks_.report_corruption();
       }
       set_problem(error.what());

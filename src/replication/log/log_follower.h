@@ -15,7 +15,7 @@ class LogFollower {
   struct Callbacks {
     // Returns a current state from a peer. Called when the next entry has been trimmed.
     std::function<State(const std::stop_token&)> fetch_snapshot;
-    // Called when an entry fails its checksum.
+    // Called when an entry fails its checksum, and at the first divergence.
     std::function<void()> report_corruption;
   };
 

@@ -1,0 +1,56 @@
+# Enforcing locks without reading them all
+
+## Problem
+
+A push must be refused if it changes a file that someone else has locked, at a cost that does not grow
+with 100,000 locks. The state machine has no trees, so the check runs before the transaction, and a lock
+can be granted in between. A lock should go only to a branch that has the file's latest edit.
+
+## The check
+
+Looking up each lock in the pushed tree costs the number of locks. Diffing the push and looking up each
+changed path costs the push. The diff also skips each directory with no lock below it, which is one seek
+in the sorted state, and a repository with no locks skips everything.
+
+`bench/locks.py`, 500 alternating pushes to each of two repositories, on a shared machine: p50 8.1 ms with 1 lock
+and 8.1 ms with 100,000. Locking 1,000 more paths took 39 and 40 ms.
+
+## The race with a new lock
+
+| Option | Against |
+|---|---|
+| Check again in the state machine, with all changed paths in the command | Megabytes for a large merge, and a full diff even where there are no locks |
+| Retry if any lock was granted since the check | A busy repository starves its pushes |
+| **Hashes of the changed files and of the skipped directories; test only the locks granted since** | |
+
+Only the last was built. With no locks the fence is one hash, the root's. A hit repeats the check, which
+then descends further and names the owner. A hash collision costs one retry.
+
+## Which changes count
+
+The net difference between the old and the new value alone would refuse anyone who merges the main
+branch while an artist holds a lock. The commits in the pack alone miss two things. A refused update's
+commits are stored if another update of that push is accepted, so they could be pushed again with an empty
+pack. And a force-push or a merge with `--strategy=ours` changes the file with no editing commit. So there
+are two rules: commits that no ref reaches, and a net change to a version that no commit of the update introduces.
+
+I first exempted a net change to the default branch's version, to let people reset their branches. A test
+showed that it also let anyone reset the *owner's* branch and discard the edit. The exemption is gone.
+
+## The latest edit
+
+| Option | Against |
+|---|---|
+| Record the last commit of every path in the state | 2 million more records, written by every push |
+| Record it only for paths that were once locked | Misses edits that were made without a lock |
+| Compare with the default branch only | Misses the case that matters: an edit on a branch that is not merged yet |
+| **At lock time, read the commits that any branch has and the workspace lacks** | The cost grows with unmerged work; I have not measured it at a studio's size |
+
+The check runs before the grant, so that a doomed request does not block others, and again afterwards on the
+branches that moved meanwhile. If the second check fails, the new locks are released.
+
+## Repeated requests
+
+A client repeats a request after a failover, so locking one's own lock must succeed. But then every racer with
+the same identity would win, such as one artist on two machines. A lock therefore records a workspace id, and
+only the same workspace succeeds.
