@@ -43,7 +43,11 @@ After each, `git fsck` and `weir verify` pass, the state is old or new, and the 
 
 A power loss is tested twice. One test replays the recorded calls against a model that forgets unsynced
 data. The other, which needs root, stops a real ext4 with `EXT4_IOC_SHUTDOWN`, with and without a journal
-commit just before.
+commit just before. It passed at about 330 points, half of them in a sync large enough to use `syncfs`. Both
+tests fail against a build that does not sync the files.
+
+The ext4 test first failed for its own reason: it formatted one image file again and again, and a loop
+device that outlived its mount served stale blocks. Each mount now gets a new file.
 
 ## What the tests found
 - The sample of 12 points passed; the full sweep did not. A kill between two renames that publish a history

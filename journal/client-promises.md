@@ -34,6 +34,9 @@ take the commit for the remote's, so it is left out of the local pack, but it is
 | Do not offer pushed commits as haves | Downloads them again, and their blobs stay at risk |
 | **Before a fetch, copy the local objects that the haves reach into a promisor pack** | Chosen. It costs what was pushed, once, and a crash before the fetch is harmless |
 
+The test fails against a build without the copy, but only once the local branch has moved past the commit.
+The first version of its `weir fetch` case left the branch there, and passed without the fix.
+
 ## A commit by id
 `weir cat COMMIT:PATH` first stored the commit alone. A later `weir sync COMMIT` took its presence as proof of
 its history, and would have offered it as a have. A commit now always comes with its ancestors.

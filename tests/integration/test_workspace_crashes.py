@@ -325,11 +325,13 @@ def cut_power(mount_point, commits_journal):
 @pytest.mark.parametrize("extra_file_count", [0, 150])
 def test_power_loss_on_ext4(origin, tmp_path, extra_file_count):
     scenario = SyncScenario(origin, extra_file_count)
-    image, disk = tmp_path / "image", tmp_path / "disk"
+    disk = tmp_path / "disk"
     workspace = Workspace(origin.git, disk / "workspace")
     call_count = len(list_fault_points(scenario))
     points = random.Random(1).sample(range(call_count), min(POINT_COUNT, call_count))
     for point in [*points, 2 * call_count]:
+        # A loop device can outlive its mount, and mounting the same file would reuse its cache.
+        image, surviving_image = tmp_path / f"{point}.before", tmp_path / f"{point}.after"
         run_command(["mkfs.ext4", "-q", "-F", "-b", "4096", image, "32m"])
         with mount(image, disk, "-o", "loop"):
             shutil.copytree(scenario.workspace.path, workspace.path, symlinks=True)
@@ -338,10 +340,13 @@ def test_power_loss_on_ext4(origin, tmp_path, extra_file_count):
                 *scenario.arguments, env=inject_faults(WEIR_KILL_AT=point), check=False
             )
             cut_power(disk, commits_journal=point % 2 == 0)
-        with mount(image, disk, "-o", "loop"):
+        shutil.copyfile(image, surviving_image)
+        with mount(surviving_image, disk, "-o", "loop"):
             if result.returncode == 0:
                 scenario.check_state(workspace, [scenario.new_commit])
             scenario.check_recovery(workspace, runs_verify_first=True)
+        image.unlink()
+        surviving_image.unlink()
 
 
 @needs_mounts

@@ -136,6 +136,7 @@ def test_git_gc_keeps_a_pushed_commit_whose_child_was_fetched(origin, workspace,
     origin.source.run("fetch", "-q", origin.url, "+main:main")
     origin.commit({"src/mine": "their work"})
     workspace.run_weir(command)
+    workspace.run("merge", "-q", "--ff-only", "origin/main")
     disconnect(workspace)
     workspace.run("reflog", "expire", "--expire=now", "--all")
     workspace.run("gc", "-q", "--prune=now")
