@@ -9,14 +9,13 @@ from fault.injector.machine import Machine, make_clock_environment
 from fault.injector.network import Host, create_bridge
 from fault.injector.sandbox import SCRATCH_DIRECTORY
 from fault.record import Event, Kind, Outcome, Recorder
-from fault.workload.runner import RECOVERY_TIMEOUT_SECONDS
+from fault.workload.runner import RECOVERY_TIMEOUT_SECONDS, TOKEN_LIFETIME
 from support.programs import Argument, find_program, run_command, run_weir
 from support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
-# Certificates and tokens stay valid under a clock that is wrong by a year, so that a clock jump
-# tests more than their rejection.
+# Certificates stay valid under a clock that is wrong by a year, so that a clock jump tests more
+# than their rejection.
 _CERTIFICATE_CLOCK_OFFSET = "-730d"
-_TOKEN_LIFETIME = "1000d"
 
 
 class Cluster:
@@ -48,7 +47,7 @@ class Cluster:
             "--config",
             self.machines[0].config,
         ]
-        self.token = run_command([*command, "--lifetime", _TOKEN_LIFETIME, "admin"]).stdout.strip()
+        self.token = run_command([*command, "--lifetime", TOKEN_LIFETIME, "admin"]).stdout.strip()
 
     def start_machines(self, roles: Sequence[str]) -> list[Machine]:
         """Creates and starts machines. The caller adds them to `machines`."""

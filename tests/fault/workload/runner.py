@@ -19,6 +19,8 @@ from support.packs import ZERO_ID
 from support.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180.0
+# A token expires by each node's wall clock, which a fault moves ahead by a year.
+TOKEN_LIFETIME = "1000d"
 # Each needs an identity, so there are none without authentication.
 _LOCK_CLIENT_TYPES = [LockClient, LockClient, LockClient, WeirLockClient, WeirLockClient]
 # The types of each ten clients.
@@ -43,9 +45,8 @@ class Workload:
             self.start_client(client_type(self.context, f"client-{index}"))
         for index, lock_type in enumerate(_LOCK_CLIENT_TYPES if options.token else []):
             name = f"locker-{index}"
-            output = self._run_admin(
-                "token", "create", name, "--write", options.repository, "--json"
-            )
+            grant = ["--write", options.repository, "--lifetime", TOKEN_LIFETIME]
+            output = self._run_admin("token", "create", name, *grant, "--json")
             self.start_client(lock_type(self.context, name, json.loads(output)["token"]))
         for node in options.node_urls:
             self.start_probes(node)
