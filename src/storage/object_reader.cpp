@@ -18,6 +18,19 @@ std::optional<Ordinal> ObjectReader::find(const git::ObjectId& id) const {
   return index_->find(id.get_bytes(), LocationState::object, *generation_);
 }
 
+std::vector<std::optional<Ordinal>> ObjectReader::find_all(
+    std::span<const git::ObjectId> ids) const {
+  constexpr size_t kPrefetchCount = 32;
+  std::vector<std::optional<Ordinal>> ordinals(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (index % kPrefetchCount == 0) {
+      index_->prefetch(ids.subspan(index, std::min(kPrefetchCount, ids.size() - index)));
+    }
+    ordinals[index] = find(ids[index]);
+  }
+  return ordinals;
+}
+
 Ordinal ObjectReader::get_ordinal(const git::ObjectId& id) const {
   if (const std::optional<Ordinal> ordinal = find(id)) {
     return *ordinal;

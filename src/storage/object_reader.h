@@ -50,6 +50,8 @@ class ObjectReader {
 
   // Returns nullopt for an expired or unknown object.
   std::optional<Ordinal> find(const git::ObjectId& id) const;
+  // The same for each of `ids`, in order. In a large repository it is faster than separate calls.
+  std::vector<std::optional<Ordinal>> find_all(std::span<const git::ObjectId> ids) const;
   // Throws expired or not_found, with a message that names `id`.
   Ordinal get_ordinal(const git::ObjectId& id) const;
   ObjectStatus get_status(const git::ObjectId& id) const;

@@ -1,5 +1,9 @@
 #include "graph/index/index_block.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
 #include "util/codec.h"
 
 namespace weir::graph {
@@ -78,39 +82,42 @@ IndexBlock IndexBlock::decode(const storage::ObjectReader& reader, ByteView payl
 
 void IndexBlock::decode_commit(const storage::ObjectReader& reader, Decoder& decoder) {
   const git::HashAlgorithm algorithm = reader.get_algorithm();
-  bool is_complete = true;
-  const auto read_ordinal = [&] {
-    const ByteView id = decoder.read_raw(git::get_hash_size(algorithm));
-    const std::optional<Ordinal> ordinal = reader.find(git::ObjectId(algorithm, id.data()));
-    is_complete = is_complete && ordinal;
-    return ordinal.value_or(0);
+  absl::InlinedVector<git::ObjectId, 32> ids;  // The commit, its tree, its parents and its changes.
+  const auto read_id = [&] {
+    return git::ObjectId(algorithm, decoder.read_raw(git::get_hash_size(algorithm)).data());
   };
-  const size_t parents_begin = parents_.size();
+  ids.push_back(read_id());
+  const git::ObjectId tree_id = ids.emplace_back(read_id());
+  CommitRecord record{.commit_time = static_cast<int64_t>(decoder.read_varint()),
+                      .has_changes = decoder.read_varint() != 0};
+  const size_t parent_count = decoder.read_count();
+  std::generate_n(std::back_inserter(ids), parent_count, read_id);
   const size_t changes_begin = changes_.size();
-
-  const CommitRecord record{.commit = read_ordinal(),
-                            .tree = read_ordinal(),
-                            .commit_time = static_cast<int64_t>(decoder.read_varint()),
-                            .has_changes = decoder.read_varint() != 0};
-  for (size_t count = decoder.read_count(); count > 0; --count) {
-    parents_.push_back(read_ordinal());
-  }
   for (size_t count = decoder.read_count(); count > 0; --count) {
     const uint64_t field = decoder.read_varint();
     if (field >> kFlagBits >= path_begin_ + paths_.size()) {
       decoder.fail("a change names an unknown path");
     }
     const auto path = static_cast<PathId>(field >> kFlagBits);
-    changes_.push_back({path == kRootPath ? record.tree : read_ordinal(), path,
-                        (field & kTreeFlag) != 0, (field & kMovedFlag) != 0});
+    ids.push_back(path == kRootPath ? tree_id : read_id());
+    changes_.push_back({0, path, (field & kTreeFlag) != 0, (field & kMovedFlag) != 0});
   }
 
-  if (is_complete) {
-    commits_.push_back({record, parents_.size(), changes_.size()});
-  } else {
-    parents_.resize(parents_begin);
+  const std::vector<std::optional<Ordinal>> ordinals = reader.find_all(ids);
+  if (!std::ranges::all_of(ordinals, &std::optional<Ordinal>::has_value)) {
     changes_.resize(changes_begin);
+    return;
   }
+  auto take_ordinal = [next = ordinals.begin()]() mutable { return **next++; };
+  record.commit = take_ordinal();
+  record.tree = take_ordinal();
+  for (size_t count = parent_count; count > 0; --count) {
+    parents_.push_back(take_ordinal());
+  }
+  for (Change& change : std::span(changes_).subspan(changes_begin)) {
+    change.object = take_ordinal();
+  }
+  commits_.push_back({record, parents_.size(), changes_.size()});
 }
 
 void IndexBlock::append_to(PathTable& paths, CommitGraph& graph) const {

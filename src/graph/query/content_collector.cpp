@@ -89,6 +89,7 @@ void ContentCollector::add_trees(std::span<const Ordinal> wanted_trees,
 void ContentCollector::add_entries(const Directory& directory,
                                    std::vector<Directory>& subdirectories) {
   const storage::ContentPointer content = reader_.read_content(directory.tree);
+  std::vector<git::ObjectId> blob_ids;
   for (const git::TreeEntry& entry : git::TreeView(reader_.get_algorithm(), *content)) {
     if (entry.is_gitlink() || (entry.is_blob() && !keeps_blobs_)) {
       continue;
@@ -102,7 +103,7 @@ void ContentCollector::add_entries(const Directory& directory,
     }
     if (entry.is_blob()) {
       if (is_selected) {
-        blobs_.add(reader_.get_ordinal(entry.id));
+        blob_ids.push_back(entry.id);
       }
       continue;
     }
@@ -115,6 +116,11 @@ void ContentCollector::add_entries(const Directory& directory,
     if (keeps_trees_) {
       trees_.add(tree);
     }
+  }
+  const std::vector<std::optional<Ordinal>> blobs = reader_.find_all(blob_ids);
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    // A miss breaks the closure invariant; get_ordinal() then throws the error that names the blob.
+    blobs_.add(blobs[index] ? *blobs[index] : reader_.get_ordinal(blob_ids[index]));
   }
 }
 

@@ -11,7 +11,7 @@ constexpr size_t kMaxParallelDownloads = 16;
 constexpr uint64_t kMaxEagerSegmentBytes = kMebibyte;
 
 bool has_all_objects(const storage::ObjectReader& reader, std::span<const git::ObjectId> ids) {
-  return std::ranges::all_of(ids, [&](const auto& id) { return reader.find(id).has_value(); });
+  return std::ranges::all_of(reader.find_all(ids), &std::optional<storage::Ordinal>::has_value);
 }
 
 // Returns the segments of `reader` that the catalog in `state` lacks.

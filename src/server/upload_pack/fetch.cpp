@@ -24,10 +24,7 @@ std::optional<Snapshot> read_snapshot_for_names(Exchange& exchange, const FetchR
   return exchange.get_repository().catch_up(exchange.read_refs());
 }
 
-Ordinal resolve_want(const storage::ObjectReader& reader, const git::ObjectId& id) {
-  if (const std::optional<Ordinal> ordinal = reader.find(id)) {
-    return *ordinal;
-  }
+[[noreturn]] void refuse_want(const storage::ObjectReader& reader, const git::ObjectId& id) {
   if (reader.get_status(id) == storage::ObjectStatus::expired) {
     throw Error(ErrorCode::expired,
                 "object {} has expired: no ref reached it during the retention period", id);
@@ -59,8 +56,11 @@ Fetch::Fetch(Exchange& exchange, const FetchRequest& request,
       reader_(snapshot ? snapshot->objects : exchange.get_repository().open_reader(request.wants)),
       selection_{.filter = request.filter.value_or(git::ObjectFilter())},
       depth_limit_{request.depth, request.is_depth_relative, request.deepen_since} {
-  for (const git::ObjectId& id : request.wants) {
-    selection_.wants.push_back(resolve_want(reader_, id));
+  for (const std::optional<Ordinal> want : reader_.find_all(request.wants)) {
+    if (!want) {
+      refuse_want(reader_, request.wants[selection_.wants.size()]);
+    }
+    selection_.wants.push_back(*want);
   }
   for (const git::ObjectId& id : request.haves) {
     if (const std::optional<Ordinal> ordinal = reader_.find(id)) {

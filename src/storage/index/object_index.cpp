@@ -31,6 +31,30 @@ std::optional<Ordinal> ObjectIndex::find(ByteView id, LocationState state,
   });
 }
 
+// A lookup reads the slot, the location and the id, each at an address that the previous read
+// gives. Taking each step for all of `ids` before the next one lets the cache misses overlap.
+void ObjectIndex::prefetch(std::span<const git::ObjectId> ids) const {
+  const Ordinal limit = get_ordinal_limit();
+  const OrdinalTable& table = *visible_table_.load(std::memory_order_acquire);
+  for (const git::ObjectId& id : ids) {
+    table.prefetch(hash_id(id.get_bytes()));
+  }
+  absl::InlinedVector<Ordinal, 64> candidates;
+  for (const git::ObjectId& id : ids) {
+    const auto is_visible = [&](Ordinal ordinal) { return ordinal < limit; };
+    if (const std::optional<Ordinal> ordinal = table.find(hash_id(id.get_bytes()), is_visible)) {
+      __builtin_prefetch(&locations_[*ordinal]);
+      candidates.push_back(*ordinal);
+    }
+  }
+  for (const Ordinal ordinal : candidates) {
+    if (const Location location = load_location(ordinal); location.is_live()) {
+      const EntryTable& entries = get_segment(location).get_table();
+      __builtin_prefetch(entries.get_id_bytes(location.index).data());
+    }
+  }
+}
+
 const IndexedSegment* ObjectIndex::find_segment(const SegmentId& id) const {
   const std::scoped_lock lock(catalog_mutex_);
   const auto position = segments_.find(id);

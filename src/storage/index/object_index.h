@@ -62,6 +62,7 @@ class ObjectIndex {
   // The caller of these holds `generation`, or an older one.
   std::optional<Ordinal> find(ByteView id, LocationState state,
                               const IndexGeneration& generation) const;
+  void prefetch(std::span<const git::ObjectId> ids) const;
   Location get_location(Ordinal ordinal, const IndexGeneration& generation) const {
     const Location location = load_location(ordinal);
     return location.is_live() ? location : find_deleted_location(ordinal, location, generation);

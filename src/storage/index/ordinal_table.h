@@ -21,6 +21,8 @@ class OrdinalTable {
   uint64_t get_capacity() const { return slots_.size() * 3 / 4; }
   uint64_t get_slot_count() const { return slots_.size(); }
 
+  void prefetch(uint32_t hash) const { __builtin_prefetch(&slots_[hash & mask_]); }
+
   template <typename IsMatch>
   std::optional<Ordinal> find(uint32_t hash, IsMatch is_match) const {
     for (uint64_t position = hash & mask_;; position = (position + 1) & mask_) {
