@@ -40,4 +40,12 @@ inline uint64_t compute_affinity_score(std::string_view node_origin, uint64_t af
   return compute_checksum(node_origin, affinity);
 }
 
+// A request that was routed by an affinity states it, so that an edge which does not own the data
+// knows which one does.
+inline constexpr std::string_view kAffinityParameter = "affinity";
+
+inline std::string format_affinity_query(uint64_t affinity) {
+  return "?" + std::string(kAffinityParameter) + "=" + std::to_string(affinity);
+}
+
 }  // namespace weir::wire

@@ -89,6 +89,16 @@ def test_other_bases_and_profiles_reuse_the_records(git, start_cluster, source, 
     assert sum_metric(cluster, BUILT_RECORDS) == built_count + FILE_COUNT + 5
 
 
+def test_edges_get_deltas_from_upstream(git, start_cluster, source, tmp_path):
+    cluster = start_cluster(voters=1, edges=2)
+    url = publish(source, cluster).replace(cluster.voters[0].url, cluster.edges[0].url)
+    workspace = clone_at(git, source, url, tmp_path / "workspace", "old")
+    built_count = sum(edge.get_metric(BUILT_RECORDS) for edge in cluster.edges)
+    sync_to_merge(source, workspace)
+    # An edge builds a record itself only after its sources have timed out.
+    assert sum(edge.get_metric(BUILT_RECORDS) for edge in cluster.edges) - built_count < 100
+
+
 def test_a_large_push_is_prepared_once_across_the_cluster(start_cluster, source):
     cluster = start_cluster()
     url = publish(source, cluster, "old")

@@ -15,7 +15,9 @@ NO_LAZY_FETCH = {"GIT_NO_LAZY_FETCH": "1"}
 
 def commit_history(origin):
     """Returns six commits of main. Branch `topic` leaves it after the first."""
-    commits = [origin.commit({"src/a": f"a{index}\n", "art/b": f"b{index}\n"}) for index in range(6)]
+    commits = [
+        origin.commit({"src/a": f"a{index}\n", "art/b": f"b{index}\n"}) for index in range(6)
+    ]
     origin.commit({"src/topic": "topic\n"}, branch="topic", parent=commits[0])
     origin.commit({"src/other": "other\n"}, branch="other", parent=commits[1])
     return commits

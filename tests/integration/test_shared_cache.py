@@ -22,7 +22,8 @@ class Host:
         self.origin = origin
         self.cache = origin.directory / "cache"
         config = origin.directory / "gitconfig"
-        lines = [f"{key} = {value}" for key, value in {"cacheDirectory": self.cache, **settings}.items()]
+        settings = {"cacheDirectory": self.cache, **settings}
+        lines = [f"{key} = {value}" for key, value in settings.items()]
         config.write_text("\n".join(["[weir]", *lines, ""]))
         self.env = {"GIT_CONFIG_GLOBAL": str(config)}
 
@@ -40,7 +41,8 @@ class Host:
 
 def commit_random_files(origin, directory, seed=1, count=300):
     generator = random.Random(seed)
-    return origin.commit({f"{directory}/{index}": generator.randbytes(2000) for index in range(count)})
+    files = {f"{directory}/{index}": generator.randbytes(2000) for index in range(count)}
+    return origin.commit(files)
 
 
 def test_second_workspace_downloads_no_object(origin):
@@ -53,7 +55,8 @@ def test_second_workspace_downloads_no_object(origin):
     origin.check_workspace(second, "main")
 
     # These arrive as deltas, and are stored as deltas.
-    edits = {f"src/{index}": (first.path / f"src/{index}").read_bytes() + b"!" for index in range(300)}
+    names = [f"src/{index}" for index in range(300)]
+    edits = {name: (first.path / name).read_bytes() + b"!" for name in names}
     origin.commit(edits)
     first.run_weir("sync", env=host.env)
     assert second.get_json("sync", env=host.env)["transfer"]["received_bytes"] < MAX_UNCACHED_BYTES
@@ -121,7 +124,8 @@ def test_repositories_share_nothing(git, cluster, origin, tmp_path):
     other = Origin(git, tmp_path / "other", cluster.get_url(cluster.create_repository()))
     other.commit({"public": "public"})
     blob = origin.source.resolve_revision("main:secret")
-    assert other.clone(env=host.env).run_weir("cat", blob, env=host.env, check=False).returncode == 4
+    result = other.clone(env=host.env).run_weir("cat", blob, env=host.env, check=False)
+    assert result.returncode == 4
 
 
 def test_directory_is_private(origin):

@@ -151,5 +151,7 @@ def count_lazy_fetches(repository: GitRepository, *arguments: Argument) -> tuple
     """Runs Git, and returns the number of lazy fetches that it started and its output."""
     result = repository.run(*arguments, env={"GIT_TRACE": "1"})
     lines = result.stderr.splitlines()
-    count = sum("run_command:" in line and "negotiationAlgorithm=noop fetch" in line for line in lines)
+    count = sum(
+        "run_command:" in line and "negotiationAlgorithm=noop fetch" in line for line in lines
+    )
     return count, result.stdout

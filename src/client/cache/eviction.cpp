@@ -48,7 +48,8 @@ void evict_least_recently_used(const Path& user_directory, uint64_t max_bytes) n
     std::ranges::sort(entries, std::greater(), &CacheEntry::last_use_time);
     uint64_t kept_bytes = 0;
     for (const CacheEntry& entry : entries) {
-      if ((kept_bytes += entry.byte_count) > max_bytes) {
+      kept_bytes += entry.byte_count;
+      if (kept_bytes > max_bytes) {
         remove_pack_files(entry.path);
         remove_file(entry.path);
       }

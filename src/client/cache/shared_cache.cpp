@@ -188,7 +188,8 @@ void SharedCache::mark_pack_used(const Path& path) {
 }
 
 void SharedCache::count_added_bytes(uint64_t byte_count) {
-  if ((added_bytes_ += byte_count) > max_bytes_ / kEvictionDivisor) {
+  added_bytes_ += byte_count;
+  if (added_bytes_ > max_bytes_ / kEvictionDivisor) {
     added_bytes_ = 0;
     evict_least_recently_used(user_directory_, max_bytes_);
   }

@@ -115,7 +115,8 @@ class BlobFetch {
 
   void fetch_slice(const wire::CheckoutSlice& slice, Buffers& buffers) {
     const RemoteRequest request{
-        .endpoint = fmt::format("{}/{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key)),
+        .endpoint = fmt::format("{}/{}{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key),
+                                wire::format_affinity_query(slice.affinity)),
         .affinity = slice.affinity};
     bool is_receiving = false;
     try {

@@ -63,7 +63,7 @@ Bytes EdgeCache::fetch_value(const std::string& target) {
     value = peers_.send(peer, request).body;
     (is_edge ? bytes_from_edges_ : bytes_from_voters_).Increment(value.size());
   };
-  peers_.try_peers(peers_.list_sources(target), quote_text(target), fetch_from);
+  peers_.try_peers(peers_.list_sources(compute_checksum(target)), quote_text(target), fetch_from);
   return value;
 }
 

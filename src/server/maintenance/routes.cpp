@@ -33,7 +33,7 @@ std::optional<Peer> choose_other_collector(Services& services) {
   if (services.replica.get_status().is_leader) {
     return std::nullopt;
   }
-  const std::vector<Peer> voters = services.peers.list_voters({});
+  const std::vector<Peer> voters = services.peers.list_voters();
   for (const Peer& voter : voters) {
     if (is_leader(services.peers, voter)) {
       return voter;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/native/record_encoder.h"
+#include "util/blocking.h"
 
 namespace weir::server {
 namespace {
@@ -40,12 +41,40 @@ void RecordCache::write_records(replication::RepositoryId repository,
   served_count_.Increment(static_cast<double>(blobs.size()));
 }
 
+void RecordCache::insert_missing_deltas(replication::RepositoryId repository,
+                                        std::span<const ChangedBlob> blobs, RecordFetch fetch) {
+  const auto make_key = [&](const ChangedBlob& blob) {
+    return Key{repository, blob.id, blob.base_id};
+  };
+  std::vector<ChangedBlob> claimed;
+  {
+    const std::scoped_lock lock(mutex_);
+    std::ranges::copy_if(blobs, std::back_inserter(claimed), [&](const ChangedBlob& blob) {
+      return !blob.base_id.is_zero() && !records_.find(make_key(blob)) &&
+             building_.insert(make_key(blob)).second;
+    });
+  }
+  const absl::Cleanup finish = [&] {
+    for (const ChangedBlob& blob : claimed) {
+      finish_building(make_key(blob));
+    }
+  };
+  for (size_t index = 0; index < claimed.size();) {
+    for (Bytes& record : fetch(std::span(claimed).subspan(index))) {
+      const size_t cost_bytes = record.capacity();
+      records_.insert(make_key(claimed[index++]), std::make_shared<const Bytes>(std::move(record)),
+                      cost_bytes);
+    }
+  }
+}
+
 RecordCache::RecordPointer RecordCache::build_record(const Key& key,
                                                      const storage::ObjectReader& reader,
                                                      bool may_wait) {
   {
     std::unique_lock lock(mutex_);
-    if (may_wait) {
+    if (may_wait && building_.contains(key)) {
+      const BlockingScope blocking;
       built_.wait(lock, [&] { return !building_.contains(key); });
     }
     if (RecordPointer record = records_.find(key)) {

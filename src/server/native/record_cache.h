@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <condition_variable>
 
@@ -27,6 +28,12 @@ class RecordCache {
   // for it. Every blob and base must be present in `reader`, which reads `repository`.
   void write_records(replication::RepositoryId repository, const storage::ObjectReader& reader,
                      std::span<const ChangedBlob> blobs, Sink& output);
+
+  // Claims those of `blobs` that have a base and are neither cached nor being built, and caches
+  // what `fetch` returns for them: the records of a non-empty prefix of its argument.
+  using RecordFetch = absl::FunctionRef<std::vector<Bytes>(std::span<const ChangedBlob>)>;
+  void insert_missing_deltas(replication::RepositoryId repository,
+                             std::span<const ChangedBlob> blobs, RecordFetch fetch);
 
  private:
   struct Key {

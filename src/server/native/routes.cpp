@@ -11,6 +11,7 @@
 #include "server/native/checkout/storm_preparer.h"
 #include "server/native/history_plan.h"
 #include "server/native/record_encoder.h"
+#include "server/native/record_filler.h"
 #include "server/native/ref_listing.h"
 #include "server/native/tree_deltas.h"
 #include "server/upload_pack/revision.h"
@@ -37,6 +38,27 @@ Bytes read_slice_key(const net::Request& request) {
   return std::move(*key);
 }
 
+std::optional<uint64_t> read_affinity(const net::Request& request) {
+  return request.parameters.contains(wire::kAffinityParameter)
+             ? std::optional(request.get_unsigned_parameter(wire::kAffinityParameter))
+             : std::nullopt;
+}
+
+bool is_delta_candidate(const storage::ObjectReader& reader, const wire::WantedObject& object) {
+  return object.base_id && reader.find(object.id) && reader.find(*object.base_id);
+}
+
+std::vector<ChangedBlob> list_delta_candidates(const storage::ObjectReader& reader,
+                                               const wire::ObjectsRequest& query) {
+  std::vector<ChangedBlob> blobs;
+  for (const wire::WantedObject& object : query.objects) {
+    if (is_delta_candidate(reader, object)) {
+      blobs.push_back({.id = object.id, .base_id = *object.base_id});
+    }
+  }
+  return blobs;
+}
+
 // Throws not_found or expired unless each of `trees`, and so everything below it, is present.
 storage::ObjectReader open_tree_reader(Repository& repository,
                                        std::span<const git::ObjectId> trees) {
@@ -55,6 +77,7 @@ class NativeService {
             std::chrono::duration_cast<std::chrono::seconds>(services.config.replica.retention)),
         diffs_(services.config.storage.slice_cache_bytes / 8),
         records_(services.config.storage.slice_cache_bytes / 4 * 3, services.metrics),
+        filler_(services.peers, records_),
         tree_deltas_(services.config.storage.slice_cache_bytes / 8, diffs_),
         preparer_(services, diffs_, records_, services.config.storage.slice_cache_bytes / 2) {}
 
@@ -150,6 +173,7 @@ class NativeService {
     const auto ticket = services_.admission.admit(CostClass::bulk);
     TreeDiffer differ(repository.get_id(), reader, diffs_);
     const std::vector<ChangedBlob> blobs = key.list_blobs(differ);
+    filler_.fill_records(repository, blobs, read_affinity(request));
     Sink& body = response.start_stream(wire::kContentType);
     body.write(wire::encode_records_header(repository.get_algorithm()));
     records_.write_records(repository.get_id(), reader, blobs, body);
@@ -163,13 +187,14 @@ class NativeService {
     const storage::ObjectReader reader = repository.open_reader(ids);
     const auto ticket = services_.admission.admit(
         ids.size() <= kMaxSmallObjectCount ? CostClass::small : CostClass::bulk);
+    filler_.fill_records(repository, list_delta_candidates(reader, query), read_affinity(request));
     Bytes message = wire::encode_records_header(query.algorithm);
     for (const wire::WantedObject& object : query.objects) {
       if (message.size() >= kObjectsResponseTargetBytes) {
         break;
       }
       // Only a delta is worth caching here: it is what takes time to build.
-      if (object.base_id && reader.find(object.id) && reader.find(*object.base_id)) {
+      if (is_delta_candidate(reader, object)) {
         const ChangedBlob blob{.id = object.id, .base_id = *object.base_id};
         MemorySink sink(message);
         records_.write_records(repository.get_id(), reader, {&blob, 1}, sink);
@@ -186,6 +211,7 @@ class NativeService {
   HistoryPlanner history_planner_;
   DiffCache diffs_;
   RecordCache records_;
+  RecordFiller filler_;
   TreeDeltaCache tree_deltas_;
   StormPreparer preparer_;
 };

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "wire/protocol.h"
+
 namespace weir::server {
 namespace {
 
@@ -20,8 +22,8 @@ constexpr int kMaxTimeoutFactor = 8;
 // Rounds go on for at least this long, and until one has used the longest timeouts.
 constexpr Milliseconds kRetryPeriod = 5s;
 
-uint64_t get_rank(const Peer& peer, ByteView key) {
-  return compute_checksum(key, compute_checksum(peer.name));
+uint64_t get_rank(const Peer& peer, uint64_t affinity) {
+  return wire::compute_affinity_score(peer.url, affinity);
 }
 
 // A peer's failing disk is, for this node, only a reason to try another peer.
@@ -37,24 +39,25 @@ PeerClient::PeerClient(replication::Replica& replica)
       http_({.tls = replica.get_options().tls}),
       probe_task_("peer probe", kProbeInterval, [this](const auto&) { probe_suspected_peers(); }) {}
 
-std::vector<Peer> PeerClient::list_voters(ByteView key) const {
+std::vector<Peer> PeerClient::list_voters(uint64_t affinity) const {
   std::vector<Peer> voters = replica_.get_membership().list_voters();
   std::erase_if(voters, [&](const Peer& voter) { return voter.name == get_self().name; });
-  std::ranges::sort(voters, std::greater(), [&](const Peer& peer) { return get_rank(peer, key); });
+  std::ranges::sort(voters, std::greater(),
+                    [&](const Peer& peer) { return get_rank(peer, affinity); });
   std::ranges::stable_partition(voters, [&](const Peer& peer) { return !is_suspected(peer); });
   return voters;
 }
 
-std::vector<Peer> PeerClient::list_sources(ByteView key) const {
-  std::vector<Peer> sources = list_voters(key);
+std::vector<Peer> PeerClient::list_sources(uint64_t affinity) const {
+  std::vector<Peer> sources = list_voters(affinity);
   if (!is_edge()) {
     return sources;
   }
   const replication::Membership membership = replica_.get_membership();
   const Peer* owner = &get_self();
   for (const Peer& peer : membership.members) {
-    if (peer.role == replication::Role::edge && get_rank(peer, key) > get_rank(*owner, key) &&
-        !is_suspected(peer)) {
+    if (peer.role == replication::Role::edge &&
+        get_rank(peer, affinity) > get_rank(*owner, affinity) && !is_suspected(peer)) {
       owner = &peer;
     }
   }

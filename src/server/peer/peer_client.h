@@ -35,13 +35,14 @@ class PeerClient {
   const Peer& get_self() const { return replica_.get_options().self; }
   bool is_edge() const { return get_self().role == replication::Role::edge; }
 
-  // The other voters, in the rendezvous order of `key`, with the suspected ones last.
-  std::vector<Peer> list_voters(ByteView key) const;
+  // The other voters, in the rendezvous order of `affinity` that clients use too, with the
+  // suspected ones last.
+  std::vector<Peer> list_voters(uint64_t affinity = 0) const;
 
-  // Where to get the immutable data named `key`. On an edge the voters are preceded by the
-  // unsuspected edge that ranks highest for `key`, unless that is this node. Requests between edges
+  // Where to get the immutable data that has `affinity`. On an edge the voters are preceded by the
+  // unsuspected edge that ranks highest for it, unless that is this node. Requests between edges
   // therefore go only up the ranking, and cannot form a cycle.
-  std::vector<Peer> list_sources(ByteView key) const;
+  std::vector<Peer> list_sources(uint64_t affinity) const;
 
   // Returns a request for `target`, a path and query, that stop() cancels.
   net::ClientRequest make_request(const Peer& peer, std::string method,

@@ -17,7 +17,8 @@ storage::SegmentPointer SegmentFetcher::fetch_segment(replication::RepositoryId 
       const net::ClientRequest request = peers_.make_request(peer, "GET", target, timeouts);
       segment = store.install(id, part, *peers_.open(peer, request));
     };
-    peers_.try_peers(peers_.list_sources(target), fmt::format("segment {}", id), download);
+    peers_.try_peers(peers_.list_sources(compute_checksum(target)), fmt::format("segment {}", id),
+                     download);
     return segment;
   });
 }

@@ -15,7 +15,7 @@ void VoterRangeReader::read_range(const storage::SegmentId& id, uint64_t offset,
       throw Error(ErrorCode::corruption, "its copy does not match the checksum");
     }
   };
-  peers_.try_peers(peers_.list_voters(id.get_bytes()),
+  peers_.try_peers(peers_.list_voters(compute_checksum(id.get_bytes())),
                    fmt::format("{} bytes at offset {} of segment {}", buffer.size(), offset, id),
                    read_from);
 }

@@ -43,7 +43,7 @@ void relay_response(net::ResponseStream& input, net::Response& response) {
 net::Handler WriteForwarder::wrap_handler(net::Handler handler) {
   return [this, handler = std::move(handler)](net::Request& request, net::Response& response) {
     const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
-    if (!peers_.is_edge() && (is_forwarded || disk_.has_room() || peers_.list_voters({}).empty())) {
+    if (!peers_.is_edge() && (is_forwarded || disk_.has_room() || peers_.list_voters().empty())) {
       handler(request, response);
     } else if (is_forwarded) {
       throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",
@@ -70,8 +70,8 @@ Peer WriteForwarder::choose_voter() {
     peers_.send(voter, request);
     chosen_voter = voter;
   };
-  peers_.try_peers(peers_.list_voters(peers_.get_self().name), "a quorum and disk space",
-                   ask_voter);
+  peers_.try_peers(peers_.list_voters(compute_checksum(peers_.get_self().name)),
+                   "a quorum and disk space", ask_voter);
   return chosen_voter;
 }
 

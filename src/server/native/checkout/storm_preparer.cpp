@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "git/commit.h"
-#include "net/address.h"
 #include "replication/model/refs.h"
 #include "server/native/checkout/checkout_planner.h"
 #include "server/native/checkout/slice_key.h"
+#include "server/native/record_filler.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -69,35 +69,37 @@ void StormPreparer::prepare(Repository& repository, const git::ObjectId& old_com
   if (plan.count_blobs() < kMinBlobCount) {
     return;
   }
-  const std::vector<Bytes> keys = list_own_slice_keys(plan);
+  const std::vector<wire::CheckoutSlice> slices = list_own_slices(plan);
+  RecordFiller filler(services_.peers, records_);
   std::atomic<uint64_t> byte_count = 0;
-  run_on_threads(keys.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
+  run_on_threads(slices.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
     if (stop_token.stop_requested() || byte_count >= max_bytes_) {
       return;
     }
     TreeDiffer slice_differ(repository.get_id(), reader, diffs_);
-    const SliceKey key = SliceKey::decode(plan.algorithm, keys[index]);
+    const std::vector<ChangedBlob> blobs =
+        SliceKey::decode(plan.algorithm, slices[index].key).list_blobs(slice_differ);
+    filler.fill_records(repository, blobs, slices[index].affinity);
     CallbackSink counter([&](ByteView record) { byte_count += record.size(); });
-    records_.write_records(repository.get_id(), reader, key.list_blobs(slice_differ), counter);
+    records_.write_records(repository.get_id(), reader, blobs, counter);
   });
 }
 
-std::vector<Bytes> StormPreparer::list_own_slice_keys(const wire::CheckoutPlan& plan) const {
-  const std::string own_origin = net::Url::parse(services_.config.replica.self.url).get_origin();
-  std::vector<std::string> origins = {own_origin};
-  for (const replication::Member& member : services_.replica.get_membership().members) {
-    origins.push_back(net::Url::parse(member.url).get_origin());
-  }
-  std::vector<Bytes> keys;
-  for (const wire::CheckoutSlice& slice : plan.slices) {
-    const auto owner = std::ranges::max_element(origins, {}, [&](const std::string& origin) {
-      return wire::compute_affinity_score(origin, slice.affinity);
+// Clients rank only the nodes near them, which may be just the edges, and edges fill from the
+// voters. So the voters share a plan among themselves, and so do the edges.
+std::vector<wire::CheckoutSlice> StormPreparer::list_own_slices(
+    const wire::CheckoutPlan& plan) const {
+  const Peer& self = services_.peers.get_self();
+  std::vector<Peer> members = services_.replica.get_membership().members;
+  std::erase_if(members, [&](const Peer& peer) { return peer.role != self.role; });
+  std::vector<wire::CheckoutSlice> slices = plan.slices;
+  std::erase_if(slices, [&](const wire::CheckoutSlice& slice) {
+    return std::ranges::any_of(members, [&](const Peer& peer) {
+      return wire::compute_affinity_score(peer.url, slice.affinity) >
+             wire::compute_affinity_score(self.url, slice.affinity);
     });
-    if (*owner == own_origin) {
-      keys.push_back(slice.key);
-    }
-  }
-  return keys;
+  });
+  return slices;
 }
 
 }  // namespace weir::server

@@ -19,7 +19,7 @@ class StormPreparer {
   void follow_branches(const std::stop_token& stop_token);
   void prepare(Repository& repository, const git::ObjectId& old_commit,
                const git::ObjectId& new_commit, const std::stop_token& stop_token);
-  std::vector<Bytes> list_own_slice_keys(const wire::CheckoutPlan& plan) const;
+  std::vector<wire::CheckoutSlice> list_own_slices(const wire::CheckoutPlan& plan) const;
 
   Services& services_;
   DiffCache& diffs_;

@@ -1,0 +1,69 @@
+#include "server/native/record_filler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/protocol.h"
+#include "wire/records.h"
+
+namespace weir::server {
+namespace {
+
+std::vector<Bytes> split_records(ByteView message, std::span<const ChangedBlob> blobs) {
+  std::vector<Bytes> records;
+  wire::RecordReader reader(message);
+  while (const std::optional<wire::Record> record = reader.read_next()) {
+    const bool is_present =
+        record->kind == wire::RecordKind::entry || record->kind == wire::RecordKind::large_blob;
+    if (records.size() == blobs.size() || record->id != blobs[records.size()].id || !is_present) {
+      break;
+    }
+    wire::append_record(records.emplace_back(), *record);
+  }
+  if (records.empty()) {
+    throw Error(ErrorCode::unavailable, "the response lacks object {}", blobs.front().id);
+  }
+  return records;
+}
+
+}  // namespace
+
+void RecordFiller::fill_records(const Repository& repository, std::span<const ChangedBlob> blobs,
+                                std::optional<uint64_t> affinity) {
+  if (!peers_.is_edge()) {
+    return;
+  }
+  try {
+    records_.insert_missing_deltas(repository.get_id(), blobs, [&](auto missing) {
+      return fetch_records(repository, missing, affinity);
+    });
+  } catch (const Error& error) {
+    spdlog::debug("cannot fill records: {}", error.what());
+  }
+}
+
+std::vector<Bytes> RecordFiller::fetch_records(const Repository& repository,
+                                               std::span<const ChangedBlob> blobs,
+                                               std::optional<uint64_t> affinity) {
+  wire::ObjectsRequest query{.algorithm = repository.get_algorithm()};
+  for (const ChangedBlob& blob : blobs.first(std::min(blobs.size(), wire::kMaxObjectsPerRequest))) {
+    query.objects.push_back({blob.id, blob.base_id});
+  }
+  const Bytes body = query.encode();
+  const std::string target =
+      fmt::format("/{}.git{}{}{}", repository.get_name(), wire::kPathPrefix, wire::kObjectsEndpoint,
+                  affinity ? wire::format_affinity_query(*affinity) : "");
+  const std::vector<Peer> sources =
+      affinity ? peers_.list_sources(*affinity) : peers_.list_voters(compute_checksum(body));
+  if (std::ranges::all_of(sources, [&](const Peer& peer) { return peers_.is_suspected(peer); })) {
+    throw Error(ErrorCode::unavailable, "every source is suspected");
+  }
+  std::vector<Bytes> records;
+  peers_.try_peers(sources, "records", [&](const Peer& peer, const PeerTimeouts& timeouts) {
+    net::ClientRequest request = peers_.make_request(peer, "POST", target, timeouts);
+    request.body = body;
+    records = split_records(peers_.send(peer, request).body, blobs);
+  });
+  return records;
+}
+
+}  // namespace weir::server
