@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "graph/blob_prediction.h"
 #include "replication/model/refs.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
@@ -175,11 +174,6 @@ void Fetch::send_pack(size_t band_data_size) {
     exchange_.admit(CostClass::bulk);
   }
   storage::ObjectSet objects = graph::select_objects(reader_, history_, selection_);
-  if (selection_.haves.empty() && selection_.wants.size() <= 2 && !is_clone()) {
-    const std::vector<Ordinal> predicted = graph::predict_blobs(
-        reader_, history_, {selection_.wants, selection_.wants.front(), 16 * kMebibyte});
-    objects.addMany(predicted.size(), predicted.data());
-  }
   if (request_.includes_tags) {
     add_tags(objects);
   }
