@@ -165,14 +165,14 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.work_dir) as directory:
         benchmark = Benchmark(options, Path(directory).resolve())
         benchmark.create_source()
-        print("| Command | Side | ms | Fetches | kB stored | Peer / side |\n|---|---|---|---|---|---|")
+        print("| Command | Side | ms | Fetches | kB stored | Peer / side |\n" + "|---" * 6 + "|")
         with benchmark.run_servers():
-            for name, arguments in [*COMMANDS.items(), ("one blob", [])]:
+            for name in [*COMMANDS, "one blob"]:
                 samples: dict[str, list[dict[str, float]]] = {side: [] for side in SIDES}
                 for side in SIDES * options.runs:
                     samples[side].append(
-                        benchmark.measure_command(side, arguments)
-                        if arguments
+                        benchmark.measure_command(side, COMMANDS[name])
+                        if name in COMMANDS
                         else benchmark.measure_single_reads(side)
                     )
                 print_rows(name, samples)

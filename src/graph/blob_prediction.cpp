@@ -1,6 +1,5 @@
 #include "graph/blob_prediction.h"
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -13,11 +12,16 @@ namespace {
 
 using Origin = BlobOrigins::Origin;
 
-// Bounds the commits, changes and tree entries that one source of predictions examines.
+// Bounds the tree entries that one prediction examines.
 constexpr size_t kMaxStepCount = 4 * kMaxPredictedBlobCount;
 // The commits that are tested for having both missed blobs.
 constexpr CommitPosition kMaxCandidateCommits = 32;
-constexpr size_t kSourceCount = 3;
+// A log goes on with the commits that are next in time. They are sought among this many positions
+// on each side, and this many of their changes are read.
+constexpr CommitPosition kCommitWindowRadius = 8192;
+constexpr size_t kMaxLoggedChangeCount = 4096;
+constexpr size_t kShareCount = 3;
+constexpr uint64_t kMinCostDivisor = 8;
 
 class TreeReader final : public git::ObjectReader {
  public:
@@ -54,22 +58,28 @@ class Prediction {
     if (!origin || !previous) {
       return {};
     }
-    if (origin->path != previous->path) {
+    if (origin->path == previous->path) {
+      start_source(kShareCount);
+      add_versions(*origin);
+    } else if (request_.missed_blobs.size() > 1) {
+      start_source(kShareCount);
+      add_earlier_changes(find_shown_commit());
+    } else {
       start_source(1);
       add_rest_of_directory(*origin, *previous);
       start_source(2);
-      add_earlier_changes(find_shown_commit(*origin));
+      add_earlier_changes(find_shown_commit());
+      start_source(kShareCount);
+      add_versions(*origin);
     }
-    start_source(kSourceCount);
-    add_versions(*origin);
     return std::move(blobs_);
   }
 
  private:
-  // Each source adds an equal share to the limits, and gets what the earlier ones left.
-  void start_source(size_t number) {
-    byte_limit_ = request_.max_content_bytes / kSourceCount * number;
-    count_limit_ = kMaxPredictedBlobCount * number / kSourceCount;
+  // The next source may fill the prediction up to `share_count` shares of the limits.
+  void start_source(size_t share_count) {
+    byte_limit_ = request_.budget_bytes / kShareCount * share_count;
+    count_limit_ = kMaxPredictedBlobCount * share_count / kShareCount;
     step_count_ = 0;
     is_full_ = false;
   }
@@ -84,9 +94,10 @@ class Prediction {
     if (info.stored_size > kMaxPredictedEntryBytes) {
       return;
     }
-    is_full_ = byte_count_ + info.size > byte_limit_ || blobs_.size() == count_limit_;
+    is_full_ =
+        byte_count_ + get_prediction_cost(info) > byte_limit_ || blobs_.size() == count_limit_;
     if (!is_full_) {
-      byte_count_ += info.size;
+      byte_count_ += get_prediction_cost(info);
       blobs_.push_back(blob);
     }
   }
@@ -107,40 +118,62 @@ class Prediction {
   }
 
   // A log shows a commit's new blobs and those that they replace. So the commit being shown is the
-  // oldest that replaces a missed blob.
-  CommitPosition find_shown_commit(const Origin& first_origin) const {
-    std::optional<CommitPosition> shown;
+  // newest that adds a missed blob or, if that is later, the oldest that replaces one.
+  CommitPosition find_shown_commit() const {
+    CommitPosition adding = 0;
+    std::optional<CommitPosition> replacing;
     for (const Ordinal blob : request_.missed_blobs) {
       const std::optional<Origin> origin = origins_.find_origin(blob);
+      adding = std::max(adding, origin ? origin->commit : 0);
       if (const auto commit = origin ? find_replacing_commit(*origin) : std::nullopt) {
-        shown = std::min(shown.value_or(*commit), *commit);
+        replacing = std::min(replacing.value_or(*commit), *commit);
       }
     }
-    return shown.value_or(first_origin.commit);
+    return std::max(adding, replacing.value_or(0));
   }
 
-  void add_earlier_changes(CommitPosition start) {
-    absl::btree_set<CommitPosition, std::greater<>> queue = {start};
-    while (!queue.empty() && take_step()) {
-      const CommitPosition position = *queue.begin();
-      queue.erase(queue.begin());
+  // The commits near `shown` that are not newer and are no merges, in the order of a log.
+  std::vector<CommitPosition> list_logged_commits(CommitPosition shown) const {
+    const auto get_order = [&](CommitPosition position) {
+      return std::pair(graph_.get_record(position).commit_time, position);
+    };
+    std::vector<CommitPosition> commits;
+    const CommitPosition end = std::min(graph_.get_count(), shown + kCommitWindowRadius);
+    for (auto position = shown - std::min(shown, kCommitWindowRadius); position < end; ++position) {
       const CommitRecord& record = graph_.get_record(position);
-      queue.insert(record.parents.begin(), record.parents.end());
+      if (record.commit_time <= get_order(shown).first && record.parents.size() == 1) {
+        commits.push_back(position);
+      }
+    }
+    std::ranges::sort(commits, std::greater(), get_order);
+    return commits;
+  }
+
+  void add_earlier_changes(CommitPosition shown) {
+    size_t change_count = 0;
+    for (const CommitPosition position : list_logged_commits(shown)) {
+      const CommitRecord& record = graph_.get_record(position);
+      const Ordinal old_tree = graph_.get_record(record.parents.front()).tree;
       for (const Change& change : record.changes) {
-        if (!change.is_tree && take_step()) {
+        if (is_full_ || (!change.is_tree && ++change_count > kMaxLoggedChangeCount)) {
+          return;
+        }
+        if (!change.is_tree) {
           add_blob(change.object);
-          for (const BlobVersion& old : origins_.list_older_versions(change.path, position, 1)) {
-            add_blob(old.blob);
-          }
+          add_blob(find_blob(old_tree, change.path).value_or(change.object));
         }
       }
     }
   }
 
-  bool has_blob(Ordinal root_tree, const Origin& origin, Ordinal blob) const {
+  std::optional<Ordinal> find_blob(Ordinal root_tree, PathId path) const {
+    if (!reader_.is_present(root_tree)) {
+      return std::nullopt;
+    }
     const std::optional<git::PathEntry> entry =
-        git::find_path(trees_, reader_.get_id(root_tree), paths_.get_text(origin.path));
-    return entry && entry->id == reader_.get_id(blob);
+        git::find_path(trees_, reader_.get_id(root_tree), paths_.get_text(path));
+    const std::optional<Ordinal> object = entry ? reader_.find(entry->id) : std::nullopt;
+    return object && reader_.get_type(*object) == git::ObjectType::blob ? object : std::nullopt;
   }
 
   // Returns the tree of a commit that has both missed blobs, as new as possible.
@@ -152,8 +185,8 @@ class Prediction {
     for (CommitPosition index = 0; index <= kMaxCandidateCommits; ++index) {
       const bool is_last = index == kMaxCandidateCommits || begin + index + 1 >= end;
       const Ordinal tree = graph_.get_record(is_last ? begin : end - 1 - index).tree;
-      if (reader_.is_present(tree) && has_blob(tree, origin, request_.missed_blobs.front()) &&
-          has_blob(tree, previous, request_.previous_blob)) {
+      if (find_blob(tree, origin.path) == request_.missed_blobs.front() &&
+          find_blob(tree, previous.path) == request_.previous_blob) {
         return tree;
       }
       if (is_last) {
@@ -225,7 +258,7 @@ class Prediction {
 
   absl::flat_hash_set<Ordinal> seen_;
   std::vector<Ordinal> blobs_;
-  uint64_t byte_count_ = 0;  // The content of `blobs_`.
+  uint64_t byte_count_ = 0;  // The cost of `blobs_`.
 
   // Of the current source.
   uint64_t byte_limit_ = 0;
@@ -236,9 +269,13 @@ class Prediction {
 
 }  // namespace
 
+uint64_t get_prediction_cost(const storage::ObjectInfo& info) {
+  return std::max(info.stored_size, info.size / kMinCostDivisor);
+}
+
 std::vector<Ordinal> predict_blobs(const storage::ObjectReader& reader, HistoryIndex& history,
                                    const PredictionRequest& request) {
-  if (request.missed_blobs.empty() || request.max_content_bytes == 0) {
+  if (request.missed_blobs.empty() || request.budget_bytes == 0) {
     return {};
   }
   return Prediction(reader, history, request).run();

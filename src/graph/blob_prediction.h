@@ -1,11 +1,9 @@
 // Guesses which blobs a Git command will miss next, from the two that it missed last. Git's
 // protocol carries no path, commit or command, so the history index supplies them.
 //
-// | The two misses are     | Typical command           | The prediction                         |
-// |------------------------|---------------------------|----------------------------------------|
-// | versions of one path   | blame, log -p PATH        | other versions, older ones first       |
-// | at different paths     | log -p, grep, ls-tree -l  | those, the changes of earlier commits, |
-// |                        |                           | and the rest of the common directory   |
+// - Two versions of one path, as in blame: its other versions, older ones first.
+// - Several blobs at once, as in log -p: the changes of earlier commits.
+// - Otherwise, as in grep or ls-tree -l: both of those, and the rest of the common directory.
 
 #pragma once
 
@@ -17,10 +15,14 @@ namespace weir::graph {
 inline constexpr uint64_t kMaxPredictedEntryBytes = 128 * kKibibyte;
 inline constexpr size_t kMaxPredictedBlobCount = 16384;
 
+// What a blob takes from the budget: its stored size, which for a delta is about what travels, but
+// at least an eighth of its content, which the client has to hash.
+uint64_t get_prediction_cost(const storage::ObjectInfo& info);
+
 struct PredictionRequest {
   std::vector<Ordinal> missed_blobs;  // Of the latest miss.
   Ordinal previous_blob = 0;          // Of the miss before it.
-  uint64_t max_content_bytes = 0;
+  uint64_t budget_bytes = 0;
 };
 
 // Returns distinct present blobs, none of which is in the request. The result is empty if the

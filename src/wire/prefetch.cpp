@@ -21,7 +21,7 @@ Bytes PrefetchRequest::encode() const {
   write_header(encoder, algorithm);
   write_ids(encoder, wants);
   write_optional_id(encoder, previous_id);
-  encoder.write_varint(max_content_bytes);
+  encoder.write_varint(budget_bytes);
   return message;
 }
 
@@ -30,7 +30,7 @@ PrefetchRequest PrefetchRequest::decode(ByteView message) {
   PrefetchRequest request{.algorithm = read_header(decoder)};
   request.wants = read_ids(decoder, request.algorithm);
   request.previous_id = read_optional_id(decoder, request.algorithm);
-  request.max_content_bytes = decoder.read_varint();
+  request.budget_bytes = decoder.read_varint();
   decoder.expect_end();
   return request;
 }
@@ -44,7 +44,7 @@ Bytes PrefetchPlan::encode() const {
   });
   write_list(encoder, predicted_blobs, [&](const PredictedBlob& blob) {
     encoder.write_raw(blob.id.get_bytes());
-    encoder.write_varint(blob.size);
+    encoder.write_varint(blob.cost_bytes);
   });
   append_checksum(message);
   return message;

@@ -16,7 +16,7 @@ struct PrefetchRequest {
   std::vector<git::ObjectId> wants;
   // A blob of the previous miss. Without it, nothing is predicted.
   std::optional<git::ObjectId> previous_id;
-  uint64_t max_content_bytes = 0;  // Of the predicted blobs together.
+  uint64_t budget_bytes = 0;  // For the costs of the predicted blobs together.
 
   Bytes encode() const;
   static PrefetchRequest decode(ByteView message);
@@ -25,7 +25,7 @@ struct PrefetchRequest {
 
 struct PredictedBlob {
   git::ObjectId id;
-  uint64_t size = 0;
+  uint64_t cost_bytes = 0;  // An estimate of what it adds to the transfer.
 
   bool operator==(const PredictedBlob&) const = default;
 };

@@ -83,7 +83,8 @@ def test_art_is_not_prefetched(origin):
 def test_prefetch_stays_within_its_limit(origin):
     push_commits(origin, [{"file": b"%04d" % index * 250} for index in range(100)])
     workspace = origin.clone()
-    workspace.run("config", "weir.prefetchLimit", "10k")
+    # Each blob costs an eighth of its 1,000 bytes.
+    workspace.run("config", "weir.prefetchLimit", "1300")
     before = workspace.list_objects()
     names = "".join(f"main~{distance}:file\n" for distance in (1, 2, 50, 70))
     workspace.run("cat-file", "--batch-check", stdin=names)

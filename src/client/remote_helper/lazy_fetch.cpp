@@ -9,7 +9,7 @@
 namespace weir::client {
 namespace {
 
-constexpr int64_t kDefaultPrefetchLimitBytes = 256 * kMebibyte;
+constexpr int64_t kDefaultPrefetchLimitBytes = 128 * kMebibyte;
 // A larger request is a batch that Git made itself, such as a checkout's.
 constexpr size_t kMaxWantsForPrefetch = 256;
 // Keeps a request far below wire::kMaxRequestBytes.
@@ -26,7 +26,7 @@ wire::PrefetchPlan request_plan(Workspace& workspace, std::span<const git::Objec
   wire::PrefetchRequest request{workspace.get_algorithm(), {wants.begin(), wants.end()}};
   if (wants.size() <= kMaxWantsForPrefetch) {
     request.previous_id = run.previous_id;
-    request.max_content_bytes = run.get_budget_bytes(get_prefetch_limit(workspace));
+    request.budget_bytes = run.get_budget_bytes(get_prefetch_limit(workspace));
   }
   const Bytes body = request.encode();
   auto plan = workspace.get_remote().download_message<wire::PrefetchPlan>(
@@ -39,14 +39,14 @@ wire::PrefetchPlan request_plan(Workspace& workspace, std::span<const git::Objec
 }
 
 // A history plan carries the blobs as the server stores them, so versions of a file stay deltas.
-// Returns the size of the content that it stored.
+// Returns the cost of those that it stored.
 uint64_t prefetch_blobs(Workspace& workspace, const std::vector<wire::PredictedBlob>& blobs) {
   wire::HistoryRequest request{.algorithm = workspace.get_algorithm()};
-  uint64_t content_bytes = 0;
+  uint64_t cost_bytes = 0;
   for (const wire::PredictedBlob& blob : blobs) {
     if (!workspace.get_objects().contains(blob.id)) {
       request.wants.push_back(blob.id);
-      content_bytes += blob.size;
+      cost_bytes += blob.cost_bytes;
     }
   }
   try {
@@ -55,7 +55,7 @@ uint64_t prefetch_blobs(Workspace& workspace, const std::vector<wire::PredictedB
   } catch (const Error&) {
     return 0;  // Git did not ask for these. It asks again for any that it needs.
   }
-  return content_bytes;
+  return cost_bytes;
 }
 
 }  // namespace

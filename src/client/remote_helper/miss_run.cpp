@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t kFormatVersion = 1;
 constexpr std::chrono::seconds kMaxGap{5};
 // The first miss adds nothing: most commands that miss once do not miss again.
-constexpr uint64_t kSecondFetchBudgetBytes = 16 * kMebibyte;
-constexpr uint64_t kLaterFetchBudgetBytes = 64 * kMebibyte;
+constexpr uint64_t kSecondFetchBudgetBytes = 4 * kMebibyte;
+constexpr uint64_t kLaterFetchBudgetBytes = 16 * kMebibyte;
 
 Path get_path(const GitDirectory& directory) {
   return directory.get_weir_directory() / "miss-run";

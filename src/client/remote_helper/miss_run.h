@@ -10,10 +10,10 @@ namespace weir::client {
 // Lazy fetches that follow each other closely, as those of one Git command do.
 struct MissRun {
   uint64_t fetch_count = 0;
-  uint64_t prefetched_bytes = 0;             // Of content.
+  uint64_t prefetched_bytes = 0;             // The sum of wire::PredictedBlob::cost_bytes.
   std::optional<git::ObjectId> previous_id;  // A blob of the last fetch. Unset in an empty run.
 
-  // The content that the next fetch may add unasked, if the whole run may add `limit_bytes`.
+  // What the next fetch may add unasked, if the whole run may add `limit_bytes`.
   uint64_t get_budget_bytes(uint64_t limit_bytes) const;
 };
 

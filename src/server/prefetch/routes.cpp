@@ -14,7 +14,7 @@ wire::PrefetchPlan plan_prefetch(Services& services, Repository& repository,
   const auto ticket = services.admission.admit(CostClass::small);
 
   wire::PrefetchPlan plan{.algorithm = query.algorithm};
-  graph::PredictionRequest prediction{.max_content_bytes = query.max_content_bytes};
+  graph::PredictionRequest prediction{.budget_bytes = query.budget_bytes};
   for (const git::ObjectId& id : query.wants) {
     const std::optional<storage::Ordinal> ordinal = reader.find(id);
     plan.want_types.push_back(ordinal ? std::optional(reader.get_type(*ordinal)) : std::nullopt);
@@ -26,7 +26,8 @@ wire::PrefetchPlan plan_prefetch(Services& services, Repository& repository,
     prediction.previous_blob = *previous;
     for (const storage::Ordinal blob :
          graph::predict_blobs(reader, repository.get_history(), prediction)) {
-      plan.predicted_blobs.push_back({reader.get_id(blob), reader.get_size(blob)});
+      plan.predicted_blobs.push_back(
+          {reader.get_id(blob), graph::get_prediction_cost(reader.get_info(blob))});
     }
   }
   return plan;

@@ -3,6 +3,7 @@
 #include "git/hasher.h"
 #include "support/error_matchers.h"
 #include "wire/checkout.h"
+#include "wire/prefetch.h"
 #include "wire/protocol.h"
 #include "wire/records.h"
 #include "wire/refs.h"
@@ -84,6 +85,13 @@ TEST_P(MessagesTest, DamageCannotTurnAnEntryIntoAnAbsence) {
   append_record(message, {.id = make_id("a"), .entry = "entry bytes"});
   message[kind_offset] = static_cast<char>(RecordKind::expired);
   EXPECT_THAT([&] { RecordReader(message).read_next(); }, ThrowsError(ErrorCode::corruption));
+}
+
+TEST_P(MessagesTest, PrefetchMessagesRoundTrip) {
+  expect_exact_decoding(PrefetchRequest{GetParam(), {make_id("a")}, make_id("b"), 1000},
+                        ErrorCode::invalid_input);
+  expect_checked_response(
+      PrefetchPlan{GetParam(), {git::ObjectType::tag, std::nullopt}, {{make_id("c"), 300}}});
 }
 
 TEST_P(MessagesTest, TooManyObjectsAreRefused) {
