@@ -1,13 +1,17 @@
 """Stock Git commands in a workspace, where they reach the cluster through git-remote-weir."""
 
+import http.client
 import os
 import random
 import shutil
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.metering_proxy import MeteringProxy, OverloadedProxy
 from support.programs import find_program, run_command
+from support.waiting import wait_until
 from support.workspaces import Origin, Workspace, count_lazy_fetches
 
 NO_LAZY_FETCH = {"GIT_NO_LAZY_FETCH": "1"}
@@ -85,6 +89,39 @@ def test_daily_commands_under_overload(cluster, origin):
         workspace.run("config", "http.proxy", proxy.url)
         run_daily_commands(origin, workspace, commits)
         assert proxy.request_count > 0
+
+
+def start_unread_download(url, blob):
+    """Returns a connection that holds a bulk slot until it is closed."""
+    target = urllib.parse.urlsplit(url)
+    connection = http.client.HTTPConnection(target.netloc)
+    body = f"0012command=fetch\n00010032want {blob}\n0009done\n0000"
+    headers = {"Git-Protocol": "version=2", "Content-Type": "application/x-git-upload-pack-request"}
+    connection.request("POST", f"{target.path}/git-upload-pack", body, headers)
+    return connection
+
+
+def test_pull_waits_for_a_node_that_is_overloaded(git, start_cluster, tmp_path):
+    limits = ["max_running=1", "max_admitted=1", "max_queued=1"]
+    cluster = start_cluster(voters=1, settings=[f"admission.bulk.{limit}" for limit in limits])
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    origin.commit({"art/large": random.Random(1).randbytes(32 << 20), "src/a": "old"})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("src"))
+    origin.commit({"src/a": "new"})
+
+    def get_metric(name):
+        return cluster.nodes[0].get_metric(f"weir_{name}", **{"class": "bulk"})
+
+    wait_until(lambda: get_metric("admitted_requests") == 0, "the clone has left its slot")
+    connection = start_unread_download(origin.url, origin.source.resolve_revision("main:art/large"))
+    wait_until(lambda: get_metric("admitted_requests") == 1, "the download is admitted")
+    refused_count = get_metric("refused_requests_total")
+    with ThreadPoolExecutor() as pool:
+        pull = pool.submit(workspace.run, "pull", "-q")
+        wait_until(lambda: get_metric("refused_requests_total") > refused_count, "a refusal")
+        connection.close()
+        pull.result()
+    origin.check_workspace(workspace, "main", ["src"])
 
 
 @pytest.mark.parametrize("options", [["--filter", "tree:0"], ["--filter", "none"], []])

@@ -143,7 +143,9 @@ def test_clients_work_through_an_edge_and_leave_no_secret_behind(secure, git, tm
     configured = {"GIT_CONFIG_GLOBAL": str(tmp_path / "gitconfig")}
     run_weir("clone", url, tmp_path / "workspace", env=configured)
     assert (tmp_path / "workspace" / "secret.txt").read_text() == "plans"
-    git.open(tmp_path / "workspace").run("fetch", env=configured)
+    workspace = git.open(tmp_path / "workspace")
+    workspace.run("fetch", env=configured)
+    assert workspace.run("fetch", env=trust, check=False).returncode != 0
 
     other_url = secure.get_url("other", secure.admin_token.strip())
     foreign = git.init(tmp_path / "foreign").run("fetch", other_url, blob, env=trust, check=False)

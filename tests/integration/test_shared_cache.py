@@ -3,12 +3,13 @@
 import json
 import random
 import shutil
+import signal
 import stat
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.programs import run_weir
+from support.programs import inject_faults, run_weir
 from support.workspaces import Origin, Workspace
 
 # Refs, node lists and plans are never cached.
@@ -115,6 +116,26 @@ def test_size_stays_bounded_and_stale_files_are_removed(origin):
         assert not [path for path in files if path.name.startswith("tmp_")]
         (next(host.cache.rglob("pack")) / "tmp_weir_of_a_killed_command").write_bytes(b"partial")
     assert host.clone("last")[1] < 300 * 2000
+
+
+def test_command_that_is_killed_while_it_fills_the_cache_harms_no_other(origin):
+    commit_random_files(origin, "src", count=3)
+    host = Host(origin)
+    log = origin.directory / "calls.log"
+
+    def clone_into_empty_cache(name, **faults):
+        shutil.rmtree(host.cache, ignore_errors=True)
+        env = host.env | inject_faults(**faults)
+        return run_weir("clone", origin.url, origin.directory / name, env=env, check=False)
+
+    clone_into_empty_cache("recorded", WEIR_FAULT_LOG=log)
+    calls = [call for call in log.read_text().splitlines() if not call.startswith("rename-from")]
+    points = [index for index, call in enumerate(calls) if str(host.cache) in call]
+    assert points
+    for point in points:
+        result = clone_into_empty_cache(f"killed-{point}", WEIR_KILL_AT=point)
+        assert result.returncode == -signal.SIGKILL
+        assert host.clone(f"next-{point}")[0].get_git_status() == []
 
 
 def test_repositories_share_nothing(git, cluster, origin, tmp_path):
