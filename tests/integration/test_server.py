@@ -132,3 +132,11 @@ def test_alerts_dashboard_and_manual_name_exported_metrics(start_cluster):
         names = set(re.findall(r"\bweir_[a-z_]+", path.read_text()))
         assert names
         assert names <= set(re.findall(r"\bweir_[a-z_]+", exported)), path
+
+
+def test_peak_resident_size_excludes_the_parent_process(start_cluster):
+    node = start_cluster(voters=1).nodes[0]
+    node.kill()
+    parent_memory = b"x" * (512 << 20)
+    node.start()
+    assert 1 << 20 < node.get_metric("weir_peak_resident_bytes") < len(parent_memory)

@@ -1,8 +1,9 @@
 #include "server/node/node_metrics.h"
 
-#include <sys/resource.h>
+#include <ctime>
 
 #include "server/repository/segment_repair.h"
+#include "util/text.h"
 
 namespace weir::server {
 namespace {
@@ -13,10 +14,16 @@ double get_cpu_seconds() {
   return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / std::nano::den);
 }
 
+// getrusage(2) is of no use here: its maximum includes the program that ran before exec.
 double get_peak_resident_bytes() {
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  return static_cast<double>(usage.ru_maxrss * kKibibyte);
+  constexpr std::string_view kField = "VmHWM:";
+  const Bytes status = read_file("/proc/self/status");
+  for (const std::string_view line : split_trimmed_lines(status)) {
+    if (line.starts_with(kField)) {
+      return static_cast<double>(parse_byte_count(line.substr(kField.size())));
+    }
+  }
+  return 0;
 }
 
 void observe_replica(Metrics& metrics, replication::Replica& replica) {
