@@ -8,6 +8,7 @@
 #include "replication/log/appender.h"
 #include "replication/log/log_follower.h"
 #include "replication/log/read_barrier.h"
+#include "replication/peer/cluster_clock.h"
 #include "replication/peer/peer_endpoints.h"
 #include "replication/peer/remote_log.h"
 #include "replication/state/state_store.h"
@@ -64,6 +65,7 @@ class Replica::Implementation {
         store(get_state_directory(options)),
         applied_state(load_state(store), is_voter() ? options.retained_entry_count : 0),
         peers(options, applied_state),
+        clock(peers),
         etcd(is_voter() ? std::make_unique<EtcdClient>(options) : nullptr),
         remote_log(is_voter() ? nullptr : std::make_unique<RemoteLog>(peers)),
         supervisor(is_voter()
@@ -106,6 +108,7 @@ class Replica::Implementation {
   std::atomic<Sequence> durable_sequence = 0;
   AppliedState applied_state;
   PeerClient peers;
+  ClusterClock clock;
   const std::unique_ptr<EtcdClient> etcd;            // Null on an edge.
   const std::unique_ptr<RemoteLog> remote_log;       // Null on a voter.
   const std::unique_ptr<EtcdSupervisor> supervisor;  // Null on an edge.
@@ -220,6 +223,10 @@ Bytes Replica::submit_encoded(ByteView encoded_command, Milliseconds timeout) {
 
 Membership Replica::get_membership() const {
   return implementation_->peers.get_membership();
+}
+
+int64_t Replica::get_unix_time() {
+  return implementation_->clock.get_unix_time();
 }
 
 ReplicaStatus Replica::get_status() const {

@@ -79,6 +79,8 @@ class Replica {
   // The newest membership that this node has applied or been told, or else the configured voters.
   Membership get_membership() const;
 
+  // The median of the voters' wall clocks. Throws unavailable until a majority has answered once.
+  int64_t get_unix_time();
   ReplicaStatus get_status() const;
   const ReplicaOptions& get_options() const;
   // Random, so it differs after a restart.

@@ -8,6 +8,7 @@ import tomllib
 
 import pytest
 from support import Cluster, run_command, run_weir, send_request, wait_until
+from support.programs import make_clock_environment
 
 
 class SecureCluster:
@@ -116,6 +117,20 @@ def test_token_expires(secure):
     token = secure.create_token("--read", "game", "--lifetime", "1s")
     node = secure.cluster.nodes[0]
     wait_until(lambda: secure.get_status(node, token) == 401, "the token expires")
+
+
+@pytest.mark.parametrize("offset", ["+365d", "-12h"])
+def test_one_wrong_clock_does_not_change_which_tokens_have_expired(start_cluster, tmp_path, offset):
+    secure = SecureCluster(start_cluster(has_authentication=True))
+    node = secure.cluster.nodes[0]
+    (tmp_path / "offset").write_text(offset)
+    node.kill()
+    node.start(env=make_clock_environment(tmp_path / "offset"))
+    valid = secure.create_token("--read", "game", "--lifetime", "1h")
+    expiring = secure.create_token("--read", "game", "--lifetime", "1s")
+    for node in secure.cluster.nodes:
+        assert secure.get_status(node, valid) == 200
+        wait_until(lambda: secure.get_status(node, expiring) == 401, "the token expires")
 
 
 def test_clients_work_through_an_edge_and_leave_no_secret_behind(secure, git, tmp_path):

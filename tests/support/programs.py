@@ -51,6 +51,18 @@ def inject_faults(**variables: object) -> dict[str, str]:
     return {"LD_PRELOAD": str(library), **{name: str(value) for name, value in variables.items()}}
 
 
+def make_clock_environment(offset_file: Path) -> dict[str, str]:
+    """Returns the variables that shift a process's wall clock by the offset in `offset_file`."""
+    return {
+        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "FAKETIME_TIMESTAMP_FILE": str(offset_file),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+        "NO_FAKE_STAT": "1",
+    }
+
+
 def run_command(
     arguments: Sequence[Argument],
     cwd: Optional[Path] = None,

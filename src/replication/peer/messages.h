@@ -59,6 +59,12 @@ struct ReadVoterStatusCall : Empty {
   using Response = VoterStatus;
 };
 
+// The voter's wall clock, in milliseconds since 1970.
+struct ReadClockCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/clock";
+  using Response = uint64_t;
+};
+
 // From the leader to every member, edges included. A node that has lost its state, and whose
 // configuration names only voters that have since been removed, has no other way to find the
 // cluster.

@@ -42,6 +42,11 @@ VoterStatus answer_call(const PeerContext& context, const ReadVoterStatusCall& /
           .durable_sequence = context.replica.get_status().durable_sequence};
 }
 
+uint64_t answer_call(const PeerContext& /*context*/, const ReadClockCall& /*call*/) {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<Milliseconds>(time).count();
+}
+
 std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVoterCall& call) {
   context.replica.read_current_state(kEntryPollTimeout);
   return replace_etcd_member(context.etcd, context.replica.get_membership(), call.voter);
@@ -68,7 +73,8 @@ PeerEndpoint make_endpoint(const auto& context) {
 std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
   return {make_endpoint<AppendCall>(context),          make_endpoint<ReadHeadCall>(context),
           make_endpoint<ReadEntriesCall>(context),     make_endpoint<ReadSnapshotCall>(context),
-          make_endpoint<ReadVoterStatusCall>(context), make_endpoint<ReplaceVoterCall>(context)};
+          make_endpoint<ReadVoterStatusCall>(context), make_endpoint<ReadClockCall>(context),
+          make_endpoint<ReplaceVoterCall>(context)};
 }
 
 PeerEndpoint make_announcement_endpoint(PeerClient& peers) {

@@ -54,7 +54,7 @@ void create_token(Replica& replica, net::Request& request, net::Response& respon
   const replication::StatePtr state = replica.read_current_state();
   replication::Token token{
       .identity = get_string_field(body, "identity"),
-      .expiry_unix_time = static_cast<uint64_t>(get_unix_time() + lifetime.count()),
+      .expiry_unix_time = static_cast<uint64_t>(replica.get_unix_time() + lifetime.count()),
       .grants = parse_grants(*state, body)};
   const std::string text = generate_token_text(token);
   replica.submit(replication::CreateToken{token});

@@ -23,14 +23,14 @@ Scope get_required_scope(Access access) {
 
 // Fills in the caller of `request`, or returns the refusal. A repository that does not exist is
 // refused like one that the token does not cover, so a refusal reveals no name.
-std::optional<Error> check_token(const replication::State& state, std::string_view text,
-                                 net::Request& request, Access access,
+std::optional<Error> check_token(const replication::State& state, int64_t unix_time,
+                                 std::string_view text, net::Request& request, Access access,
                                  std::string_view repository_name) {
   const std::optional<replication::Token> token = find_token_by_text(state, text);
   if (!token) {
     return Error(ErrorCode::unauthenticated, "the token is not valid, or has been revoked");
   }
-  if (token->expiry_unix_time <= static_cast<uint64_t>(get_unix_time())) {
+  if (token->expiry_unix_time <= static_cast<uint64_t>(unix_time)) {
     return Error(ErrorCode::unauthenticated, "token {} has expired", token->id);
   }
   const auto repository = replication::find_repository(state, repository_name);
@@ -76,11 +76,13 @@ void TokenAuthorizer::authorize(net::Request& request, Access access, std::strin
     throw Error(ErrorCode::unauthenticated, "a token is required; send it as the password");
   }
   const bool is_state_recent = barrier_time_.load() > Clock::now() - kMaxStateAge;
-  if (is_state_recent && !check_token(*replica_.get_state(), text, request, access, repository)) {
+  if (is_state_recent && !check_token(*replica_.get_state(), replica_.get_unix_time(), text,
+                                      request, access, repository)) {
     return;
   }
   const replication::StatePtr state = read_current_state(replication::kDefaultTimeout);
-  if (const std::optional<Error> refusal = check_token(*state, text, request, access, repository)) {
+  if (const std::optional<Error> refusal =
+          check_token(*state, replica_.get_unix_time(), text, request, access, repository)) {
     throw Error(*refusal);
   }
 }

@@ -5,12 +5,12 @@ import time
 from pathlib import Path
 from typing import Any, Callable, Optional, Sequence
 
-from fault.injector.machine import Machine, make_clock_environment
+from fault.injector.machine import Machine
 from fault.injector.network import Host, create_bridge
 from fault.injector.sandbox import SCRATCH_DIRECTORY
 from fault.record import Event, Kind, Outcome, Recorder
 from fault.workload.runner import RECOVERY_TIMEOUT_SECONDS, TOKEN_LIFETIME
-from support.programs import Argument, find_program, run_command, run_weir
+from support.programs import Argument, find_program, make_clock_environment, run_command, run_weir
 from support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
 # Certificates stay valid under a clock that is wrong by a year, so that a clock jump tests more

@@ -12,21 +12,9 @@ from fault.injector.disk import Disk
 from fault.injector.network import Host
 from fault.injector.sandbox import SCRATCH_DIRECTORY
 from support.cluster import Node
-from support.programs import find_program, make_environment
+from support.programs import find_program, make_clock_environment, make_environment
 
 _PORT = 7443
-
-
-def make_clock_environment(offset_file: Path) -> dict[str, str]:
-    """Returns the variables that shift a process's wall clock by the offset in `offset_file`."""
-    return {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME_TIMESTAMP_FILE": str(offset_file),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-        "NO_FAKE_STAT": "1",
-    }
 
 
 class Machine(Node):
