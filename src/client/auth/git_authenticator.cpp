@@ -1,6 +1,7 @@
 #include "client/auth/git_authenticator.h"
 
 #include "util/child_process.h"
+#include "util/environment.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -26,9 +27,9 @@ std::string_view find_attribute(std::string_view description, std::string_view p
 }  // namespace
 
 GitAuthenticator::GitAuthenticator(net::Url url) : url_(std::move(url)) {
-  const char* variable = std::getenv("WEIR_TOKEN");
+  const std::string variable = find_environment_variable("WEIR_TOKEN").value_or("");
   // The variable is often filled from a file, with that file's line ending.
-  const auto token_lines = split_trimmed_lines(variable == nullptr ? "" : variable);
+  const auto token_lines = split_trimmed_lines(variable);
   const std::string_view password = token_lines.empty() ? url_.password : token_lines.front();
   if (!password.empty() || !url_.user.empty()) {
     authorization_ = format_basic_authorization(url_.user, password);

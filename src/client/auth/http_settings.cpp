@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/auth/git_authenticator.h"
+#include "util/environment.h"
 
 namespace weir::client {
 namespace {
@@ -45,11 +46,6 @@ std::optional<std::string> find_setting(const Config& config, std::string_view n
   return best_value;
 }
 
-Path expand_home_directory(const std::string& path) {
-  const char* home = std::getenv("HOME");
-  return path.starts_with("~/") && home != nullptr ? home + path.substr(1) : path;
-}
-
 // One per URL for the whole process, so that a command asks for credentials at most once.
 std::shared_ptr<GitAuthenticator> get_authenticator(std::string_view url) {
   static std::mutex mutex;
@@ -66,9 +62,8 @@ std::shared_ptr<GitAuthenticator> get_authenticator(std::string_view url) {
 
 net::HttpClientOptions load_http_settings(std::string_view url, const Config& config) {
   const net::Url parsed = net::Url::parse(url);
-  const char* ca_variable = std::getenv("GIT_SSL_CAINFO");
-  const std::string ca_file =
-      ca_variable != nullptr ? ca_variable : find_setting(config, "sslcainfo", parsed).value_or("");
+  const std::string ca_file = find_environment_variable("GIT_SSL_CAINFO")
+                                  .value_or(find_setting(config, "sslcainfo", parsed).value_or(""));
   return {.tls = {.ca_file = expand_home_directory(ca_file)},
           .authenticator = get_authenticator(url),
           .proxy = find_setting(config, "proxy", parsed)};

@@ -6,6 +6,7 @@
 
 #include "client/store/lock_file.h"
 #include "git/patterns.h"
+#include "util/environment.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -13,15 +14,6 @@ namespace weir::client {
 namespace {
 
 constexpr int kMaxIncludeDepth = 10;
-
-std::optional<std::string> get_environment(const std::string& name) {
-  const char* value = std::getenv(name.c_str());
-  return value != nullptr ? std::optional<std::string>(value) : std::nullopt;
-}
-
-std::string expand_home(const std::string& path) {
-  return path.starts_with("~/") ? get_environment("HOME").value_or("") + path.substr(1) : path;
-}
 
 int64_t parse_integer(std::string_view key, std::string_view text) {
   int64_t value = 0;
@@ -56,7 +48,7 @@ bool is_active_include(std::string_view key, const Path& path, const Path& git_d
   }
   key.remove_prefix(kPrefix.size());
   key.remove_suffix(kSuffix.size());
-  std::string glob = expand_home(std::string(key));
+  std::string glob = expand_home_directory(std::string(key));
   if (glob.starts_with("./")) {
     glob = path.parent_path().native() + glob.substr(1);
   } else if (!glob.starts_with('/')) {
@@ -97,16 +89,16 @@ Config Config::load_file(const Path& path) {
 }
 
 void Config::add_user_files() {
-  if (!parse_bool("GIT_CONFIG_NOSYSTEM", get_environment("GIT_CONFIG_NOSYSTEM").value_or(""))) {
-    add_file(get_environment("GIT_CONFIG_SYSTEM").value_or("/etc/gitconfig"));
+  if (!parse_bool("GIT_CONFIG_NOSYSTEM",
+                  find_environment_variable("GIT_CONFIG_NOSYSTEM").value_or(""))) {
+    add_file(find_environment_variable("GIT_CONFIG_SYSTEM").value_or("/etc/gitconfig"));
   }
-  if (const auto path = get_environment("GIT_CONFIG_GLOBAL")) {
+  if (const auto path = find_environment_variable("GIT_CONFIG_GLOBAL")) {
     add_file(*path);
     return;
   }
-  const std::string config_home = get_environment("XDG_CONFIG_HOME").value_or("");
-  add_file(Path(config_home.empty() ? expand_home("~/.config") : config_home) / "git/config");
-  add_file(expand_home("~/.gitconfig"));
+  add_file(get_user_config_directory() / "git/config");
+  add_file(expand_home_directory("~/.gitconfig"));
 }
 
 void Config::add_file(const Path& path, int include_depth) {
@@ -127,24 +119,25 @@ void Config::add_file(const Path& path, int include_depth) {
   for (const ConfigEntry& entry : entries) {
     entries_.push_back(entry);
     if (entry.value && is_active_include(entry.key, path, git_dir_)) {
-      add_file(path.parent_path() / expand_home(*entry.value), include_depth + 1);
+      add_file(path.parent_path() / expand_home_directory(*entry.value), include_depth + 1);
     }
   }
 }
 
 void Config::add_environment() {
   const uint64_t count =
-      parse_unsigned(get_environment("GIT_CONFIG_COUNT").value_or("")).value_or(0);
+      parse_unsigned(find_environment_variable("GIT_CONFIG_COUNT").value_or("")).value_or(0);
   for (uint64_t index = 0; index < count; ++index) {
-    const auto key = get_environment(fmt::format("GIT_CONFIG_KEY_{}", index));
+    const auto key = find_environment_variable(fmt::format("GIT_CONFIG_KEY_{}", index));
     if (!key) {
       throw Error(ErrorCode::invalid_input, "GIT_CONFIG_KEY_{} is not set", index);
     }
-    entries_.push_back(
-        {normalize_config_key(*key), get_environment(fmt::format("GIT_CONFIG_VALUE_{}", index))});
+    entries_.push_back({normalize_config_key(*key),
+                        find_environment_variable(fmt::format("GIT_CONFIG_VALUE_{}", index))});
   }
-  std::ranges::move(parse_config_parameters(get_environment("GIT_CONFIG_PARAMETERS").value_or("")),
-                    std::back_inserter(entries_));
+  std::ranges::move(
+      parse_config_parameters(find_environment_variable("GIT_CONFIG_PARAMETERS").value_or("")),
+      std::back_inserter(entries_));
 }
 
 const ConfigEntry* Config::find_last(const std::string& key) const {
@@ -160,7 +153,7 @@ std::optional<std::string> Config::get_string(const std::string& key) const {
 
 std::optional<Path> Config::get_path(const std::string& key) const {
   const std::optional<std::string> value = get_string(key);
-  return value ? std::optional<Path>(expand_home(*value)) : std::nullopt;
+  return value ? std::optional<Path>(expand_home_directory(*value)) : std::nullopt;
 }
 
 std::optional<bool> Config::get_bool(const std::string& key) const {

@@ -10,6 +10,7 @@
 
 #include "replication/etcd/etcd_client.h"
 #include "replication/etcd/peer_sockets.h"
+#include "util/environment.h"
 
 namespace weir::replication {
 namespace {
@@ -90,10 +91,9 @@ Path get_etcd_log_path(const ReplicaOptions& options) {
 
 Path find_etcd_program(const ReplicaOptions& options) {
   const Path& program = options.etcd.program;
-  const char* search_path = std::getenv("PATH");
   std::vector<std::string> directories = {""};
   if (!program.has_parent_path()) {
-    directories = absl::StrSplit(search_path != nullptr ? search_path : "/usr/bin", ':');
+    directories = absl::StrSplit(find_environment_variable("PATH").value_or("/usr/bin"), ':');
   }
   for (const std::string& directory : directories) {
     if (::access((directory / program).c_str(), X_OK) == 0) {

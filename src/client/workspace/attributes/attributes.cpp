@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/workspace/paths.h"
+#include "util/environment.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -20,18 +21,9 @@ std::string read_rules(const Path& path) {
   return std::string(strip_byte_order_mark(read_file_if_exists(path).value_or(""))) + '\n';
 }
 
-std::string get_environment_variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
 Path get_user_file_path(const GitDirectory& directory, const Config& config) {
-  const Path home = get_environment_variable("HOME");
-  if (const std::optional<std::string> path = config.get_string("core.attributesfile")) {
-    return path->starts_with("~/") ? home / path->substr(2) : directory.work_tree / *path;
-  }
-  const Path config_home = get_environment_variable("XDG_CONFIG_HOME");
-  return (config_home.empty() ? home / ".config" : config_home) / "git" / "attributes";
+  const std::optional<Path> path = config.get_path("core.attributesfile");
+  return path ? directory.work_tree / *path : get_user_config_directory() / "git" / "attributes";
 }
 
 const Attribute& find_attribute(const std::vector<const Attribute*>& assignments,
