@@ -138,12 +138,13 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
 }
 
 void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer) {
-  std::optional<Bytes> hedge_body;
+  std::optional<HedgeAnswer> hedge_answer;
   std::jthread hedge;
   if (nodes_.get_count() > 1) {
     hedge = std::jthread([&](const std::stop_token& stop_token) {
-      hedge_body = run_hedge(request, primary, stop_token);
-      if (hedge_body) {
+      hedge_answer = run_hedge(request, primary, stop_token);
+      if (hedge_answer) {
+        hedge_policy_.record_hedge_win();
         nodes_.mark_unhealthy(primary.get_node(), kFailurePenalty);
         primary.cancel();
       }
@@ -154,10 +155,13 @@ void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Byte
     primary.read_body(buffer);
   } catch (const Error&) {
     hedge = {};  // Stops and joins the thread.
-    if (!hedge_body) {
+    if (!hedge_answer) {
       throw;
     }
-    buffer = std::move(*hedge_body);
+    if (const auto* error = std::get_if<Error>(&*hedge_answer)) {
+      throw Error(*error);
+    }
+    buffer = std::get<Bytes>(std::move(*hedge_answer));
   }
 }
 
@@ -181,9 +185,10 @@ bool Remote::wait_until_hedge_is_due(const RemoteRequest& request, const Attempt
   return false;
 }
 
-// Returns the body from another node, or nullopt when it is stopped or has tried every node.
-std::optional<Bytes> Remote::run_hedge(const RemoteRequest& request, const Attempt& primary,
-                                       const std::stop_token& stop_token) {
+// Returns the answer of another node, or nullopt when it is stopped or has tried every node.
+std::optional<Remote::HedgeAnswer> Remote::run_hedge(const RemoteRequest& request,
+                                                     const Attempt& primary,
+                                                     const std::stop_token& stop_token) {
   if (!wait_until_hedge_is_due(request, primary, stop_token)) {
     return std::nullopt;
   }
@@ -197,9 +202,12 @@ std::optional<Bytes> Remote::run_hedge(const RemoteRequest& request, const Attem
       Bytes body;
       attempt.open(request, kHedgeStallTimeout);
       attempt.read_body(body);
-      hedge_policy_.record_hedge_win();
       return body;
     } catch (const Error& error) {
+      // Only a current node gives these answers, so the primary would give the same.
+      if (error.get_code() == ErrorCode::not_found || error.get_code() == ErrorCode::expired) {
+        return error;
+      }
       if (stop_token.stop_requested() || !is_retryable(error, attempt.is_refused())) {
         break;
       }

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
+#include <variant>
 
 #include "client/transport/hedge_policy.h"
 #include "client/transport/node_set.h"
@@ -87,13 +88,14 @@ class Remote {
 
  private:
   class Attempt;
+  using HedgeAnswer = std::variant<Bytes, Error>;
 
   void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
   void receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer);
   bool wait_until_hedge_is_due(const RemoteRequest& request, const Attempt& primary,
                                const std::stop_token& stop_token);
-  std::optional<Bytes> run_hedge(const RemoteRequest& request, const Attempt& primary,
-                                 const std::stop_token& stop_token);
+  std::optional<HedgeAnswer> run_hedge(const RemoteRequest& request, const Attempt& primary,
+                                       const std::stop_token& stop_token);
   void add_nodes(const std::vector<std::string>& urls);
   void update_nodes();
 

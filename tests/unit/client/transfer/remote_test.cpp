@@ -15,6 +15,13 @@ Bytes answer_refs(std::string_view, ByteView, net::Response&) {
   return wire::RefList{.version = 42}.encode();
 }
 
+Bytes wait_for_disconnection(std::string_view, ByteView, net::Response& response) {
+  while (response.is_client_connected()) {
+    std::this_thread::sleep_for(Milliseconds(10));
+  }
+  return {};
+}
+
 FakeNode::Answer make_failing_answer(ErrorCode code) {
   return [code](auto&&...) -> Bytes { throw Error(code, "refused by the test"); };
 }
@@ -62,18 +69,21 @@ TEST(RemoteTest, ABusyNodeIsRetriedUntilItAnswers) {
 
 TEST(RemoteTest, ASilentNodeIsHedged) {
   const FakeNode healthy(answer_refs);
-  const FakeNode silent(
-      [](std::string_view, ByteView, net::Response& response) {
-        while (response.is_client_connected()) {
-          std::this_thread::sleep_for(Milliseconds(10));
-        }
-        return Bytes();
-      },
-      {healthy.get_origin()});
+  const FakeNode silent(wait_for_disconnection, {healthy.get_origin()});
   Remote remote(silent.get_url(), make_direct_options());
   EXPECT_EQ(remote.list_refs({}).version, 42);
   EXPECT_EQ(remote.get_statistics().retry_count, 0);
   EXPECT_EQ(healthy.get_request_count(), 1);
+}
+
+TEST(RemoteTest, AHedgeThatFindsTheDataGoneEndsTheRequest) {
+  for (const ErrorCode code : {ErrorCode::not_found, ErrorCode::expired}) {
+    const FakeNode healthy(make_failing_answer(code));
+    const FakeNode silent(wait_for_disconnection, {healthy.get_origin()});
+    Remote remote(silent.get_url(), make_direct_options());
+    EXPECT_THAT([&] { remote.list_refs({}); }, ThrowsError(code, "refused by the test"));
+    EXPECT_EQ(remote.get_statistics().retry_count, 0);
+  }
 }
 
 TEST(RemoteTest, RememberedNodesOutliveTheNodeInTheUrl) {
