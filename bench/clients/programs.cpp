@@ -24,6 +24,7 @@ void isolate_git_configuration() {
   setenv("GIT_CONFIG_GLOBAL", "/dev/null", 1);
   setenv("GIT_CONFIG_NOSYSTEM", "1", 1);
   setenv("GIT_TERMINAL_PROMPT", "0", 1);
+  setenv("XDG_CACHE_HOME", "/dev/null", 1);
   setenv("no_proxy", "*", 1);
 }
 

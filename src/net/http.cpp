@@ -28,6 +28,8 @@ ErrorCode infer_error_code(int status) {
       return ErrorCode::not_found;
     case 409:
       return ErrorCode::conflict;
+    case 410:
+      return ErrorCode::expired;
     case 413:
       return ErrorCode::limit_exceeded;
     case 429:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import wait_until
+from support import run_weir, wait_until
 from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
 from support.programs import inject_faults
 
@@ -204,3 +204,15 @@ def test_failed_syncs_never_count_toward_the_majority(start_cluster, git):
         report = send_push(cluster.get_url(name, index), updates, encode_pack(objects))
         assert "1 of 3 voters stored the objects" in report[0]
     assert git.list_remote_refs(cluster.get_url(name, 2)) == {MAIN: tip}
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_clone_from_a_known_cluster_survives_the_node_in_its_url(start_cluster, tmp_path, fault):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    push_change(cluster.get_url(name), "refs/heads/main", b"content")
+    environment = {"XDG_CACHE_HOME": str(tmp_path / "cache")}
+    run_weir("clone", cluster.get_url(name, 0), tmp_path / "first", env=environment)
+    getattr(cluster.nodes[1], fault)()
+    run_weir("clone", cluster.get_url(name, 1), tmp_path / "second", env=environment)
+    assert (tmp_path / "second" / "file").read_bytes() == b"content"

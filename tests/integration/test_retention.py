@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
-from support import Cluster, run_weir, wait_until
+from support import Cluster, run_command, run_weir, wait_until
+from support.metering_proxy import DelayingProxy
 from support.packs import ZERO_ID, encode_pack, encode_push, send_push
 from support.upload_pack import encode_command, request_from_weir
 
@@ -127,6 +128,26 @@ def test_unreachable_objects_expire_and_their_space_is_returned(project):
     assert f"object {blob} has expired" in partial.run("show", blob, check=False).stderr
     wait_until(lambda: project.get_largest_disk_use() < MEBIBYTE / 10, "the files are removed")
     assert len(project.clone_and_check().list_objects()) == 3
+
+
+@pytest.mark.parametrize("command", ["clone", "fetch"])
+def test_weir_lists_the_refs_again_when_a_listed_value_expires(project, command):
+    path = project.path / "workspace"
+    if command == "fetch":
+        run_weir("clone", project.url, path)
+    blob = project.push_file("discarded")
+
+    def discard_topic():
+        project.push("+main:topic")
+        project.wait_until_expired(blob)
+
+    with DelayingProxy(project.cluster, "history-plan", discard_topic) as proxy:
+        if command == "clone":
+            run_weir("clone", project.url, path, env={"http_proxy": proxy.url})
+        else:
+            run_weir("fetch", cwd=path, env={"http_proxy": proxy.url})
+    topic = run_command(["git", "rev-parse", "origin/topic"], cwd=path).stdout.strip()
+    assert topic == project.local.resolve_revision("main")
 
 
 def test_an_expired_object_can_be_pushed_again(project):

@@ -1,11 +1,11 @@
-"""HTTP proxies that interrupt a transfer after a number of bytes, or simulate overload."""
+"""HTTP proxies that interrupt or delay a transfer, or simulate overload."""
 
 import http.client
 import http.server
 import sys
 import threading
 import urllib.parse
-from typing import Optional
+from typing import Callable, Optional
 
 from .cluster import Cluster
 
@@ -95,3 +95,18 @@ class OverloadedProxy(MeteringProxy):
             return super()._forward(request)
         request.rfile.read(int(request.headers.get("Content-Length", 0)))
         return 503, b"the node is overloaded"
+
+
+class DelayingProxy(MeteringProxy):
+    """Runs `action` before it forwards the first request whose path contains `endpoint`."""
+
+    def __init__(self, cluster: Cluster, endpoint: str, action: Callable[[], None]) -> None:
+        super().__init__(cluster, sys.maxsize)
+        self._endpoint = endpoint
+        self._actions = [action]
+
+    def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
+        with self._lock:
+            if self._endpoint in request.path and self._actions:
+                self._actions.pop()()
+        return super()._forward(request)

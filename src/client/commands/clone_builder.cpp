@@ -27,17 +27,15 @@ std::string describe_clone(const CloneOptions& options) {
 }  // namespace
 
 CloneBuilder::CloneBuilder(const CloneOptions& options, Progress& progress)
-    : options_(options), progress_(progress) {
+    : options_(options),
+      progress_(progress),
+      remote_(options.url, load_remote_options(options.url, Config::load_global())) {
   if (!options_.filter.empty() &&
       !git::ObjectFilter::parse(options_.filter).keeps_type(git::ObjectType::commit)) {
     throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",
                 quote_text(options_.filter));
   }
-  Remote remote(options.url, load_remote_options(options.url, Config::load_global()));
-  listing_time_ = get_unix_time();
-  listing_ = remote.list_refs({.prefixes = {std::string(kBranchPrefix), std::string(kTagPrefix)}});
-  result_.statistics = remote.get_statistics();
-  choose_target();
+  list_refs();
 }
 
 void CloneBuilder::create_repository(const Path& work_tree) const {
@@ -65,7 +63,22 @@ void CloneBuilder::create_repository(const Path& work_tree) const {
 void CloneBuilder::populate(const Path& work_tree) {
   Workspace workspace(GitDirectory::open(work_tree), progress_);
   const WorkspaceLock lock(workspace);
-  workspace.get_remote().discover_nodes();  // The next command survives the loss of the URL's node.
+  remote_.save_nodes(get_node_file_path(workspace.get_directory()));
+  retry_if_expired([&](bool is_retry) {
+    if (is_retry) {
+      list_refs();
+    }
+    fetch_and_check_out(workspace);
+  });
+  result_.statistics = remote_.get_statistics();
+  const RemoteStatistics statistics = workspace.get_remote_statistics();
+  result_.statistics.request_count += statistics.request_count;
+  result_.statistics.retry_count += statistics.retry_count;
+  result_.statistics.sent_bytes += statistics.sent_bytes;
+  result_.statistics.received_bytes += statistics.received_bytes;
+}
+
+void CloneBuilder::fetch_and_check_out(Workspace& workspace) {
   fetch_listed_refs(workspace, {.commit = options_.revision ? target_ : std::nullopt}, listing_,
                     listing_time_);
   if (listing_.find(listing_.head_target) != nullptr) {
@@ -84,14 +97,16 @@ void CloneBuilder::populate(const Path& work_tree) {
   } else {
     result_.checkout.new_head = workspace.read_head();
   }
-  const RemoteStatistics statistics = workspace.get_remote_statistics();
-  result_.statistics.request_count += statistics.request_count;
-  result_.statistics.retry_count += statistics.retry_count;
-  result_.statistics.sent_bytes += statistics.sent_bytes;
-  result_.statistics.received_bytes += statistics.received_bytes;
+}
+
+void CloneBuilder::list_refs() {
+  listing_time_ = get_unix_time();
+  listing_ = remote_.list_refs({.prefixes = {std::string(kBranchPrefix), std::string(kTagPrefix)}});
+  choose_target();
 }
 
 void CloneBuilder::choose_target() {
+  target_.reset();
   if (options_.revision) {
     target_ = git::ObjectId::parse_hex(listing_.algorithm, *options_.revision);
     return;

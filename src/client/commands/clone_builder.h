@@ -21,10 +21,14 @@ class CloneBuilder {
   const CloneResult& get_result() const { return result_; }
 
  private:
+  // Sets the listing, the branch and the target.
+  void list_refs();
   void choose_target();
+  void fetch_and_check_out(Workspace& workspace);
 
   const CloneOptions& options_;
   Progress& progress_;
+  Remote remote_;  // For listings, the first of which precedes the workspace.
   wire::RefList listing_;
   int64_t listing_time_ = 0;
   std::optional<std::string> branch_;    // Unset if HEAD is to be detached.

@@ -223,11 +223,29 @@ FetchResult fetch(Workspace& workspace, const FetchScope& scope) {
       request.prefixes.push_back(refspec.get_source_prefix());
     }
   }
-  const int64_t listing_time = get_unix_time();
-  const wire::RefList listing = request.prefixes.empty()
-                                    ? wire::RefList{.algorithm = workspace.get_algorithm()}
-                                    : workspace.get_remote().list_refs(request);
-  return fetch_listed_refs(workspace, scope, listing, listing_time);
+  FetchResult result;
+  retry_if_expired([&](bool /*is_retry*/) {
+    const int64_t listing_time = get_unix_time();
+    const wire::RefList listing = request.prefixes.empty()
+                                      ? wire::RefList{.algorithm = workspace.get_algorithm()}
+                                      : workspace.get_remote().list_refs(request);
+    result = fetch_listed_refs(workspace, scope, listing, listing_time);
+  });
+  return result;
+}
+
+void retry_if_expired(absl::FunctionRef<void(bool is_retry)> list_and_fetch) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      list_and_fetch(attempt_count > 1);
+      return;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::expired || attempt_count == kMaxAttemptCount) {
+        throw;
+      }
+    }
+  }
 }
 
 FetchResult fetch_listed_refs(Workspace& workspace, const FetchScope& scope,

@@ -34,4 +34,8 @@ FetchResult fetch(Workspace& workspace, const FetchScope& scope = {});
 FetchResult fetch_listed_refs(Workspace& workspace, const FetchScope& scope,
                               const wire::RefList& listing, int64_t listing_time);
 
+// A listed value expires if its ref is force-pushed and the transfer outlasts the retention period.
+// This calls `list_and_fetch` again, a few times, while it throws expired.
+void retry_if_expired(absl::FunctionRef<void(bool is_retry)> list_and_fetch);
+
 }  // namespace weir::client

@@ -1,5 +1,6 @@
 #include "client/transport/node_file.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -11,18 +12,23 @@
 namespace weir::client {
 namespace {
 
-// The file is this line, then one node URL a line.
-std::string format_header(std::string_view repository_url) {
+using Lines = std::vector<std::string>;
+
+// A cluster file is this line, then one line of space-separated node URLs for each cluster.
+constexpr std::string_view kClusterFileHeader = "weir-clusters 1";
+constexpr size_t kMaxClusterCount = 32;
+
+// A node file is this line, then one node URL a line.
+std::string format_node_file_header(std::string_view repository_url) {
   return fmt::format("weir-nodes 1 {}", repository_url);
 }
 
-}  // namespace
-
-std::vector<std::string> read_node_file(const Path& path, std::string_view repository_url) {
+// Returns the lines after `header`, or none if the file does not start with it.
+Lines read_lines(const Path& path, std::string_view header) {
   try {
     const Bytes content = read_file_if_exists(path).value_or("");
     const std::vector<std::string_view> lines = split_trimmed_lines(content);
-    if (lines.empty() || lines.front() != format_header(repository_url)) {
+    if (lines.empty() || lines.front() != header) {
       return {};
     }
     return {lines.begin() + 1, lines.end()};
@@ -31,10 +37,8 @@ std::vector<std::string> read_node_file(const Path& path, std::string_view repos
   }
 }
 
-void write_node_file(const Path& path, std::string_view repository_url,
-                     const std::vector<std::string>& node_urls) {
-  const std::string content =
-      fmt::format("{}\n{}\n", format_header(repository_url), fmt::join(node_urls, "\n"));
+void write_lines(const Path& path, std::string_view header, const Lines& lines) {
+  const std::string content = fmt::format("{}\n{}\n", header, fmt::join(lines, "\n"));
   try {
     if (read_file_if_exists(path) != content) {
       // A lost or empty file only costs a request, so it is not synced.
@@ -43,9 +47,48 @@ void write_node_file(const Path& path, std::string_view repository_url,
       staged.get_file().write(content);
       staged.rename_to(path);
     }
-  } catch (const Error&) {
-    return;  // A read-only workspace can still fetch.
+  } catch (const std::runtime_error&) {
+    return;  // A read-only workspace or home directory does not prevent a fetch.
   }
+}
+
+std::vector<std::string> split_urls(const std::string& line) {
+  return absl::StrSplit(line, ' ');
+}
+
+}  // namespace
+
+std::vector<std::string> read_node_file(const Path& path, std::string_view repository_url) {
+  return read_lines(path, format_node_file_header(repository_url));
+}
+
+void write_node_file(const Path& path, std::string_view repository_url,
+                     const std::vector<std::string>& node_urls) {
+  write_lines(path, format_node_file_header(repository_url), node_urls);
+}
+
+std::vector<std::string> read_cluster_file(const Path& path, std::string_view node_url) {
+  for (const std::string& line : read_lines(path, kClusterFileHeader)) {
+    std::vector<std::string> urls = split_urls(line);
+    if (std::ranges::count(urls, node_url) > 0) {
+      return urls;
+    }
+  }
+  return {};
+}
+
+void update_cluster_file(const Path& path, const std::vector<std::string>& node_urls) {
+  const std::string new_line = fmt::to_string(fmt::join(node_urls, " "));
+  Lines lines = read_lines(path, kClusterFileHeader);
+  if (std::ranges::count(lines, new_line) > 0) {
+    return;
+  }
+  std::erase_if(lines, [&](const std::string& line) {
+    return std::ranges::find_first_of(node_urls, split_urls(line)) != node_urls.end();
+  });
+  lines.insert(lines.begin(), new_line);
+  lines.resize(std::min(lines.size(), kMaxClusterCount));
+  write_lines(path, kClusterFileHeader, lines);
 }
 
 }  // namespace weir::client

@@ -16,10 +16,30 @@ constexpr size_t kInFlightSlack = 2;
 void NodeSet::add_nodes(const std::vector<std::string>& urls) {
   const std::scoped_lock lock(mutex_);
   for (const std::string& url : urls) {
-    if (std::ranges::find(nodes_, url, &Node::url) == nodes_.end()) {
+    if (const auto node = std::ranges::find(nodes_, url, &Node::url); node != nodes_.end()) {
+      node->is_retired = false;
+    } else {
       nodes_.push_back({.url = url});
     }
   }
+}
+
+void NodeSet::retire_other_nodes(const std::vector<std::string>& kept_urls) {
+  const std::scoped_lock lock(mutex_);
+  for (Node& node : nodes_) {
+    node.is_retired = std::ranges::count(kept_urls, node.url) == 0;
+  }
+}
+
+std::vector<std::string> NodeSet::list_current_urls() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> urls;
+  for (const Node& node : nodes_) {
+    if (!node.is_retired) {
+      urls.push_back(node.url);
+    }
+  }
+  return urls;
 }
 
 std::vector<std::string> NodeSet::get_urls() const {
@@ -83,7 +103,8 @@ bool NodeSet::is_healthy(NodeIndex node) const {
 bool NodeSet::has_healthy_node() const {
   const std::scoped_lock lock(mutex_);
   const auto now = Clock::now();
-  return std::ranges::any_of(nodes_, [&](const Node& node) { return node.unhealthy_until <= now; });
+  return std::ranges::any_of(
+      nodes_, [&](const Node& node) { return !node.is_retired && node.unhealthy_until <= now; });
 }
 
 std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& excluded) const {
@@ -92,7 +113,8 @@ std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& ex
   int best_rank = std::numeric_limits<int>::max();
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const int rank = (nodes_[index].unhealthy_until > now ? 2 : 0) + (nodes_[index].is_far ? 1 : 0);
-    if (rank > best_rank || std::ranges::find(excluded, index) != excluded.end()) {
+    if (rank > best_rank || nodes_[index].is_retired ||
+        std::ranges::find(excluded, index) != excluded.end()) {
       continue;
     }
     if (rank < best_rank) {

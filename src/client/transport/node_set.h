@@ -19,8 +19,11 @@ using NodeIndex = size_t;
 // requests in flight: a slow node collects them, so work moves to idle nodes. Thread-safe.
 class NodeSet {
  public:
-  // Adds the URLs that are new.
+  // Adds the URLs that are new or retired.
   void add_nodes(const std::vector<std::string>& urls);
+  // The nodes that are not in `kept_urls` get no more requests.
+  void retire_other_nodes(const std::vector<std::string>& kept_urls);
+  std::vector<std::string> list_current_urls() const;  // Those that are not retired.
   std::vector<std::string> get_urls() const;
   std::string get_url(NodeIndex node) const;
   size_t get_count() const;
@@ -43,6 +46,7 @@ class NodeSet {
   struct Node {
     std::string url;
     bool is_far = false;
+    bool is_retired = false;
     size_t in_flight_count = 0;
     Deadline unhealthy_until;
   };

@@ -1,5 +1,6 @@
 #include "client/transport/remote.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "client/transport/attempt.h"
@@ -30,6 +31,23 @@ bool is_retryable(const Error& error, bool is_refused) {
   return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::corruption;
 }
 
+// Requests carry credentials, so a node with another scheme, which may lack TLS, is not used.
+std::vector<std::string> select_usable_urls(const std::vector<std::string>& urls,
+                                            std::string_view scheme) {
+  std::vector<std::string> origins;
+  for (const std::string& url : urls) {
+    try {
+      const net::Url parsed = net::Url::parse(url);
+      if (parsed.scheme == scheme) {
+        origins.push_back(parsed.get_origin());
+      }
+    } catch (const Error&) {
+      continue;  // One malformed URL does not spoil the others.
+    }
+  }
+  return origins;
+}
+
 Milliseconds get_penalty(const Error& error) {
   return error.get_code() == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty;
 }
@@ -47,7 +65,8 @@ Remote::Remote(std::string url, RemoteOptions options)
   repository_path_ = parsed.path + (parsed.path.ends_with(".git") ? "" : ".git");
   nodes_.add_nodes({parsed.get_origin()});
   if (options_.uses_other_nodes && !options_.node_file.empty()) {
-    add_nodes(read_node_file(options_.node_file, parsed.get_origin()));
+    nodes_.add_nodes(
+        select_usable_urls(read_node_file(options_.node_file, parsed.get_origin()), scheme_));
   }
 }
 
@@ -65,28 +84,56 @@ void Remote::discover_nodes() {
 }
 
 void Remote::update_nodes() {
-  const auto list = download_message<wire::NodeList>({std::string(wire::kNodesEndpoint)});
-  add_nodes(list.urls);
-  if (!options_.node_file.empty() && !list.urls.empty()) {
-    write_node_file(options_.node_file, nodes_.get_url(0), list.urls);
+  const size_t known_node_count = nodes_.get_count();
+  std::vector<std::string> urls = ask_remembered_cluster();
+  if (urls.empty()) {
+    urls = download_node_urls();
+  }
+  nodes_.add_nodes(urls);
+  if (!options_.node_file.empty() && !urls.empty()) {
+    write_node_file(options_.node_file, nodes_.get_url(0), urls);
+  }
+  if (!options_.cluster_file.empty() && nodes_.get_count() > known_node_count && !urls.empty()) {
+    update_cluster_file(options_.cluster_file, urls);
   }
   if (nodes_.get_count() > 1) {
     nodes_.set_near_nodes(find_near_nodes(nodes_.get_urls()));
   }
 }
 
-// Requests carry credentials, so a node with another scheme, which may lack TLS, is not used.
-void Remote::add_nodes(const std::vector<std::string>& urls) {
-  for (const std::string& url : urls) {
-    try {
-      const net::Url parsed = net::Url::parse(url);
-      if (parsed.scheme == scheme_) {
-        nodes_.add_nodes({parsed.get_origin()});
-      }
-    } catch (const Error&) {
-      continue;  // One malformed URL does not spoil the others.
+// A remembered address may belong to another cluster by now. So a node list counts only if it names
+// the node in the URL, and the remembered nodes that it does not name are retired.
+std::vector<std::string> Remote::ask_remembered_cluster() {
+  if (options_.cluster_file.empty() || nodes_.get_count() > 1) {
+    return {};
+  }
+  const std::string origin = nodes_.get_url(0);
+  nodes_.add_nodes(select_usable_urls(read_cluster_file(options_.cluster_file, origin), scheme_));
+  if (nodes_.get_count() == 1) {
+    return {};
+  }
+  try {
+    std::vector<std::string> urls = download_node_urls();
+    if (std::ranges::count(urls, origin) > 0) {
+      nodes_.retire_other_nodes(urls);
+      return urls;
+    }
+  } catch (const Error& error) {
+    if (RetryPolicy::is_transient(error.get_code())) {
+      throw;
     }
   }
+  nodes_.retire_other_nodes({origin});
+  return {};
+}
+
+std::vector<std::string> Remote::download_node_urls() {
+  const auto list = download_message<wire::NodeList>({std::string(wire::kNodesEndpoint)});
+  return select_usable_urls(list.urls, scheme_);
+}
+
+void Remote::save_nodes(const Path& node_file) const {
+  write_node_file(node_file, nodes_.get_url(0), nodes_.list_current_urls());
 }
 
 void Remote::download(const RemoteRequest& request, Bytes& buffer,

@@ -21,6 +21,8 @@ struct RemoteOptions {
   // A file that remembers the cluster's nodes, so that a later command survives the loss of the
   // node in its URL. Empty keeps them in memory only.
   Path node_file;
+  // The user's file of clusters, which does the same for a clone. Empty uses none.
+  Path cluster_file;
   // False sends every request to the node in the URL.
   bool uses_other_nodes = true;
   // How long one request is retried while nodes answer but are busy or have no quorum.
@@ -61,6 +63,8 @@ class Remote {
 
   // Learns the cluster's nodes and which of them are near. Only the first call does anything.
   void discover_nodes();
+  // Writes the known nodes to the RemoteOptions::node_file of another Remote.
+  void save_nodes(const Path& node_file) const;
 
   // Reads the response into `buffer`, hedged if the node is slow, and calls `accept` with it. If
   // `accept` throws corruption, the request is repeated on another node.
@@ -96,8 +100,10 @@ class Remote {
                                const std::stop_token& stop_token);
   std::optional<HedgeAnswer> run_hedge(const RemoteRequest& request, const Attempt& primary,
                                        const std::stop_token& stop_token);
-  void add_nodes(const std::vector<std::string>& urls);
   void update_nodes();
+  // Returns the current nodes of the cluster in the cluster file, or none.
+  std::vector<std::string> ask_remembered_cluster();
+  std::vector<std::string> download_node_urls();
 
   const std::string url_;
   const RemoteOptions options_;

@@ -12,6 +12,7 @@
 #include "git/filter.h"
 #include "git/tree.h"
 #include "util/algorithm.h"
+#include "util/environment.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -90,7 +91,7 @@ Remote& Workspace::get_remote() {
     }
     create_directories_durably(directory_.get_weir_directory());
     RemoteOptions options = load_remote_options(*url, config_);
-    options.node_file = directory_.get_weir_directory() / "nodes";
+    options.node_file = get_node_file_path(directory_);
     options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
     remote_.emplace(*url, std::move(options));
   }
@@ -153,12 +154,17 @@ void Workspace::merge_packs() {
 }
 
 RemoteOptions load_remote_options(std::string_view url, const Config& config) {
-  RemoteOptions options{.http = load_http_settings(url, config),
+  RemoteOptions options{.cluster_file = get_user_cache_directory() / "weir" / "clusters",
+                        .http = load_http_settings(url, config),
                         .cache = SharedCache::open(config, url)};
   if (const std::optional<std::string> timeout = config.get_string("weir.retrytimeout")) {
     options.retry_timeout = parse_duration(*timeout);
   }
   return options;
+}
+
+Path get_node_file_path(const GitDirectory& directory) {
+  return directory.get_weir_directory() / "nodes";
 }
 
 std::vector<Path> list_worktree_directories(const GitDirectory& directory) {

@@ -93,6 +93,9 @@ class Workspace {
 // Returns the HTTP settings for `url`, and weir.retryTimeout.
 RemoteOptions load_remote_options(std::string_view url, const Config& config);
 
+// The RemoteOptions::node_file of a workspace.
+Path get_node_file_path(const GitDirectory& directory);
+
 // Returns the Git directory of the main worktree and of each linked one.
 std::vector<Path> list_worktree_directories(const GitDirectory& directory);
 

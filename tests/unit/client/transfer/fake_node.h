@@ -23,6 +23,8 @@ class FakeNode {
 
   std::string get_origin() const { return fmt::format("http://127.0.0.1:{}", server_.get_port()); }
   std::string get_url() const { return get_origin() + "/game.git"; }
+  // Call it while no request is in progress.
+  void set_node_list(std::vector<std::string> urls) { other_urls_ = std::move(urls); }
   // Does not count requests for the node list.
   int get_request_count() const { return request_count_; }
 
@@ -40,7 +42,7 @@ class FakeNode {
   }
 
   const Answer answer_;
-  const std::vector<std::string> other_urls_;
+  std::vector<std::string> other_urls_;
   std::atomic<int> request_count_ = 0;
   net::HttpServer server_;
 };

@@ -101,6 +101,24 @@ TEST(RemoteTest, RememberedNodesOutliveTheNodeInTheUrl) {
               ThrowsError(ErrorCode::unavailable, "no node is reachable"));
 }
 
+TEST(RemoteTest, ARememberedClusterIsUsedOnlyWhileItListsTheNodeInTheUrl) {
+  const TemporaryDirectory directory;
+  RemoteOptions options = make_direct_options();
+  options.cluster_file = directory.get_path() / "weir" / "clusters";
+  FakeNode survivor(answer_refs);
+  std::optional<FakeNode> stopped(std::in_place, answer_refs);
+  const std::string url = stopped->get_url();
+  survivor.set_node_list({survivor.get_origin(), stopped->get_origin()});
+  stopped.reset();
+  Remote(survivor.get_url(), options).discover_nodes();
+  EXPECT_EQ(Remote(url, options).list_refs({}).version, 42);
+
+  survivor.set_node_list({survivor.get_origin()});
+  EXPECT_THAT([&] { Remote(url, options).list_refs({}); },
+              ThrowsError(ErrorCode::unavailable, "no node is reachable"));
+  EXPECT_EQ(survivor.get_request_count(), 1);
+}
+
 TEST(RemoteTest, AUrlWithoutARepositoryIsRefused) {
   EXPECT_THAT([] { Remote("http://127.0.0.1:1"); },
               ThrowsError(ErrorCode::invalid_input, "names no repository"));
