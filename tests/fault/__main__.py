@@ -45,7 +45,7 @@ def run_local_cluster(arguments: argparse.Namespace) -> int:
     directory.mkdir(parents=True)
     options = RunOptions(
         output_directory=directory,
-        fault_names=[name for name in arguments.faults if name not in arguments.without],
+        fault_names=[*arguments.faults, *arguments.extra_faults],
         duration_seconds=arguments.duration,
         max_hold_seconds=arguments.hold,
         voter_count=arguments.voters,
@@ -98,7 +98,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument(
         "--faults", nargs="+", choices=FAULTS, default=DEFAULT_FAULTS, metavar="F", help=names
     )
-    run.add_argument("--without", nargs="+", choices=FAULTS, default=[], metavar="F")
+    run.add_argument("--extra-faults", nargs="+", choices=FAULTS, default=[], metavar="F")
     run.add_argument("--hold", type=float, default=10, help="the longest fault, in seconds")
     add_load_arguments(run)
     run.set_defaults(run=run_local_cluster)

@@ -20,8 +20,12 @@ class Kind(StrEnum):
     VERIFY = auto()  # Of a client's local repository.
     LOCK = auto()
     UNLOCK = auto()
+    PIN = auto()
+    GRANT = auto()  # Of a token.
+    REVOKE = auto()
     FAULT = auto()  # Lasts until the cluster has recovered.
     NO_QUORUM = auto()  # Throughout it, no majority of the voters with current data is running.
+    CLOCKS_AHEAD = auto()  # By the wall clock of every node, tokens have expired.
     ASSERTION = auto()  # A step that must succeed, such as the final audit of a node.
 
 
@@ -29,6 +33,8 @@ class Outcome(StrEnum):
     OK = auto()
     REJECTED = auto()  # A definite answer: nothing has changed.
     FAILED = auto()  # No definite answer: a write may or may not have taken effect.
+    SERVER_ERROR = auto()  # Like FAILED, but the node answered a light client with an error.
+    DENIED = auto()  # The token was refused. An earlier attempt may have taken effect.
     EXPIRED = auto()
     NOT_FOUND = auto()
     TRUNCATED = auto()  # The response ended after the first byte of its pack.
@@ -52,22 +58,31 @@ class Event:
     end: float = 0.0
     outcome: Outcome = Outcome.OK
     client: str = ""
-    tool: str = ""  # "light", "git" or "weir".
+    tool: str = ""  # "light", "git", "weir" or "admin".
     action: str = ""  # The subcommand, or the name of the fault or assertion.
     node: str = ""  # Empty if the tool chooses nodes by itself.
     detail: str = ""
     # PUSH. All updates of one push are atomic. A commit is pushed to a ref at most once, and a
     # deleted ref is never created again.
     updates: list[Update] = field(default_factory=list)
+    # PUSH. The parent of the new commit, if it has one.
+    parent_id: str = ""
     # READ. An absent ref has the zero id.
     refs: dict[str, str] = field(default_factory=dict)
     # A ref value, served before `start`, that reaches the objects that the operation needs.
     root_id: str = ""
     # LOCK and UNLOCK, and a PUSH that edits a lockable file.
     path: str = ""
+    # GRANT and REVOKE. The name of the client that holds the token.
+    identity: str = ""
     # FAULT. The affected nodes, and whether the others may lack a quorum.
     nodes: list[str] = field(default_factory=list)
     is_outage: bool = False
+    # FAULT. Whether the nodes were asked to stop, and so must finish their responses.
+    is_graceful: bool = False
+
+    def overlaps(self, other: "Event") -> bool:
+        return self.start <= other.end and other.start <= self.end
 
     def describe(self) -> str:
         words = [self.client, self.tool, self.action or self.kind, self.node, self.outcome]

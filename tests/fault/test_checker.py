@@ -1,9 +1,12 @@
 """The checker against hand-made records: it must report each violation, and nothing else."""
 
+import dataclasses
+
 import pytest
 
 from fault.checker.ref_history import RefHistory
 from fault.checker.report import find_violations
+from fault.checker.responses import list_healthy_node_errors
 from fault.checker.timing import measure_max_gap_seconds, measure_max_visibility_seconds
 from fault.checker.violation import Guarantee
 from fault.record import Event, Kind, Outcome, Record, Recorder, Update, load_record
@@ -31,6 +34,11 @@ def make_lock_event(kind: Kind, start: float, client: str, outcome: Outcome = Ou
     return Event(kind, start, start + 1, outcome, client, path="art")
 
 
+def make_child_push(start: float, parent: str, child: str) -> Event:
+    push = make_push(start, start + 1, parent, child, refs="xy")
+    return dataclasses.replace(push, parent_id=parent)
+
+
 def make_record(events: list[Event]) -> Record:
     """Refs x and y have the value "a" from time 1 on."""
     return Record(RETENTION_SECONDS, [make_push(0, 1, ZERO_ID, "a", refs="xy"), *events])
@@ -38,6 +46,8 @@ def make_record(events: list[Event]) -> Record:
 
 NODE_FAULT = Event(Kind.FAULT, 5, 20, nodes=["n1"])
 OUTAGE = Event(Kind.FAULT, 5, 20, is_outage=True)
+RESTART = Event(Kind.FAULT, 5, 20, nodes=["n1"], is_graceful=True)
+REVOCATION = Event(Kind.REVOKE, 2, 3, identity="ada")
 
 VALID_RECORDS = {
     "reads during a push see either value": [
@@ -63,6 +73,16 @@ VALID_RECORDS = {
     ],
     "a faulty node cuts a response": [NODE_FAULT, make_fetch(10, Outcome.TRUNCATED)],
     "weir fails in an outage": [OUTAGE, make_fetch(10, FAILED, "weir", node="")],
+    "weir is denied while all clocks are ahead": [
+        Event(Kind.CLOCKS_AHEAD, 5, 20),
+        make_fetch(10, Outcome.DENIED, "weir", node=""),
+    ],
+    "an ancestor expires with its child": [
+        make_child_push(2, "a", "b"),
+        make_push(10, 11, "b", "c", refs="xy"),
+        make_fetch(41, EXPIRED),
+    ],
+    "a token works just after its revocation": [REVOCATION, Event(Kind.FETCH, 6, 9, client="ada")],
     "stock Git is refused": [make_fetch(10, FAILED, "git")],
     "a lock is handed over during its release": [
         make_lock_event(Kind.LOCK, 2, "ada"),
@@ -119,6 +139,13 @@ INVALID_RECORDS = {
     Guarantee.FETCHABLE: {
         "early expiry": [make_push(10, 11, "a", "b", refs="xy"), make_fetch(39, EXPIRED)],
         "expiry of a current value": [make_fetch(50, EXPIRED), make_read(60, 61, x="a")],
+        "expiry of an ancestor of a retained value": [
+            make_child_push(2, "a", "b"),
+            make_child_push(4, "b", "c"),
+            make_read(20, 21, x="c"),
+            make_fetch(49, EXPIRED),
+        ],
+        "expiry of a pinned value": [Event(Kind.PIN, 20, 21, root_id="a"), make_fetch(49, EXPIRED)],
         "an unknown object, even in an outage": [OUTAGE, make_fetch(10, Outcome.NOT_FOUND)],
     },
     Guarantee.VERIFIED: {
@@ -126,9 +153,14 @@ INVALID_RECORDS = {
     },
     Guarantee.NEVER_TRUNCATED: {
         "by a healthy node": [NODE_FAULT, make_fetch(10, Outcome.TRUNCATED, node="n2")],
+        "by a node that was asked to stop": [RESTART, make_fetch(10, Outcome.TRUNCATED)],
         "after the fault": [NODE_FAULT, make_fetch(30, Outcome.TRUNCATED)],
     },
     Guarantee.FAILOVER: {"with one node down": [NODE_FAULT, make_fetch(10, FAILED, "weir", "")]},
+    Guarantee.TOKENS: {
+        "a valid one is refused, even in an outage": [OUTAGE, make_fetch(10, Outcome.DENIED)],
+        "a revoked one is accepted": [OUTAGE, REVOCATION, Event(Kind.FETCH, 8, 9, client="ada")],
+    },
     Guarantee.RECOVERY: {"a fault never ends": [Event(Kind.FAULT, 2, 9, FAILED)]},
     Guarantee.EXCLUSIVE_LOCKS: {
         "two owners": [
@@ -171,6 +203,11 @@ def test_gap_is_the_longest_on_any_healthy_node() -> None:
     reads = [Event(Kind.READ, end - 1, end, node="n2") for end in (6, 13, 18)]
     record = make_record([*reads, Event(Kind.READ, 1, 2, node="n1")])
     assert measure_max_gap_seconds(record, Kind.READ, NODE_FAULT) == 7
+
+
+def test_errors_are_listed_only_for_healthy_nodes() -> None:
+    errors = [make_fetch(10, Outcome.SERVER_ERROR, node=node) for node in ("n1", "n2")]
+    assert list_healthy_node_errors(make_record([NODE_FAULT, *errors])) == errors[1:]
 
 
 def test_record_survives_a_round_trip(tmp_path_factory: pytest.TempPathFactory) -> None:

@@ -15,6 +15,7 @@ FAULT_GROUPS = {
     "network": ["partition", "partition-outgoing", "slow-link", "clock-jump"],
     "disks": ["empty-disk", "old-disk-majority", "empty-disk-majority", "flipped-bits"],
 }
+OPERATIONS = ["light push", "light read", "light fetch", "light lock", "weir read", "git fetch"]
 RUN_OPTIONS = "--duration 0 --hold 2 --retention 5 --edges 1 --clients 10 --interval 0.2".split()
 
 
@@ -31,12 +32,5 @@ def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
     assert exit_code == 0, f"see the captured output and {directory}"
     report = json.loads((directory / "record.report.json").read_text())
     assert set(report["faults"]) == set(FAULT_GROUPS[group])
-    for operation in (
-        "light push",
-        "light read",
-        "light fetch",
-        "light lock",
-        "weir read",
-        "git fetch",
-    ):
+    for operation in OPERATIONS:
         assert report["operations"][operation]["ok"] > 0

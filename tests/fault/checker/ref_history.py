@@ -23,7 +23,7 @@ class RefHistory:
         # For each ref, the updates that took effect, in order.
         self.chains: dict[str, list[tuple[Update, Event]]] = collections.defaultdict(list)
         self._positions: dict[RefValue, int] = {}
-        # For each commit, the latest time at which some ref is known to have had that value.
+        # For each commit, the latest time at which a ref or a pin is known to have reached it.
         self._last_current_times: dict[str, float] = {}
         self._writers: dict[RefValue, tuple[Update, Event]] = {}
         self._successors: dict[RefValue, tuple[Update, Event]] = {}
@@ -39,6 +39,14 @@ class RefHistory:
             for ref, commit_id in read.refs.items():
                 self._add_observed_value(ref, commit_id, read)
         self._build_chains()
+        for pin in record.select(Kind.PIN):
+            if pin.outcome == Outcome.OK:
+                self._note_current(pin.root_id, pin.start)
+        # A commit's push starts after its parent's, so this order visits children first.
+        for push in sorted(pushes, key=lambda push: -push.start):
+            if push.parent_id:
+                child_time = self.get_last_current_time(push.updates[0].new_id)
+                self._note_current(push.parent_id, child_time)
 
     def get_position(self, ref: str, commit_id: str) -> Optional[int]:
         """Returns 1 for the ref's first value, or None for a value that is not on the chain."""

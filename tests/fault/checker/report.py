@@ -6,8 +6,9 @@ from typing import Any
 from fault.checker.locks import check_locks
 from fault.checker.ref_history import RefHistory
 from fault.checker.refs import check_atomicity, check_quorum, check_real_time_order
-from fault.checker.responses import check_outcomes, check_retention
+from fault.checker.responses import check_outcomes, check_retention, list_healthy_node_errors
 from fault.checker.timing import measure_max_gap_seconds, measure_max_visibility_seconds
+from fault.checker.tokens import check_denials, check_revocations
 from fault.checker.violation import Violation
 from fault.record import Kind, Record
 
@@ -24,6 +25,8 @@ def find_violations(record: Record) -> list[Violation]:
         *check_retention(record, history),
         *check_outcomes(record),
         *check_locks(record),
+        *check_revocations(record),
+        *check_denials(record),
     ]
 
 
@@ -51,6 +54,9 @@ def make_report(record: Record) -> dict[str, Any]:
             kind: [round(measure_max_gap_seconds(record, kind, fault), 2) for fault in failovers]
             for kind in (Kind.PUSH, Kind.READ)
         },
+        "healthy_node_errors": collections.Counter(
+            error.kind for error in list_healthy_node_errors(record)
+        ),
         "violations": violation_counts,
         "examples": examples,
     }
@@ -73,6 +79,7 @@ def format_report(report: dict[str, Any]) -> str:
             for kind, gaps in report["failover_seconds"].items()
             if gaps
         ),
+        f"Error responses from healthy nodes: {format_counts(report['healthy_node_errors'])}",
         f"Violations: {format_counts(report['violations'])}",
     ]
     return "\n".join(lines)

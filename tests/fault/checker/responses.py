@@ -9,14 +9,14 @@ from fault.record import Event, Kind, Outcome, Record
 
 def is_affected_by_fault(event: Event, faults: list[Event]) -> bool:
     """Returns whether, during `event`, its node had a fault or the cluster had no quorum."""
-    overlapping = (f for f in faults if f.start <= event.end and event.start <= f.end)
+    overlapping = filter(event.overlaps, faults)
     return any(fault.is_outage or event.node in fault.nodes for fault in overlapping)
 
 
 def check_retention(record: Record, history: RefHistory) -> Iterator[Violation]:
     """Every requested object is reachable from a served value, so it exists or has expired."""
     for event in record.events:
-        if event.outcome == Outcome.NOT_FOUND:
+        if event.outcome == Outcome.NOT_FOUND and event.kind != Kind.REVOKE:
             yield Violation(Guarantee.FETCHABLE, "a served object is reported as unknown", [event])
         elif event.outcome == Outcome.EXPIRED:
             # An operation with no root reads a ref itself, after its start.
@@ -28,6 +28,7 @@ def check_retention(record: Record, history: RefHistory) -> Iterator[Violation]:
 
 def check_outcomes(record: Record) -> Iterator[Violation]:
     faults = record.select(Kind.FAULT)
+    abrupt_faults = [fault for fault in faults if not fault.is_graceful]
     for event in record.events:
         if event.outcome == Outcome.OK:
             continue
@@ -37,8 +38,15 @@ def check_outcomes(record: Record) -> Iterator[Violation]:
             yield Violation(Guarantee.RECOVERY, f"{event.action} did not complete", [event])
         elif event.outcome == Outcome.CORRUPT or event.kind == Kind.VERIFY:
             yield Violation(Guarantee.VERIFIED, "content is wrong or missing", [event])
-        elif event.outcome == Outcome.TRUNCATED and not is_affected_by_fault(event, faults):
+        elif event.outcome == Outcome.TRUNCATED and not is_affected_by_fault(event, abrupt_faults):
             yield Violation(Guarantee.NEVER_TRUNCATED, "a healthy node cut a response", [event])
         elif event.outcome == Outcome.FAILED and event.tool == "weir":
             if not is_affected_by_fault(event, faults):
                 yield Violation(Guarantee.FAILOVER, f"weir {event.action} failed", [event])
+
+
+def list_healthy_node_errors(record: Record) -> list[Event]:
+    """They are no violations: on a slow enough machine, a node must refuse."""
+    faults = record.select(Kind.FAULT)
+    errors = (event for event in record.events if event.outcome == Outcome.SERVER_ERROR)
+    return [error for error in errors if error.node and not is_affected_by_fault(error, faults)]

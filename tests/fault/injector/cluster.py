@@ -9,13 +9,14 @@ from fault.injector.machine import Machine
 from fault.injector.network import Host, create_bridge
 from fault.injector.sandbox import SCRATCH_DIRECTORY
 from fault.record import Event, Kind, Outcome, Recorder
-from fault.workload.runner import RECOVERY_TIMEOUT_SECONDS, TOKEN_LIFETIME
+from fault.workload.runner import RECOVERY_TIMEOUT_SECONDS
 from support.programs import Argument, find_program, make_clock_environment, run_command, run_weir
 from support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
-# Certificates stay valid under a clock that is wrong by a year, so that a clock jump tests more
-# than their rejection.
+# Certificates and the administrator's token stay valid under a clock that is wrong by a year, so
+# that a clock jump tests more than their rejection. Other tokens have the default lifetime.
 _CERTIFICATE_CLOCK_OFFSET = "-730d"
+_TOKEN_LIFETIME = "1000d"
 
 
 class Cluster:
@@ -47,7 +48,7 @@ class Cluster:
             "--config",
             self.machines[0].config,
         ]
-        self.token = run_command([*command, "--lifetime", TOKEN_LIFETIME, "admin"]).stdout.strip()
+        self.token = run_command([*command, "--lifetime", _TOKEN_LIFETIME, "admin"]).stdout.strip()
 
     def start_machines(self, roles: Sequence[str]) -> list[Machine]:
         """Creates and starts machines. The caller adds them to `machines`."""
@@ -113,7 +114,7 @@ class Cluster:
             exit_code = machine.get_exit_code()
             if exit_code is None:
                 continue
-            if exit_code < 0 or not machine.may_exit:
+            if not (machine.may_crash if exit_code < 0 else machine.may_exit):
                 event = Event(Kind.ASSERTION, outcome=Outcome.FAILED, action="server")
                 event.node = machine.url
                 with self._recorder.record(event):

@@ -6,6 +6,7 @@ import os
 import random
 import struct
 from pathlib import Path
+from typing import Iterator
 
 from support.programs import run_command
 from support.waiting import wait_until
@@ -14,6 +15,9 @@ _CAPACITY = "8G"
 # From the kernel's ext4.h: stops the file system, and writes neither dirty pages nor the journal.
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+# From the kernel's fs.h.
+_FIFREEZE = 0xC0045877
+_FITHAW = 0xC0045878
 
 
 class Disk:
@@ -49,12 +53,16 @@ class Disk:
 
     def drop_unsynced_writes(self) -> None:
         """All I/O fails from now until `remount`, which replays the journal."""
-        descriptor = os.open(self.mount_point, os.O_RDONLY)
+        self._call_ioctl(_EXT4_IOC_SHUTDOWN, _EXT4_GOING_FLAGS_NOLOGFLUSH)
+
+    @contextlib.contextmanager
+    def freeze(self) -> Iterator[None]:
+        """Blocks every write for the duration of the block. Even SIGKILL does not end a writer."""
+        self._call_ioctl(_FIFREEZE, 0)
         try:
-            flags = struct.pack("I", _EXT4_GOING_FLAGS_NOLOGFLUSH)
-            fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, flags)
+            yield
         finally:
-            os.close(descriptor)
+            self._call_ioctl(_FITHAW, 0)
 
     def fill(self, free_bytes: int) -> None:
         """Allocates all the free space except `free_bytes`."""
@@ -65,6 +73,13 @@ class Disk:
 
     def remove_filler(self) -> None:
         self._filler.unlink(missing_ok=True)
+
+    def _call_ioctl(self, request: int, argument: int) -> None:
+        descriptor = os.open(self.mount_point, os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, request, struct.pack("I", argument))
+        finally:
+            os.close(descriptor)
 
     def _mount(self) -> None:
         run_command(["mount", "-o", "loop,discard,noinit_itable", self._image, self.mount_point])

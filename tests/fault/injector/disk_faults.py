@@ -113,3 +113,20 @@ def fill_disk(injector: FaultInjector) -> None:
         machine.disk.fill(free_bytes)
         injector.hold()
     machine.disk.remove_filler()
+
+
+def fail_disk(injector: FaultInjector) -> None:
+    """Every read, write and sync fails under a running server. A mapped file may raise SIGBUS."""
+    machine = injector.choose_minority()[-1]
+    machine.may_exit = machine.may_crash = True
+    machine.disk.drop_unsynced_writes()
+    injector.hold()
+    machine.kill()
+    machine.disk.remount()
+    machine.start()
+
+
+def freeze_disk(injector: FaultInjector) -> None:
+    """Writes hang, while the server still answers whatever needs none."""
+    with injector.choose_minority()[-1].disk.freeze():
+        injector.hold()

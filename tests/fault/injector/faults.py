@@ -1,6 +1,7 @@
 """The faults. Each starts on a healthy cluster, and stays within what the guarantees tolerate."""
 
 from fault.injector import (
+    clock_faults,
     compound_faults,
     disk_faults,
     network_faults,
@@ -20,6 +21,7 @@ FAULTS: dict[str, Fault] = {
     "power-loss": process_faults.apply_to_minority(Machine.cut_power, process_faults.boot_machine),
     "leader-power-loss": process_faults.cut_leader_power,
     "cluster-power-loss": process_faults.cut_cluster_power,
+    "cluster-power-and-disk-loss": process_faults.cut_cluster_power_and_lose_disk,
     "kill-majority": process_faults.kill_majority,
     "partition": network_faults.make_partition(blocks_incoming=True, blocks_outgoing=True),
     "partition-incoming": network_faults.make_partition(
@@ -37,14 +39,18 @@ FAULTS: dict[str, Fault] = {
     "flipped-bits": disk_faults.flip_bits,
     "flipped-metadata-bits": disk_faults.flip_metadata_bits,
     "full-disk": disk_faults.fill_disk,
-    "clock-jump": process_faults.jump_clocks,
+    "failed-disk": disk_faults.fail_disk,
+    "frozen-disk": disk_faults.freeze_disk,
+    "clock-jump": clock_faults.jump_clocks,
     "interrupted-rejoin": compound_faults.interrupt_rejoin,
     "power-loss-in-rejoin": compound_faults.cut_power_during_rejoin,
     "leader-loss-in-rejoin": compound_faults.kill_leader_during_rejoin,
     "rolling-restart": operations.restart_all_nodes,
     "resize": operations.resize_cluster,
     "replace-voter": operations.replace_voter,
+    "backup": operations.back_up_and_restore,
     "overload": overload.overload_cluster,
 }
-# An overload needs admission limits that are too small for the other faults.
-DEFAULT_FAULTS = [name for name in FAULTS if name != "overload"]
+# An overload needs admission limits that are too small for the other faults. A run that is killed
+# while a disk is frozen leaves processes that end only after `fsfreeze --unfreeze`.
+DEFAULT_FAULTS = [name for name in FAULTS if name not in ("overload", "frozen-disk")]

@@ -28,7 +28,7 @@ class FaultInjector:
             run_fault(self)
             self.cluster.wait_until_recovered()
         for machine in self.cluster.machines:
-            machine.may_exit = False
+            machine.may_exit = machine.may_crash = False
         return self._event
 
     def hold(self) -> None:
@@ -49,6 +49,9 @@ class FaultInjector:
 
     def mark_outage(self) -> None:
         self._event.is_outage = True
+
+    def mark_graceful(self) -> None:
+        self._event.is_graceful = True
 
     def choose_voter(self) -> Machine:
         is_leader = self.random.random() < 0.5

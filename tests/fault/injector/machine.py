@@ -45,6 +45,8 @@ class Machine(Node):
         super().__init__(entry, config_directory)
         # Whether the fault in force is a reason for the server to exit with an error.
         self.may_exit = False
+        # Likewise, for an exit by a signal.
+        self.may_crash = False
         self._runtime_directory = directory / "runtime"
         self._clock_file = directory / "clock"
         self._environment = make_clock_environment(self._clock_file) if has_fake_clock else {}

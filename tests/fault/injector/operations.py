@@ -1,12 +1,20 @@
 """What an operator does to a running cluster."""
 
+import dataclasses
+import tempfile
 from typing import Optional
 
 from fault.injector.injector import FaultInjector
 from fault.injector.machine import Machine
+from fault.injector.sandbox import SCRATCH_DIRECTORY
+from fault.record import Event, Kind
+from fault.workload.context import SHARED_REFS, Context
+from fault.workload.git_client import GitClient
+from fault.workload.light_client import LightClient
 
 
 def restart_all_nodes(injector: FaultInjector) -> None:
+    injector.mark_graceful()
     for machine in injector.cluster.machines:
         injector.mark_faulty(machine).stop()
         machine.start()
@@ -36,3 +44,22 @@ def resize_cluster(injector: FaultInjector) -> None:
 
 def replace_voter(injector: FaultInjector) -> None:
     _change_voters(injector, is_adding=True, removed=injector.choose_voter())
+
+
+def back_up_and_restore(injector: FaultInjector) -> None:
+    """The refs of the restored copy count as one read that lasted as long as the backup."""
+    cluster, recorder = injector.cluster, injector.context.recorder
+    options = injector.context.options
+    copy = Context(dataclasses.replace(options, repository="restored"), recorder)
+    read = Event(Kind.READ, recorder.get_time(), client="backup", tool="admin", action="backup")
+    with tempfile.TemporaryDirectory(dir=SCRATCH_DIRECTORY) as directory:
+        cluster.run_admin("backup", "create", directory)
+        read.end = recorder.get_time()
+        names = ["--repo", options.repository, "--as", copy.options.repository]
+        cluster.run_admin("backup", "restore", directory, *names)
+    node = injector.random.choice(options.node_urls)
+    read.refs = LightClient(copy, "backup").get_connection(node).read_refs(SHARED_REFS)
+    recorder.append(read)
+    if not GitClient(copy, "backup").clone_mirror(node):
+        raise AssertionError(f"{node} cannot serve the restored repository")
+    cluster.run_admin("repo", "delete", copy.options.repository, "--yes")

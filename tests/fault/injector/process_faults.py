@@ -1,9 +1,9 @@
-"""Signals, power loss and clock jumps."""
+"""Signals and power loss."""
 
 import contextlib
 import os
 import signal
-from typing import Callable
+from typing import Callable, Optional
 
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.machine import Machine
@@ -51,17 +51,24 @@ def cut_leader_power(injector: FaultInjector) -> None:
     boot_machine(leader)
 
 
-def cut_cluster_power(injector: FaultInjector) -> None:
+def cut_cluster_power(injector: FaultInjector, erased: Optional[Machine] = None) -> None:
     injector.mark_outage()
     machines = list(injector.cluster.machines)
     for machine in machines:
         machine.pause()
     for machine in machines:
         machine.cut_power()
+    if erased:
+        erased.disk.format()
     injector.random.shuffle(machines)
     for machine in machines:
         boot_machine(machine)
         injector.cluster.supervise(injector.random.uniform(0, 0.5))
+
+
+def cut_cluster_power_and_lose_disk(injector: FaultInjector) -> None:
+    """Only what a majority had synced survives both."""
+    cut_cluster_power(injector, erased=injector.choose_voter())
 
 
 def kill_majority(injector: FaultInjector) -> None:
@@ -76,14 +83,3 @@ def kill_majority(injector: FaultInjector) -> None:
     injector.cluster.wait_until(first.is_ready, f"{first.name} is ready with a bare majority")
     for voter in others:
         voter.start()
-
-
-def jump_clocks(injector: FaultInjector) -> None:
-    """Moves the leader's clock, then all clocks. No node is excused from any guarantee."""
-    days = injector.random.choice([365, -365])
-    injector.cluster.find_leader().set_clock_offset(days)
-    injector.hold()
-    for offset in (-days, 0):
-        for machine in injector.cluster.machines:
-            machine.set_clock_offset(offset)
-        injector.hold()

@@ -21,11 +21,11 @@ class RequestError(Exception):
         self.outcome = outcome
 
 
-def classify_fetch_error(message: str) -> Outcome:
+def classify_fetch_error(message: str, default: Outcome) -> Outcome:
     """Maps the error messages of docs/git-protocol.md to outcomes."""
     if "has expired" in message:
         return Outcome.EXPIRED
-    return Outcome.NOT_FOUND if "not our ref" in message else Outcome.FAILED
+    return Outcome.NOT_FOUND if "not our ref" in message else default
 
 
 def split_packets(data: bytes) -> Iterator[bytes]:
@@ -81,6 +81,10 @@ class Connection:
             is_cut = _PACK_BAND + b"PACK" in received and not isinstance(error, TimeoutError)
             outcome = Outcome.TRUNCATED if is_cut else Outcome.FAILED
             raise RequestError(outcome, f"{error!r} after {len(received)} bytes") from error
+        if response.status == http.client.TOO_MANY_REQUESTS and "Retry-After" not in response.msg:
+            raise RequestError(Outcome.TRUNCATED, "status 429 has no Retry-After header")
+        if response.status == http.client.UNAUTHORIZED:
+            raise RequestError(Outcome.DENIED, received.decode(errors="replace"))
         return response.status, bytes(received)
 
     def read_refs(self, names: Sequence[str], prefixes: Sequence[str] = ()) -> dict[str, str]:
@@ -89,7 +93,7 @@ class Connection:
         response = self._call_service("git-upload-pack", _encode_command("ls-refs", arguments))
         lines = [line.decode().rstrip("\n") for line in split_packets(response)]
         if any(line.startswith("ERR ") for line in lines):
-            raise RequestError(Outcome.FAILED, lines[-1])
+            raise RequestError(Outcome.SERVER_ERROR, lines[-1])
         if not response.endswith(_FLUSH):
             raise RequestError(Outcome.CORRUPT, "the ref listing has no flush packet")
         listed = {line.split()[1]: line.split()[0] for line in lines}
@@ -104,8 +108,8 @@ class Connection:
                 pack += payload[1:]
             elif payload.startswith((b"ERR ", _ERROR_BAND)):
                 message = payload.decode(errors="replace")
-                outcome = Outcome.TRUNCATED if pack else classify_fetch_error(message)
-                raise RequestError(outcome, message)
+                outcome = classify_fetch_error(message, Outcome.SERVER_ERROR)
+                raise RequestError(Outcome.TRUNCATED if pack else outcome, message)
         return bytes(pack)
 
     def push_objects(self, updates: Sequence[Update], objects: Sequence[GitObject]) -> None:
@@ -122,10 +126,11 @@ class Connection:
             raise RequestError(Outcome.CORRUPT, f"an atomic push is partly accepted: {report}")
         if accepted_count == 0:
             is_definite = any(line.startswith("ng ") for line in lines) and "may or" not in report
-            raise RequestError(Outcome.REJECTED if is_definite else Outcome.FAILED, report)
+            raise RequestError(Outcome.REJECTED if is_definite else Outcome.SERVER_ERROR, report)
 
     def _call_service(self, service: str, body: bytes) -> bytes:
         status, response = self.send_request(service, body, f"application/x-{service}-request")
         if status != http.client.OK:
-            raise RequestError(Outcome.FAILED, f"{status} {response.decode(errors='replace')}")
+            message = f"{status} {response.decode(errors='replace')}"
+            raise RequestError(Outcome.SERVER_ERROR, message)
         return response

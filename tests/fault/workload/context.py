@@ -12,6 +12,7 @@ from fault.record import Recorder
 from support.packs import ZERO_ID
 
 MAIN_REF = "refs/heads/main"
+PROJECT_REF = "refs/heads/project"  # The default branch. The only ref with many files.
 ART_REF = "refs/heads/art"  # The only ref with files that are locked.
 LOCKABLE_PATHS = ["art-0", "art-1", "art-2"]
 # Every client competes for these refs. The first ones are far busier than the last.
@@ -19,7 +20,8 @@ SHARED_REFS = [f"refs/heads/shared/{index:02}" for index in range(12)]
 SHARED_REF_WEIGHTS = [1 / (index + 1) ** 1.5 for index in range(len(SHARED_REFS))]
 
 _MAX_SERVED_VALUES = 50_000
-_LARGE_FILE_BYTES = 6 << 20  # Above the size at which a blob is split into chunks.
+# Nodes store a blob as chunks above 4 MiB, and `weir` transfers it as chunks from 8 MiB.
+_LARGE_FILE_SIZES_BYTES = [6 << 20, 9 << 20]
 
 
 @dataclass
@@ -45,9 +47,9 @@ class Context:
         self.stop_event = threading.Event()
         self.tls_context = ssl.create_default_context(cafile=options.ca_file)
         self.pushed_refs: set[str] = set()
-        self._large_content = random.Random(options.seed).randbytes(_LARGE_FILE_BYTES)
+        self._large_content = random.Random(options.seed).randbytes(max(_LARGE_FILE_SIZES_BYTES))
         self._mutex = threading.Lock()
-        # Ref values, in the order in which they were first served.
+        # Ref values, in the order in which they were first served or pinned.
         self._served_ids: collections.deque[str] = collections.deque()
         self._served_id_set: set[str] = set()
         # For each commit that was pushed, the id of its file "data".
@@ -63,7 +65,12 @@ class Context:
                     self._served_ids.append(commit_id)
                     self._served_id_set.add(commit_id)
             while len(self._served_ids) > _MAX_SERVED_VALUES:
-                self._served_id_set.remove(self._served_ids.popleft())
+                self._served_id_set.discard(self._served_ids.popleft())
+
+    def add_pinned_value(self, commit_id: str) -> None:
+        """Makes clients fetch a served value as often as a new one."""
+        with self._mutex:
+            self._served_ids.append(commit_id)
 
     def choose_served_value(self, generator: random.Random) -> str:
         """Chooses the age log-uniformly: current, retained and expired values all occur."""
@@ -75,5 +82,6 @@ class Context:
         line = f"{generator.getrandbits(128):x}\n".encode()
         if not is_large:
             return self._large_content[:1500].hex("\n", 30).encode() + b"\n" + line
-        offset = generator.randrange(_LARGE_FILE_BYTES)
-        return self._large_content[:offset] + line + self._large_content[offset:]
+        size = generator.choice(_LARGE_FILE_SIZES_BYTES)
+        offset = generator.randrange(size)
+        return self._large_content[:offset] + line + self._large_content[offset:size]

@@ -47,7 +47,7 @@ class GitClient(ProcessClient):
             return
         self.run_local_git("checkout", "--quiet", "--force", "--detach", "refs/last")
         update = Update(ref, event.refs[ref], self.commit_change())
-        with self.record(Kind.PUSH, node=self.choose_node(), updates=[update]) as event:
+        with self.record_push(update, node=self.choose_node()) as event:
             lease = f"--force-with-lease={ref}:{update.old_id}"
             url = self.context.get_repository_url(event.node)
             self.run_git("push", "--porcelain", lease, url, f"HEAD:{ref}")

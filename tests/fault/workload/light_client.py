@@ -6,7 +6,7 @@ from fault.record import Event, Kind, Outcome, Update
 from fault.workload.client import Client
 from fault.workload.connection import Connection, RequestError
 from fault.workload.context import MAIN_REF, SHARED_REF_WEIGHTS, SHARED_REFS, Context
-from fault.workload.pack_reader import CorruptPackError, check_closure, decode_pack
+from fault.workload.pack_reader import CorruptPackError, check_closure, decode_pack, find_parent_id
 from support.packs import ZERO_ID, GitObject, make_commit
 
 _FORCE_PUSH_PROBABILITY = 0.25
@@ -53,8 +53,10 @@ class LightClient(Client):
     def push_objects(
         self, updates: list[Update], objects: Sequence[GitObject], node: str = "", path: str = ""
     ) -> Event:
+        """The commit is the first of `objects`."""
         node = node or self.choose_node()
         with self.record(Kind.PUSH, node=node, updates=updates, path=path) as event:
+            event.parent_id = find_parent_id(objects[0]) if objects else ""
             self.get_connection(node).push_objects(updates, objects)
         return event
 

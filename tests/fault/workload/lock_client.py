@@ -42,7 +42,7 @@ class LockClient(LightClient):
             with self.record(Kind.UNLOCK, path=lock["path"]) as event:
                 self._call_api(f"locks/{lock['id']}/unlock")
             outcomes.add(event.outcome)
-        return Outcome.FAILED not in outcomes
+        return outcomes <= {Outcome.OK, Outcome.REJECTED}
 
     def edit_file(self, path: str) -> None:
         parent_id = self.read_refs([ART_REF]).get(ART_REF)

@@ -42,6 +42,12 @@ def parse_tree(tree: GitObject) -> dict[str, str]:
     return {name.decode(): raw_id.hex() for name, raw_id in _TREE_ENTRY.findall(tree.content)}
 
 
+def find_parent_id(commit: GitObject) -> str:
+    """Returns an empty string for a root commit."""
+    match = re.search(rb"^parent (\w+)$", commit.content, re.M)
+    return match[1].decode() if match else ""
+
+
 def check_closure(objects: dict[str, GitObject], root_id: str, follows_parents: bool) -> None:
     """Raises CorruptPackError if `objects` lacks anything that `root_id` reaches."""
     field_pattern = rb"^(?:tree|parent) (\w+)$" if follows_parents else rb"^tree (\w+)$"

@@ -7,9 +7,9 @@ import shutil
 import signal
 import subprocess
 from pathlib import Path
-from typing import Optional, Sequence
+from typing import ContextManager, Optional, Sequence
 
-from fault.record import Kind, Outcome
+from fault.record import Event, Kind, Outcome, Update
 from fault.workload.client import Client
 from fault.workload.connection import RequestError, classify_fetch_error
 from fault.workload.context import Context
@@ -22,6 +22,7 @@ _LARGE_FILE_PROBABILITY = 0.15
 _CORRUPTION = re.compile("did not send all|inflate|corrupt|fsck error|unresolved delta|collision")
 _TRUNCATION = re.compile("early EOF")
 _CLIENT_TIMEOUT = re.compile("Operation too slow")
+_LIST_FILES_COMMAND = r"find . -path ./.git -prune -o ! -type d -printf %P\n".split()
 
 
 def get_branch_name(ref: str) -> str:
@@ -84,7 +85,7 @@ class ProcessClient(Client):
         if result.returncode == 0:
             return result.stdout.decode()
         message = (result.stdout + result.stderr).decode(errors="replace")
-        outcome = classify_fetch_error(message)
+        outcome = classify_fetch_error(message, Outcome.FAILED)
         if re.search(r"\[(remote )?rejected\]", message) and "may or may not" not in message:
             outcome = Outcome.REJECTED
         elif _CORRUPTION.search(message):
@@ -114,15 +115,30 @@ class ProcessClient(Client):
         self.context.blob_ids[commit_id] = GitObject("blob", content).id
         return commit_id
 
-    def verify_working_tree(self) -> None:
-        """Compares the checked-out files with HEAD's tree, without relying on the index."""
+    def record_push(self, update: Update, **fields: str) -> ContextManager[Event]:
+        """Records the push of a child of the ref's old value."""
+        return self.record(
+            Kind.PUSH, updates=[update], root_id=update.old_id, parent_id=update.old_id, **fields
+        )
+
+    def verify_working_tree(self, directories: Sequence[str] = ()) -> None:
+        """Compares the checked-out files with HEAD's tree, without relying on the index.
+
+        With `directories`, only their files and those of the root must be checked out.
+        """
+        prefixes = tuple(f"{directory}/" for directory in directories) or ""
         with self.record(Kind.VERIFY, action="files"):
-            entries = [line.split() for line in self.run_local_git("ls-tree", "HEAD").splitlines()]
-            expected = {name: blob_id for _, _, blob_id, name in entries}
-            paths = [path for path in self.directory.iterdir() if path.name != ".git"]
-            actual = {path.name: GitObject("blob", path.read_bytes()).id for path in paths}
-            if actual != expected:
-                raise RequestError(Outcome.CORRUPT, f"files are {actual}, expected {expected}")
+            entries = map(str.split, self.run_local_git("ls-tree", "-r", "HEAD").splitlines())
+            expected = {
+                (path, blob_id)
+                for _, _, blob_id, path in entries
+                if "/" not in path or path.startswith(prefixes)
+            }
+            paths = self.run_process(_LIST_FILES_COMMAND).stdout.decode().splitlines()
+            blob_ids = self.run_local_git("hash-object", "--no-filters", "--", *paths).split()
+            if differences := sorted(expected ^ set(zip(paths, blob_ids))):
+                message = f"{len(differences)} entries differ from HEAD: {differences[:4]}"
+                raise RequestError(Outcome.CORRUPT, message)
 
     def verify_repository(self) -> None:
         with self.record(Kind.VERIFY, action="fsck"):

@@ -8,23 +8,32 @@ from urllib.parse import urlsplit
 
 from fault.record import Event, Kind, Outcome, Recorder, Update
 from fault.workload.client import Client
-from fault.workload.context import ART_REF, MAIN_REF, SHARED_REFS, Context, WorkloadOptions
+from fault.workload.context import (
+    ART_REF,
+    MAIN_REF,
+    PROJECT_REF,
+    SHARED_REFS,
+    Context,
+    WorkloadOptions,
+)
 from fault.workload.git_client import GitClient
 from fault.workload.light_client import LightClient
 from fault.workload.lock_client import LockClient
 from fault.workload.probe_clients import PollingClient, PushingClient
+from fault.workload.process_client import get_branch_name
+from fault.workload.project_clients import ProjectPushingClient, ProjectSyncingClient
+from fault.workload.token_client import TokenClient
 from fault.workload.weir_client import WeirClient
 from fault.workload.weir_lock_client import WeirLockClient
 from support.packs import ZERO_ID
 from support.waiting import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180.0
-# A token expires by each node's wall clock, which a fault moves ahead by a year.
-TOKEN_LIFETIME = "1000d"
 # Each needs an identity, so there are none without authentication.
 _LOCK_CLIENT_TYPES = [LockClient, LockClient, LockClient, WeirLockClient, WeirLockClient]
 # The types of each ten clients.
-_CLIENT_TYPES = [LightClient, WeirClient, GitClient, LightClient, WeirClient] + [LightClient] * 5
+_CLIENT_TYPES = [LightClient, WeirClient, GitClient, ProjectSyncingClient, WeirClient]
+_CLIENT_TYPES += [LightClient] * 5
 
 
 class Workload:
@@ -36,6 +45,7 @@ class Workload:
     def __init__(self, options: WorkloadOptions, recorder: Recorder) -> None:
         self.context = Context(options, recorder)
         self._threads: list[threading.Thread] = []
+        self._project_pusher = ProjectPushingClient(self.context, "project-pusher")
 
     def __enter__(self) -> "Workload":
         self.create_repository()
@@ -45,9 +55,12 @@ class Workload:
             self.start_client(client_type(self.context, f"client-{index}"))
         for index, lock_type in enumerate(_LOCK_CLIENT_TYPES if options.token else []):
             name = f"locker-{index}"
-            grant = ["--write", options.repository, "--lifetime", TOKEN_LIFETIME]
+            grant = ["--write", options.repository]
             output = self._run_admin("token", "create", name, *grant, "--json")
             self.start_client(lock_type(self.context, name, json.loads(output)["token"]))
+        if options.token:
+            self.start_client(TokenClient(self.context, "reader"))
+        self.start_client(self._project_pusher)
         for node in options.node_urls:
             self.start_probes(node)
         return self
@@ -62,7 +75,9 @@ class Workload:
     def create_repository(self) -> None:
         options = self.context.options
         options.scratch_directory.mkdir(parents=True, exist_ok=True)
-        self._run_admin("repo", "create", options.repository)
+        branch = get_branch_name(PROJECT_REF)
+        self._run_admin("repo", "create", options.repository, "--default-branch", branch)
+        self._run_admin("ref", "unprotect", options.repository, "HEAD")
         client = LightClient(self.context, "setup")
         objects = client.make_objects(None)
         refs = [MAIN_REF, ART_REF, *SHARED_REFS]
@@ -70,6 +85,7 @@ class Workload:
         if event.outcome != Outcome.OK:
             raise RuntimeError(f"the first push failed: {event.describe()}")
         wait_until(lambda: client.read_refs(refs), "the first ref read")
+        wait_until(self._project_pusher.push_edits, f"the first push to {PROJECT_REF}")
 
     def start_client(self, client: Client) -> None:
         self._threads.append(threading.Thread(target=client.run, name=client.name, daemon=True))

@@ -10,9 +10,15 @@ from fault.workload.process_client import ProcessClient, get_branch_name
 from support.packs import GitObject
 from support.programs import find_program
 
-_OUTCOMES_BY_EXIT_CODE = {4: Outcome.NOT_FOUND, 5: Outcome.EXPIRED, 8: Outcome.CORRUPT}
+_OUTCOMES_BY_EXIT_CODE = {
+    4: Outcome.NOT_FOUND,
+    5: Outcome.EXPIRED,
+    7: Outcome.DENIED,
+    8: Outcome.CORRUPT,
+}
 _CONFLICT_EXIT_CODE = 3
 _MAX_KILL_DELAY_SECONDS = 0.15
+_PIN_PROBABILITY = 0.3
 
 
 class WeirClient(ProcessClient):
@@ -42,10 +48,32 @@ class WeirClient(ProcessClient):
         message = result.stderr.decode(errors="replace")
         raise RequestError(outcome, f"{message} (exit code {result.returncode})")
 
-    def clone_workspace(self, ref: str = MAIN_REF) -> bool:
-        with self.record(Kind.READ, action="clone", node=self.choose_node()) as event:
-            url = self.context.get_repository_url(event.node)
-            self.run_weir("clone", "--branch", get_branch_name(ref), url, ".")
+    def kill_weir(self, *arguments: str) -> bool:
+        """Sends SIGKILL after a random delay. Returns whether the command was still running."""
+        self.directory.mkdir(exist_ok=True)
+        delay_seconds = self.random.uniform(0, _MAX_KILL_DELAY_SECONDS)
+        command = [str(find_program("weir")), *arguments]
+        if self.run_process(command, timeout_seconds=delay_seconds).returncode != -signal.SIGKILL:
+            return False
+        with self.record(Kind.FETCH, action=arguments[0], outcome=Outcome.KILLED):
+            return True
+
+    def create_workspace(self) -> bool:
+        return self.clone_workspace(MAIN_REF)
+
+    def clone_workspace(self, ref: str, *options: str, may_kill: bool = False) -> bool:
+        """With `may_kill`, the command may have to resume an earlier one."""
+        node = self.choose_node()
+        url = self.context.get_repository_url(node)
+        arguments = ["clone", *options, "--branch", get_branch_name(ref), url, "."]
+        if may_kill:
+            self.kill_weir(*arguments)
+            git_directory = self.directory / ".git"
+            if git_directory.exists() and not (git_directory / "weir-unfinished-clone").exists():
+                self.verify_workspace()
+                return True
+        with self.record(Kind.READ, action="clone", node=node) as event:
+            self.run_weir(*arguments)
             event.refs = {ref: self.run_local_git("rev-parse", "HEAD")}
         if event.outcome == Outcome.OK:
             self.verify_working_tree()
@@ -69,12 +97,20 @@ class WeirClient(ProcessClient):
 
     def sync_served_value(self) -> None:
         commit_id = self.context.choose_served_value(self.random)
+        outcome = self.sync_commit(commit_id)
+        if outcome in (Outcome.OK, Outcome.EXPIRED):
+            self.verify_working_tree()
+        if outcome == Outcome.OK and self.random.random() < _PIN_PROBABILITY:
+            with self.record(Kind.PIN, action="pin", root_id=commit_id):
+                self.run_weir("pin", commit_id)
+                self.context.add_pinned_value(commit_id)
+
+    def sync_commit(self, commit_id: str, *options: str) -> Outcome:
         with self.record(Kind.FETCH, action="sync", root_id=commit_id) as event:
-            self.run_weir("sync", commit_id)
+            self.run_weir("sync", commit_id, *options)
             if (head_id := self.run_local_git("rev-parse", "HEAD")) != commit_id:
                 raise RequestError(Outcome.CORRUPT, f"HEAD is {head_id}, expected {commit_id}")
-        if event.outcome in (Outcome.OK, Outcome.EXPIRED):
-            self.verify_working_tree()
+        return event.outcome
 
     def read_blob(self) -> None:
         commit_id = self.context.choose_served_value(self.random)
@@ -89,7 +125,7 @@ class WeirClient(ProcessClient):
             # No later value of the ref is an ancestor of `parent_id`, so a fast-forward push is a
             # compare-and-swap from it.
             update = Update(ref, parent_id, self.commit_change())
-            with self.record(Kind.PUSH, action="push", updates=[update], root_id=parent_id):
+            with self.record_push(update, action="push"):
                 self.run_weir("push", f"HEAD:{ref}")
 
     def push_through_helper(self) -> None:
@@ -107,19 +143,15 @@ class WeirClient(ProcessClient):
             self.remove_clone()  # Git leaves a failed checkout half done.
             return
         update = Update(ref, parent_id, self.commit_change())
-        with self.record(Kind.PUSH, action="git push", updates=[update], root_id=parent_id):
+        with self.record_push(update, action="git push"):
             lease = f"--force-with-lease={ref}:{parent_id}"
             self.run_git("push", "--porcelain", lease, "origin", f"HEAD:{ref}")
 
     def kill_sync(self) -> None:
         """Sends SIGKILL to a sync, then checks the workspace and repeats the command."""
         ref = self.random.choice(SHARED_REFS)
-        arguments = [str(find_program("weir")), "sync", f"origin/{get_branch_name(ref)}"]
-        delay_seconds = self.random.uniform(0, _MAX_KILL_DELAY_SECONDS)
-        result = self.run_process(arguments, timeout_seconds=delay_seconds)
-        if result.returncode == -signal.SIGKILL:
-            with self.record(Kind.FETCH, action="sync", outcome=Outcome.KILLED):
-                self.verify_workspace()
+        if self.kill_weir("sync", f"origin/{get_branch_name(ref)}"):
+            self.verify_workspace()
             self.sync_shared_ref(ref)
 
     def verify_workspace(self) -> None:
@@ -129,5 +161,5 @@ class WeirClient(ProcessClient):
 
     def require_clone(self, operation: Callable[[], object]) -> Callable[[], object]:
         return (
-            lambda: ((self.directory / ".git").exists() or self.clone_workspace()) and operation()
+            lambda: ((self.directory / ".git").exists() or self.create_workspace()) and operation()
         )

@@ -22,7 +22,7 @@ class WeirLockClient(WeirClient):
         (self.directory / path).write_bytes(self.context.make_content(self.random, is_large=False))
         self.run_local_git("add", path)
         update = Update(ART_REF, parent_id, self.commit_change(may_be_large=False))
-        with self.record(Kind.PUSH, action="push", updates=[update], root_id=parent_id, path=path):
+        with self.record_push(update, action="push", path=path):
             self.run_weir("push", f"HEAD:{ART_REF}")
         with self.record(Kind.UNLOCK, action="unlock", path=path):
             self.run_weir("unlock", "--all")
