@@ -14,16 +14,20 @@ import signal
 import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from support import find_program, run_command, run_weir, wait_until
+from support.fault_points import (
+    EXIT_CODES,
+    POINT_COUNT,
+    list_leftovers,
+    record_calls,
+    try_fault_points,
+)
 from support.metering_proxy import MeteringProxy
 from support.programs import inject_faults, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
-POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
-EXIT_CODES = {"WEIR_KILL_AT": {-signal.SIGKILL}, "WEIR_DISK_FULL_AT": {9}}
 ENDLESS = 10**6
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -58,45 +62,6 @@ def use_proxy(proxy):
     timeout = "1s" if proxy.cut_count == ENDLESS else "2m"
     settings = {"COUNT": "1", "KEY_0": "weir.retryTimeout", "VALUE_0": timeout}
     return {"http_proxy": proxy.url, **{f"GIT_CONFIG_{key}": settings[key] for key in settings}}
-
-
-def record_calls(arguments, directory):
-    """Runs `weir` and returns the (name, path) of its calls that change the file system."""
-    log = directory.parent / f"{directory.name}.log"
-    run_weir(*arguments, cwd=directory, env=inject_faults(WEIR_FAULT_LOG=log))
-    lines = (line.split(" ", 1) for line in log.read_text().splitlines())
-    return [(name, Path(os.path.normpath(path))) for name, path in lines]
-
-
-def try_fault_points(template, arguments, fault, check):
-    """For sampled points, runs `weir` with `fault` in a copy of `template`, then calls `check`."""
-
-    def copy_template(name):
-        return Path(shutil.copytree(template, template.parent / name, symlinks=True))
-
-    def try_point(point):
-        directory = copy_template(f"point-{point}")
-        result = run_weir(
-            *arguments, cwd=directory, env=inject_faults(**{fault: point}), check=False
-        )
-        # The last calls only clean up, and their number varies with the order of threads.
-        assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
-        check(directory, point)
-        shutil.rmtree(directory)
-        return result.returncode != 0
-
-    calls = record_calls(arguments, copy_template("recorded"))
-    call_count = sum(name != "rename-from" for name, _ in calls)
-    points = random.Random(1).sample(range(call_count), min(POINT_COUNT, call_count))
-    with ThreadPoolExecutor(4) as pool:
-        interrupted_count = sum(pool.map(try_point, points))
-    print(f"{fault}: interrupted at {interrupted_count} of {call_count} calls")
-    assert interrupted_count > len(points) / 2
-
-
-def list_leftovers(workspace):
-    patterns = ["*.lock", "tmp_*", "weir-checkout", "weir-unfinished-clone"]
-    return [path for pattern in patterns for path in (workspace.path / ".git").rglob(pattern)]
 
 
 class SyncScenario:

@@ -82,7 +82,7 @@ void clone_beside(CloneBuilder& builder, const Path& destination, const CloneOpt
       remove_entries(staging);
       builder.create_repository(staging);
     }
-    builder.populate(staging);
+    builder.populate(staging, WorkTreeKind::staging);
     rename_file(staging, destination);
   };
   run_or_discard(staging, progress, build, [&] { remove_tree(staging); });
@@ -98,7 +98,7 @@ void clone_inside(CloneBuilder& builder, const Path& destination, Progress& prog
     rename_file(staging / ".git", destination / ".git");
     remove_tree(staging);
     sync_directory(destination);
-    builder.populate(destination);
+    builder.populate(destination, WorkTreeKind::destination);
   };
   // The user may have put files here meanwhile, so only the repository is discarded, and only while
   // nothing is checked out.
@@ -126,7 +126,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   CloneBuilder builder(options, progress);
   if (is_unfinished) {
     remove_tree(destination / kStagingName);
-    builder.populate(destination);
+    builder.populate(destination, WorkTreeKind::destination);
   } else if (exists) {
     clone_inside(builder, destination, progress);
   } else {

@@ -1,5 +1,6 @@
 #include "client/commands/clone_builder.h"
 
+#include "client/commands/concurrent_checkout.h"
 #include "client/commands/fetch.h"
 #include "client/commands/sync.h"
 #include "client/remote_helper/setup.h"
@@ -22,6 +23,15 @@ std::string describe_clone(const CloneOptions& options) {
       "weir clone 1\n{}\n{}\n{}\n{}\n{}", options.url, options.filter, options.branch.value_or(""),
       options.revision.value_or(""),
       SparseState{options.selection, options.selection.directories}.to_sparse_checkout());
+}
+
+// Otherwise the history brings blobs of the checkout, which must not be downloaded twice.
+bool omits_blobs(const std::string& filter_spec) {
+  if (filter_spec.empty()) {
+    return false;
+  }
+  const git::ObjectFilter filter = git::ObjectFilter::parse(filter_spec);
+  return !filter.keeps_blob_size(0) || !filter.keeps_depth(1);
 }
 
 }  // namespace
@@ -60,7 +70,7 @@ void CloneBuilder::create_repository(const Path& work_tree) const {
   write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
 }
 
-void CloneBuilder::populate(const Path& work_tree) {
+void CloneBuilder::populate(const Path& work_tree, WorkTreeKind kind) {
   Workspace workspace(GitDirectory::open(work_tree), progress_);
   const WorkspaceLock lock(workspace);
   remote_.save_nodes(get_node_file_path(workspace.get_directory()));
@@ -68,17 +78,33 @@ void CloneBuilder::populate(const Path& work_tree) {
     if (is_retry) {
       list_refs();
     }
-    fetch_and_check_out(workspace);
+    result_.checkout = fetch_and_check_out(workspace, kind);
   });
-  result_.statistics = remote_.get_statistics();
-  const RemoteStatistics statistics = workspace.get_remote_statistics();
-  result_.statistics.request_count += statistics.request_count;
-  result_.statistics.retry_count += statistics.retry_count;
-  result_.statistics.sent_bytes += statistics.sent_bytes;
-  result_.statistics.received_bytes += statistics.received_bytes;
+  result_.statistics += remote_.get_statistics();
+  result_.statistics += workspace.get_remote_statistics();
 }
 
-void CloneBuilder::fetch_and_check_out(Workspace& workspace) {
+CheckoutResult CloneBuilder::fetch_and_check_out(Workspace& workspace, WorkTreeKind kind) {
+  if (branch_) {
+    set_upstream(workspace, *branch_);
+  }
+  const bool is_disposable = kind == WorkTreeKind::staging && !workspace.read_head().commit;
+  if (is_disposable) {
+    discard_concurrent_checkout(workspace);
+  }
+  if (!is_disposable || !target_ || !omits_blobs(options_.filter)) {
+    fetch_refs(workspace);
+    return check_out_target(workspace);
+  }
+  ConcurrentCheckoutResult result = check_out_during_fetch(
+      workspace.get_directory(), {branch_, target_}, options_.selection, progress_,
+      [this](Workspace& history_workspace) { fetch_refs(history_workspace); });
+  result_.statistics += result.statistics;
+  workspace.get_objects().refresh();
+  return result.checkout ? std::move(*result.checkout) : check_out_target(workspace);
+}
+
+void CloneBuilder::fetch_refs(Workspace& workspace) const {
   fetch_listed_refs(workspace, {.commit = options_.revision ? target_ : std::nullopt}, listing_,
                     listing_time_);
   if (listing_.find(listing_.head_target) != nullptr) {
@@ -86,17 +112,17 @@ void CloneBuilder::fetch_and_check_out(Workspace& workspace) {
         fmt::format("refs/remotes/{}/HEAD", kDefaultRemoteName),
         *find_tracking_ref(read_refspecs(workspace), listing_.head_target), "weir clone");
   }
-  if (branch_) {
-    set_upstream(workspace, *branch_);
-  }
+}
+
+CheckoutResult CloneBuilder::check_out_target(Workspace& workspace) const {
   if (target_ && !workspace.read_head().commit) {
-    result_.checkout =
-        check_out(workspace, {{branch_, peel_to_commit(workspace, *target_)}}, options_.selection);
-  } else if (target_ && branch_) {
-    result_.checkout = sync(workspace, {.fetches_refs = false});  // The branch may have moved.
-  } else {
-    result_.checkout.new_head = workspace.read_head();
+    return check_out(workspace, {{branch_, peel_to_commit(workspace, *target_)}},
+                     options_.selection);
   }
+  if (target_ && branch_) {
+    return sync(workspace, {.fetches_refs = false});  // The branch may have moved.
+  }
+  return {.new_head = workspace.read_head()};
 }
 
 void CloneBuilder::list_refs() {
@@ -119,7 +145,7 @@ void CloneBuilder::choose_target() {
     ref = listing_.find(std::string(kTagPrefix) + name);
   }
   if (ref != nullptr) {
-    target_ = ref->id;
+    target_ = ref->peeled_id.value_or(ref->id);
   } else if (options_.branch || options_.selection != Selection()) {
     throw Error(ErrorCode::not_found, "the remote has no branch or tag {}",
                 quote_text(branch_.value_or(name)));

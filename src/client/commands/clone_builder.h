@@ -6,6 +6,11 @@
 
 namespace weir::client {
 
+enum class WorkTreeKind {
+  staging,      // A hidden directory that only this clone uses.
+  destination,  // It may hold the user's files.
+};
+
 class CloneBuilder {
  public:
   // Lists the remote's refs and chooses the commit, so most mistakes throw before anything is
@@ -16,7 +21,7 @@ class CloneBuilder {
   void create_repository(const Path& work_tree) const;
 
   // Fetches into the repository at `work_tree` and checks out. It may be repeated after a crash.
-  void populate(const Path& work_tree);
+  void populate(const Path& work_tree, WorkTreeKind kind);
 
   const CloneResult& get_result() const { return result_; }
 
@@ -24,7 +29,9 @@ class CloneBuilder {
   // Sets the listing, the branch and the target.
   void list_refs();
   void choose_target();
-  void fetch_and_check_out(Workspace& workspace);
+  CheckoutResult fetch_and_check_out(Workspace& workspace, WorkTreeKind kind);
+  void fetch_refs(Workspace& workspace) const;
+  CheckoutResult check_out_target(Workspace& workspace) const;
 
   const CloneOptions& options_;
   Progress& progress_;

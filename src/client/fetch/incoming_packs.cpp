@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/store/staged_file.h"
+
 namespace weir::client {
 namespace {
 
@@ -59,6 +61,14 @@ void IncomingPacks::publish(const std::vector<const Pack*>& packs) const {
   sync_directory(pack_directory);
   keep_only({});
   store_.refresh();
+}
+
+void remove_private_incoming_packs(const Path& objects_directory) {
+  for (const Path& path : list_directory(objects_directory)) {
+    if (path.filename().native().starts_with("weir-") && path.filename() != kDirectoryName) {
+      std::filesystem::remove_all(path);
+    }
+  }
 }
 
 }  // namespace weir::client

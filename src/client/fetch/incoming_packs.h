@@ -30,4 +30,7 @@ class IncomingPacks {
   std::optional<TemporaryDirectory> private_directory_;
 };
 
+// Removes the private directories that killed fetches left. No fetch may be running.
+void remove_private_incoming_packs(const Path& objects_directory);
+
 }  // namespace weir::client

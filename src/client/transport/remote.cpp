@@ -264,6 +264,15 @@ std::optional<Remote::HedgeAnswer> Remote::run_hedge(const RemoteRequest& reques
   return std::nullopt;
 }
 
+RemoteStatistics& RemoteStatistics::operator+=(const RemoteStatistics& other) {
+  request_count += other.request_count;
+  retry_count += other.retry_count;
+  hedge_count += other.hedge_count;
+  sent_bytes += other.sent_bytes;
+  received_bytes += other.received_bytes;
+  return *this;
+}
+
 RemoteStatistics Remote::get_statistics() const {
   return {.request_count = request_count_,
           .retry_count = retry_count_,

@@ -49,6 +49,8 @@ struct RemoteStatistics {
   uint64_t hedge_count = 0;
   uint64_t sent_bytes = 0;  // Bodies only.
   uint64_t received_bytes = 0;
+
+  RemoteStatistics& operator+=(const RemoteStatistics& other);
 };
 
 // Thread-safe. A request that fails for a transient cause is repeated on other nodes. If every node

@@ -44,10 +44,12 @@ StatData get_file_identity(const Path& path) {
 // One run of the steps in checkout.h.
 class Checkout {
  public:
-  Checkout(Workspace& workspace, CheckoutIntent intent, git::SparseProfile old_cone)
+  Checkout(Workspace& workspace, CheckoutIntent intent, const git::ObjectId& target_tree,
+           git::SparseProfile old_cone)
       : workspace_(workspace),
         directory_(workspace.get_directory()),
         intent_(std::move(intent)),
+        target_tree_(target_tree),
         old_cone_(std::move(old_cone)),
         tree_(WorkingTree::open(directory_, workspace.get_config(), workspace.get_objects())),
         index_lock_(directory_) {}
@@ -67,19 +69,21 @@ class Checkout {
       prepare();
     }
     const CheckoutContext context = create_context();
-    if (const std::string conflicts = find_conflicts(context, false); !conflicts.empty()) {
-      throw Error(ErrorCode::conflict,
-                  "nothing was changed, because this local work would be overwritten:{}\n"
-                  "Commit, stash or remove it, then run the command again.",
-                  conflicts);
-    }
-    check_writable(context, workspace_.get_config(), plan_.changes, workspace_.get_progress());
-    workspace_.get_progress().finish_phase("inspect");
+    inspect(context);
     if (intent_.old_head != intent_.new_head || intent_.changes_sparse_state ||
         !plan_.changes.empty()) {
       write_intent(directory_, intent_);
       apply(context);
     }
+    return get_result();
+  }
+
+  CheckoutResult run_without_intent() {
+    prepare();
+    const CheckoutContext context = create_context();
+    inspect(context);
+    write_files_and_index(context);
+    workspace_.get_progress().finish_phase("index");
     return get_result();
   }
 
@@ -121,7 +125,7 @@ class Checkout {
   }
 
   PlanOptions get_plan_options() {
-    PlanOptions options{.target_tree = read_commit_tree(workspace_, *intent_.new_head.commit),
+    PlanOptions options{.target_tree = target_tree_,
                         .profile = intent_.sparse.cone,
                         .reapplies_profile = intent_.changes_sparse_state,
                         .uses_sparse_index = allows_sparse_index(workspace_.get_config())};
@@ -145,16 +149,31 @@ class Checkout {
     return format_conflicts(std::move(conflicts));
   }
 
-  void apply(const CheckoutContext& context) {
+  void inspect(const CheckoutContext& context) {
+    if (const std::string conflicts = find_conflicts(context, false); !conflicts.empty()) {
+      throw Error(ErrorCode::conflict,
+                  "nothing was changed, because this local work would be overwritten:{}\n"
+                  "Commit, stash or remove it, then run the command again.",
+                  conflicts);
+    }
+    check_writable(context, workspace_.get_config(), plan_.changes, workspace_.get_progress());
+    workspace_.get_progress().finish_phase("inspect");
+  }
+
+  void write_files_and_index(const CheckoutContext& context) {
     const FileTimes times =
         intent_.old_head.commit ? workspace_.get_file_times() : FileTimes::without_lower_bound();
+    update_working_tree(context, times, plan_, workspace_.get_progress());
+    if (intent_.changes_sparse_state) {
+      write_sparse_state(directory_, intent_.sparse);
+    }
+    write_index(workspace_.get_index_path(), plan_.index, directory_.algorithm);
+  }
+
+  void apply(const CheckoutContext& context) {
     try {
-      update_working_tree(context, times, plan_, workspace_.get_progress());
-      if (intent_.changes_sparse_state) {
-        write_sparse_state(directory_, intent_.sparse);
-      }
-      write_index(workspace_.get_index_path(), plan_.index, directory_.algorithm);
-      move_head();
+      write_files_and_index(context);
+      move_head(workspace_, intent_.old_head, {intent_.new_head, intent_.branch_base});
     } catch (const Error& error) {
       throw Error(error.get_code(),
                   "{}\nThe checkout is incomplete. Remove the cause, and the next "
@@ -163,29 +182,6 @@ class Checkout {
     }
     remove_intent(directory_);
     workspace_.get_progress().finish_phase("index");
-  }
-
-  void move_head() const {
-    const RefStore& refs = workspace_.get_refs();
-    const auto& [branch, commit] = intent_.new_head;
-    const auto get_name = [](const Head& head) {
-      return head.branch ? head.branch->substr(kBranchPrefix.size()) : head.commit->to_hex();
-    };
-    // `git checkout -` parses this form.
-    const std::string message = fmt::format("checkout: moving from {} to {}",
-                                            get_name(intent_.old_head), get_name(intent_.new_head));
-    if (branch && refs.resolve(*branch) != commit) {
-      const git::ObjectId base = intent_.branch_base.value_or(git::ObjectId(directory_.algorithm));
-      refs.update({{*branch, *commit, base}}, "weir sync: fast-forward");
-    }
-    if (workspace_.read_head() == intent_.new_head) {
-      return;
-    }
-    if (branch) {
-      refs.set_symbolic("HEAD", *branch, message);
-    } else {
-      refs.update({{"HEAD", *commit}}, message);
-    }
   }
 
   CheckoutResult get_result() const {
@@ -202,6 +198,7 @@ class Checkout {
   Workspace& workspace_;
   const GitDirectory& directory_;
   const CheckoutIntent intent_;
+  const git::ObjectId target_tree_;
   const git::SparseProfile old_cone_;
   const WorkingTree tree_;
   std::optional<DeferredSignals> deferred_signals_;  // Outlives the lock.
@@ -238,10 +235,43 @@ CheckoutResult check_out(Workspace& workspace, const CheckoutTarget& target,
     check_branch_unused(workspace.get_directory(), *target.head.branch);
   }
   const std::optional<SparseState> current = read_sparse_state(workspace.get_directory());
-  intent.sparse = resolve_sparse_state(workspace, read_commit_tree(workspace, *target.head.commit),
-                                       current, selection);
+  const git::ObjectId tree = read_commit_tree(workspace, *target.head.commit);
+  intent.sparse = resolve_sparse_state(workspace, tree, current, selection);
   intent.changes_sparse_state = intent.sparse != current;
-  return Checkout(workspace, std::move(intent), current.value_or(SparseState()).cone).run();
+  return Checkout(workspace, std::move(intent), tree, current.value_or(SparseState()).cone).run();
+}
+
+CheckoutResult write_first_tree(Workspace& workspace, const Head& target, const git::ObjectId& tree,
+                                const Selection& selection) {
+  CheckoutIntent intent{.old_head = workspace.read_head(),
+                        .new_head = target,
+                        .sparse = resolve_sparse_state(workspace, tree, std::nullopt, selection)};
+  intent.changes_sparse_state = intent.sparse != SparseState();
+  return Checkout(workspace, std::move(intent), tree, {}).run_without_intent();
+}
+
+void move_head(const Workspace& workspace, const Head& old_head, const CheckoutTarget& target) {
+  const RefStore& refs = workspace.get_refs();
+  const auto& [branch, commit] = target.head;
+  const auto get_name = [](const Head& head) {
+    return head.branch ? head.branch->substr(kBranchPrefix.size()) : head.commit->to_hex();
+  };
+  // `git checkout -` parses this form.
+  const std::string message =
+      fmt::format("checkout: moving from {} to {}", get_name(old_head), get_name(target.head));
+  if (branch && refs.resolve(*branch) != commit) {
+    const git::ObjectId base =
+        target.branch_base.value_or(git::ObjectId(workspace.get_algorithm()));
+    refs.update({{*branch, *commit, base}}, "weir sync: fast-forward");
+  }
+  if (workspace.read_head() == target.head) {
+    return;
+  }
+  if (branch) {
+    refs.set_symbolic("HEAD", *branch, message);
+  } else {
+    refs.update({{"HEAD", *commit}}, message);
+  }
 }
 
 void complete_interrupted_checkout(Workspace& workspace) {
@@ -257,7 +287,7 @@ void complete_interrupted_checkout(Workspace& workspace) {
     return;
   }
   workspace.get_progress().warn(fmt::format("completing the interrupted checkout of {}", commit));
-  Checkout(workspace, *intent, intent->sparse.cone).recover();
+  Checkout(workspace, *intent, read_commit_tree(workspace, commit), intent->sparse.cone).recover();
 }
 
 }  // namespace weir::client

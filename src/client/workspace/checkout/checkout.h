@@ -41,6 +41,15 @@ struct CheckoutTarget {
 CheckoutResult check_out(Workspace& workspace, const CheckoutTarget& target,
                          const std::optional<Selection>& selection);
 
+// Writes the files and the index of `tree`, the tree of `target`, into an empty working tree. The
+// commit need not be stored. It writes no intent log and does not move HEAD, so after a crash the
+// caller must discard the files.
+CheckoutResult write_first_tree(Workspace& workspace, const Head& target, const git::ObjectId& tree,
+                                const Selection& selection);
+
+// The last step of check_out(): updates the branch of `target`, and then HEAD.
+void move_head(const Workspace& workspace, const Head& old_head, const CheckoutTarget& target);
+
 // Does nothing unless an intent log exists. The caller holds the workspace lock.
 void complete_interrupted_checkout(Workspace& workspace);
 

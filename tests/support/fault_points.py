@@ -1,0 +1,59 @@
+"""Runs `weir` with a fault at a chosen call that changes the file system.
+
+WEIR_FAULT_POINTS sets how many calls are sampled; 1000 covers all.
+"""
+
+import os
+import random
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Callable, Sequence
+
+from support.git import GitRepository
+from support.programs import Argument, inject_faults, run_weir
+
+POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
+EXIT_CODES = {"WEIR_KILL_AT": {-signal.SIGKILL}, "WEIR_DISK_FULL_AT": {9}}
+
+
+def record_calls(arguments: Sequence[Argument], directory: Path) -> list[tuple[str, Path]]:
+    """Runs `weir` and returns the (name, path) of its calls that change the file system."""
+    log = directory.parent / f"{directory.name}.log"
+    run_weir(*arguments, cwd=directory, env=inject_faults(WEIR_FAULT_LOG=log))
+    lines = (line.split(" ", 1) for line in log.read_text().splitlines())
+    return [(name, Path(os.path.normpath(path))) for name, path in lines]
+
+
+def try_fault_points(
+    template: Path, arguments: Sequence[Argument], fault: str, check: Callable[[Path, int], None]
+) -> None:
+    """For sampled points, runs `weir` with `fault` in a copy of `template`, then calls `check`."""
+
+    def copy_template(name: str) -> Path:
+        return Path(shutil.copytree(template, template.parent / name, symlinks=True))
+
+    def try_point(point: int) -> bool:
+        directory = copy_template(f"point-{point}")
+        result = run_weir(
+            *arguments, cwd=directory, env=inject_faults(**{fault: point}), check=False
+        )
+        # The last calls only clean up, and their number varies with the order of threads.
+        assert result.returncode in EXIT_CODES[fault] | {0}, f"call {point}: {result.stderr}"
+        check(directory, point)
+        shutil.rmtree(directory)
+        return result.returncode != 0
+
+    calls = record_calls(arguments, copy_template("recorded"))
+    call_count = sum(name != "rename-from" for name, _ in calls)
+    points = random.Random(1).sample(range(call_count), min(POINT_COUNT, call_count))
+    with ThreadPoolExecutor(4) as pool:
+        interrupted_count = sum(pool.map(try_point, points))
+    print(f"{fault}: interrupted at {interrupted_count} of {call_count} calls")
+    assert interrupted_count > len(points) / 2
+
+
+def list_leftovers(workspace: GitRepository) -> list[Path]:
+    patterns = ["*.lock", "tmp_*", "weir-checkout", "weir-unfinished-clone"]
+    return [path for pattern in patterns for path in (workspace.path / ".git").rglob(pattern)]
