@@ -40,6 +40,11 @@ inline uint64_t compute_affinity_score(std::string_view node_origin, uint64_t af
   return compute_checksum(node_origin, affinity);
 }
 
+// A push that may be sent more than once has this header, with the RefList::version of a listing
+// from after its start. Its copies then take effect once, whatever happens to the refs between
+// them.
+inline constexpr std::string_view kRefsVersionHeader = "Weir-Refs-Version";
+
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.
 inline constexpr std::string_view kAffinityParameter = "affinity";

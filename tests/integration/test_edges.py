@@ -10,7 +10,9 @@ from support import wait_until
 from support.packs import (
     ZERO_ID,
     GitObject,
+    HeldPush,
     encode_pack,
+    encode_push,
     make_change,
     make_commit,
     make_tree,
@@ -108,6 +110,51 @@ def test_edge_reads_and_pushes_while_peers_fail(start_cluster, git, tmp_path, fa
     clone.run("push", "origin", "main")
     for node in (edge, cluster.voters[1]):
         assert git.list_remote_refs(node.get_repository_url(name)) == {MAIN: commit}
+
+
+def find_receiving_voter(cluster):
+    for voter in cluster.voters:
+        if voter.get_metric("weir_admitted_requests", **{"class": "push"}):
+            return voter
+    return None
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_edge_repeats_a_push_whose_voter_fails(start_cluster, git, fault):
+    cluster = start_cluster(edges=1)
+    name = cluster.create_repository()
+    url = cluster.edges[0].get_repository_url(name)
+    objects = make_change(CONTENT)
+    push = HeldPush(url, encode_push([(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects)))
+    getattr(wait_until(lambda: find_receiving_voter(cluster), "a voter receives the push"), fault)()
+    assert f"ok {MAIN}" in push.finish()
+    assert git.list_remote_refs(url) == {MAIN: objects[0].id}
+
+
+def test_edge_does_not_report_a_repeated_push_as_rejected(start_cluster):
+    cluster = start_cluster(edges=1)
+    name = cluster.create_repository()
+    url = cluster.edges[0].get_repository_url(name)
+    push_change(url, MAIN, b"first")
+    objects = make_change(CONTENT)
+    push = HeldPush(url, encode_push([(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects)))
+    wait_until(lambda: find_receiving_voter(cluster), "a voter receives the push").kill()
+    report = push.finish()
+    assert "may or may not have taken effect" in report and "stale info" in report
+
+
+def test_a_late_copy_of_a_push_does_not_restore_a_deleted_branch(start_cluster, git):
+    cluster = start_cluster(edges=1)
+    name = cluster.create_repository()
+    url = cluster.edges[0].get_repository_url(name)
+    objects = make_change(CONTENT)
+    creation = (ZERO_ID, objects[0].id, "refs/heads/topic")
+    late_copy = HeldPush(url, encode_push([creation], encode_pack(objects)))
+    wait_until(lambda: find_receiving_voter(cluster), "a voter receives the push")
+    send_push(url, [creation], encode_pack(objects))
+    send_push(url, [(objects[0].id, ZERO_ID, "refs/heads/topic")], b"")
+    assert "ok refs/heads/topic" in late_copy.finish()
+    assert git.list_remote_refs(url) == {}
 
 
 def test_edge_relays_rejections_and_never_serves_an_old_ref(start_cluster, git):

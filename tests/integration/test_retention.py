@@ -1,15 +1,13 @@
 """Garbage collection and compaction on a live cluster."""
 
-import http.client
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlsplit
 
 import pytest
 from support import Cluster, run_command, run_weir, wait_until
 from support.metering_proxy import DelayingProxy
-from support.packs import ZERO_ID, encode_pack, encode_push, send_push
+from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, send_push
 from support.upload_pack import encode_command, request_from_weir
 
 SHORT_RETENTION = "2s"
@@ -88,25 +86,10 @@ def project(git, expiring_cluster, tmp_path):
     return Project(git, expiring_cluster, tmp_path)
 
 
-class HeldPush:
-    """A push whose last bytes are sent only by `finish`."""
-
-    def __init__(self, project, old_value, new_value, ref, known_commit):
-        revisions = f"{new_value}\n^{known_commit}\n"
-        pack = project.local.run("pack-objects", "--revs", "--stdout", stdin=revisions, binary=True)
-        self.body = encode_push([(old_value, new_value, ref)], pack.stdout)
-        url = urlsplit(project.url)
-        self.connection = http.client.HTTPConnection(url.netloc)
-        self.connection.putrequest("POST", f"{url.path}/git-receive-pack")
-        self.connection.putheader("Content-Type", "application/x-git-receive-pack-request")
-        self.connection.putheader("Content-Length", str(len(self.body)))
-        self.connection.endheaders(self.body[:-1])
-
-    def finish(self):
-        self.connection.send(self.body[-1:])
-        report = self.connection.getresponse().read().decode()
-        self.connection.close()
-        return report
+def hold_push(project, old_value, new_value, ref, known_commit):
+    revisions = f"{new_value}\n^{known_commit}\n"
+    pack = project.local.run("pack-objects", "--revs", "--stdout", stdin=revisions, binary=True)
+    return HeldPush(project.url, encode_push([(old_value, new_value, ref)], pack.stdout))
 
 
 def make_content(size, seed=0):
@@ -193,7 +176,7 @@ def test_a_push_that_needs_an_object_deleted_meanwhile_fails_cleanly(project):
     blob = project.push_file("needed later")
     parent = project.local.resolve_revision()
     child = project.local.commit_files({"other": "new"})
-    push = HeldPush(project, ZERO_ID, child, "refs/heads/late", known_commit=parent)
+    push = hold_push(project, ZERO_ID, child, "refs/heads/late", known_commit=parent)
 
     project.push(":topic")
     project.wait_until_expired(blob)
@@ -233,7 +216,7 @@ def test_a_push_between_the_mark_and_the_sweep_keeps_its_objects(project):
 
 def test_an_independent_push_survives_a_sweep(project):
     commit = project.local.commit_files({"data": "new"})
-    push = HeldPush(project, ZERO_ID, commit, "refs/heads/topic", known_commit="main")
+    push = hold_push(project, ZERO_ID, commit, "refs/heads/topic", known_commit="main")
     project.collect_garbage()
     assert "ok refs/heads/topic" in push.finish()
     assert project.clone_and_check(1).resolve_revision("topic") == commit
@@ -241,7 +224,7 @@ def test_an_independent_push_survives_a_sweep(project):
 
 def test_the_segment_of_a_rejected_push_is_removed(project):
     commit = project.local.commit_files({"data": make_content(MEBIBYTE)})
-    push = HeldPush(project, ZERO_ID, commit, "refs/heads/topic", known_commit="main")
+    push = hold_push(project, ZERO_ID, commit, "refs/heads/topic", known_commit="main")
     project.push("main:refs/heads/topic")
     assert "ng refs/heads/topic" in push.finish()
     project.collect_garbage()

@@ -1,10 +1,12 @@
 """Builds packs and receive-pack requests by hand, so that a test can send what Git would not."""
 
 import hashlib
+import http.client
 import struct
 import zlib
 from dataclasses import dataclass
 from typing import Mapping, Optional, Sequence
+from urllib.parse import urlsplit
 
 from support.http import Response, send_request
 
@@ -104,3 +106,23 @@ def push_change(url: str, ref: str, content: bytes, old_id: str = ZERO_ID) -> li
     report = send_push(url, [(old_id, objects[0].id, ref)], encode_pack(objects))
     assert report == ["unpack ok", f"ok {ref}"], report
     return objects
+
+
+class HeldPush:
+    """A push whose last byte is sent only by `finish`."""
+
+    def __init__(self, url: str, body: bytes) -> None:
+        self._last_byte = body[-1:]
+        parts = urlsplit(url)
+        self._connection = http.client.HTTPConnection(parts.netloc)
+        self._connection.putrequest("POST", f"{parts.path}/git-receive-pack")
+        self._connection.putheader("Content-Type", "application/x-git-receive-pack-request")
+        self._connection.putheader("Content-Length", str(len(body)))
+        self._connection.endheaders(body[:-1])
+
+    def finish(self) -> str:
+        """Returns the body of the response."""
+        self._connection.send(self._last_byte)
+        report = self._connection.getresponse().read().decode()
+        self._connection.close()
+        return report

@@ -150,6 +150,7 @@ std::vector<RefPush> plan_push(Workspace& workspace, const PushOptions& options)
   std::vector<RefPush> pushes;
   for (ParsedRefspec& refspec : refspecs) {
     RefPush push = decide_push(workspace, std::move(refspec), remote_refs, options);
+    push.refs_version = remote_refs.version;
     if (std::ranges::find(pushes, push.name, &RefPush::name) != pushes.end()) {
       throw Error(ErrorCode::invalid_input, "ref {} is pushed twice", quote_text(push.name));
     }

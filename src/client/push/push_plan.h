@@ -25,6 +25,7 @@ struct RefPush {
   std::optional<std::string> local_branch;  // The full name of the source, if that is a branch.
   git::ObjectId old_id;                     // Zero if the ref does not exist.
   git::ObjectId new_id;                     // Zero deletes the ref.
+  uint64_t refs_version = 0;                // Of the listing that gave `old_id`.
   PushStatus status = PushStatus::pending;
   std::string reason;  // Why it was rejected.
 

@@ -5,6 +5,7 @@
 #include "client/fetch/verification.h"
 #include "git/pkt_line.h"
 #include "util/text.h"
+#include "wire/protocol.h"
 
 namespace weir::client {
 namespace {
@@ -75,7 +76,10 @@ void send_ref_updates(Workspace& workspace, std::span<RefPush* const> updates,
 
   const MappedFile body(file);
   workspace.get_remote().stream(
-      {.endpoint = "git-receive-pack", .body = body.get_data(), .is_git_service = true},
+      {.endpoint = "git-receive-pack",
+       .body = body.get_data(),
+       .is_git_service = true,
+       .headers = {{wire::kRefsVersionHeader, std::to_string(updates.front()->refs_version)}}},
       [&](Source& response) { read_report(response, updates); });
   workspace.get_progress().add_received(TransferPhase::upload, objects.size(),
                                         body.get_data().size());

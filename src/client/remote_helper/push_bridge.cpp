@@ -100,7 +100,8 @@ RefPush PushBridge::plan_update(std::string_view refspec) const {
     throw Error(ErrorCode::invalid_input, "refspec {} has no destination", quote_text(refspec));
   }
   RefPush update{.name = std::string(refspec.substr(colon + 1)),
-                 .new_id = resolve_source(refspec.substr(0, colon))};
+                 .new_id = resolve_source(refspec.substr(0, colon)),
+                 .refs_version = listing_.version};
   const wire::Ref* old_ref = listing_.find(update.name);
   update.old_id = old_ref != nullptr ? old_ref->id : git::ObjectId(workspace_.get_algorithm());
   if (update.old_id == update.new_id) {

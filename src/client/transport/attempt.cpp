@@ -19,6 +19,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
       .method = request.body ? "POST" : "GET",
       .url = fmt::format("{}{}{}{}", remote_.nodes_.get_url(node_), remote_.repository_path_,
                          request.is_git_service ? "/" : wire::kPathPrefix, request.endpoint),
+      .headers = request.headers,
       .body = request.body.value_or(ByteView()),
       .stall_timeout = stall_timeout,
       .stop_token = stop_source_.get_token(),

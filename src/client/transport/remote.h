@@ -41,6 +41,7 @@ struct RemoteRequest {
   std::optional<Milliseconds> stall_timeout;
   // If set, `endpoint` is a service of Git's smart HTTP protocol, directly below the repository.
   bool is_git_service = false;
+  net::Headers headers;
 };
 
 struct RemoteStatistics {

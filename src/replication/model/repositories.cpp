@@ -107,7 +107,7 @@ Empty SetDefaultBranch::apply(State& state) const {
   Repository repository = get_repository(state, repository_id);
   repository.default_branch = default_branch;
   repository.is_default_branch_final = true;
-  ++repository.refs_version;
+  repository.refs_version = state.allocate_id();
   put_repository(state, repository);
   return {};
 }

@@ -20,8 +20,10 @@ struct Repository {
   // False until a push creates main or master, or an administrator names the default branch.
   bool is_default_branch_final = false;
   Epoch epoch = kFirstEpoch;
-  bool is_sweeping = false;               // Between BeginSweep and CommitSweep or AbortSweep.
-  uint64_t refs_version = 0;              // Increases when a ref or the default branch changes.
+  bool is_sweeping = false;  // Between BeginSweep and CommitSweep or AbortSweep.
+  // A new State::allocate_id() whenever a ref or the default branch changes. Later RefChanges
+  // therefore have greater ids.
+  uint64_t refs_version = 0;
   uint64_t last_segment_index = 0;        // The index of the newest segment ever committed.
   uint64_t removed_segment_count = 0;     // Segments ever removed from the catalog.
   std::vector<Bytes> staged_segment_ids;  // See BeginSweep. Empty unless is_sweeping.

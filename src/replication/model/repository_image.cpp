@@ -78,7 +78,7 @@ Empty RestoreRepository::apply(State& state) const {
   restored.id = target.id;
   restored.name = target.name;
   ++restored.epoch;
-  restored.refs_version = std::max(target.refs_version, restored.refs_version) + 1;
+  restored.refs_version = state.allocate_id();
   restored.removed_segment_count = target.removed_segment_count;
   restored.is_sweeping = false;
   restored.staged_segment_ids.clear();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "replication/model/refs.h"
 #include "replication/model/retention.h"
@@ -27,12 +28,50 @@ std::vector<size_t> order_updates(const std::vector<RefUpdate>& updates) {
   return order;
 }
 
-bool is_resent(const State& state, const UpdateRefs& command, const RefUpdate& update) {
-  const std::optional<RefChange> change =
-      find_latest_ref_change(state, command.repository_id, update.name);
-  return change && change->old_value == update.old_value && change->new_value == update.new_value &&
-         change->author == command.author;
-}
+// Finds the updates of one command that another copy of its push has already made.
+class ResendDetector {
+ public:
+  explicit ResendDetector(const UpdateRefs& command) : command_(command) {}
+
+  bool is_resent(const State& state, const RefUpdate& update) {
+    const std::optional<RefChange> latest =
+        find_latest_ref_change(state, command_.repository_id, update.name);
+    if (!latest) {
+      return false;
+    }
+    const Change change(update.name, update.old_value, update.new_value);
+    if (latest->author == command_.author && change == describe(*latest)) {
+      return true;
+    }
+    return command_.min_change_id != 0 && latest->id >= command_.min_change_id &&
+           get_own_changes(state).contains(change);
+  }
+
+ private:
+  using Change = std::tuple<std::string, git::ObjectId, git::ObjectId>;
+
+  static Change describe(const RefChange& change) {
+    return {change.name, change.old_value, change.new_value};
+  }
+
+  // The author's changes since the push began. Only a push that has lost a race needs them.
+  const std::set<Change>& get_own_changes(const State& state) {
+    if (!own_changes_) {
+      own_changes_.emplace();
+      visit_ref_changes(state, command_.repository_id, command_.min_change_id - 1,
+                        [&](const RefChange& change) {
+                          if (change.author == command_.author) {
+                            own_changes_->insert(describe(change));
+                          }
+                          return true;
+                        });
+    }
+    return *own_changes_;
+  }
+
+  const UpdateRefs& command_;
+  std::optional<std::set<Change>> own_changes_;
+};
 
 // Returns the reason for which `update` cannot take effect, if there is one.
 std::optional<std::string> check_update(const State& state, const Repository& repository,
@@ -92,9 +131,10 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
   const std::optional<State> initial_state = is_atomic ? std::optional(state) : std::nullopt;
   std::vector<RefRejection> rejections;
   bool has_changed = false;
+  ResendDetector resends(*this);
   for (const size_t index : order_updates(updates)) {
     const RefUpdate& update = updates[index];
-    if (is_resent(state, *this, update)) {
+    if (resends.is_resent(state, update)) {
       continue;
     }
     if (std::optional<std::string> reason = check_update(state, repository, update)) {
@@ -122,7 +162,7 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
     }
     add_segments(state, repository, stamped_segments);
     adopt_default_branch(state, repository);
-    ++repository.refs_version;
+    repository.refs_version = state.allocate_id();
     put_repository(state, repository);
   }
   if (rejections.empty()) {

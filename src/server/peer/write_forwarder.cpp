@@ -41,7 +41,12 @@ void relay_response(net::ResponseStream& input, net::Response& response) {
 }  // namespace
 
 net::Handler WriteForwarder::wrap_handler(net::Handler handler) {
-  return [this, handler = std::move(handler)](net::Request& request, net::Response& response) {
+  return wrap_handler(std::move(handler), std::bind_front(&WriteForwarder::forward_request, this));
+}
+
+net::Handler WriteForwarder::wrap_handler(net::Handler handler, net::Handler forward) {
+  return [this, handler = std::move(handler), forward = std::move(forward)](
+             net::Request& request, net::Response& response) {
     const bool is_forwarded = request.headers.find(kForwardedHeader).has_value();
     if (!peers_.is_edge() && (is_forwarded || disk_.has_room() || peers_.list_voters().empty())) {
       handler(request, response);
@@ -49,43 +54,49 @@ net::Handler WriteForwarder::wrap_handler(net::Handler handler) {
       throw Error(ErrorCode::unavailable, "edge {} received a request that was already forwarded",
                   peers_.get_self().name);
     } else {
-      forward_request(request, response);
+      forward(request, response);
     }
   };
 }
 
 void WriteForwarder::register_routes(Router& router) {
-  const auto check_writable = [this](net::Request& /*request*/, net::Response& /*response*/) {
+  const auto check_writable = [this](net::Request& /*request*/, net::Response& response) {
     disk_.check_room();
-    replica_.read_current_state(kBarrierTimeout);
+    const uint64_t last_id = replica_.read_current_state(kBarrierTimeout)->get_last_id();
+    response.send(net::kBinaryContentType, replication::serialize(last_id));
   };
   router.add_route({"GET", std::string(kWritablePath), Access::peer, check_writable});
 }
 
-// A request cannot be repeated once its body has been read, so the voter is asked first.
-Peer WriteForwarder::choose_voter() {
-  Peer chosen_voter;
+WritableVoter WriteForwarder::choose_voter() {
+  WritableVoter chosen_voter;
   const auto ask_voter = [&](const Peer& voter, const PeerTimeouts& timeouts) {
     net::ClientRequest request = peers_.make_request(voter, "GET", kWritablePath, timeouts);
-    peers_.send(voter, request);
-    chosen_voter = voter;
+    chosen_voter = {voter, replication::deserialize<uint64_t>(peers_.send(voter, request).body)};
   };
   peers_.try_peers(peers_.list_voters(compute_checksum(peers_.get_self().name)),
                    "a quorum and disk space", ask_voter);
   return chosen_voter;
 }
 
-void WriteForwarder::forward_request(net::Request& request, net::Response& response) {
-  const Peer voter = choose_voter();
+std::unique_ptr<net::ResponseStream> WriteForwarder::send(const Peer& voter,
+                                                          const net::Request& request, Source& body,
+                                                          net::Headers added_headers,
+                                                          const PeerTimeouts& timeouts) {
   net::ClientRequest forwarded =
-      peers_.make_request(voter, request.method, request.target, kForwardTimeouts);
+      peers_.make_request(voter, request.method, request.target, timeouts);
+  forwarded.headers = std::move(added_headers);
   copy_headers(kRequestHeaders, request.headers, forwarded.headers);
   forwarded.headers.set(kForwardedHeader, peers_.get_self().name);
   if (request.method != "GET") {
-    forwarded.body_source = &request.body;
+    forwarded.body_source = &body;
   }
   forwarded.is_error_status_accepted = true;
-  relay_response(*peers_.open(voter, forwarded), response);
+  return peers_.open(voter, forwarded);
+}
+
+void WriteForwarder::forward_request(net::Request& request, net::Response& response) {
+  relay_response(*send(choose_voter().peer, request, request.body, {}, kForwardTimeouts), response);
 }
 
 }  // namespace weir::server

@@ -114,13 +114,14 @@ class Push {
                                     .is_atomic = request_.is_atomic,
                                     .segments = replicate_segments(),
                                     .author = request_.author,
-                                    .unix_time = static_cast<uint64_t>(get_unix_time())};
+                                    .unix_time = static_cast<uint64_t>(get_unix_time()),
+                                    .min_change_id = request_.min_change_id};
     lock_check.add_to_command(command);
     try {
       return repository_.get_replica().submit(command);
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::unavailable) {
-        throw UnknownPushOutcome(error);
+        throw UnknownPushOutcome(error.what());
       }
       throw;
     }

@@ -13,6 +13,7 @@ namespace weir::server {
 struct PushRequest {
   std::vector<replication::RefUpdate> updates;  // The service sets each peeled_value.
   bool is_atomic = false;
+  uint64_t min_change_id = 0;  // See UpdateRefs.
   std::string author;
   bool is_administrator = false;
   bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
@@ -27,9 +28,9 @@ struct PushRequest {
 // Thrown when the transaction was submitted and no result came: it may or may not take effect.
 class UnknownPushOutcome : public Error {
  public:
-  explicit UnknownPushOutcome(const Error& cause)
+  explicit UnknownPushOutcome(std::string_view cause)
       : Error(ErrorCode::unavailable,
-              "the push may or may not have taken effect; fetch to find out ({})", cause.what()) {}
+              "the push may or may not have taken effect; fetch to find out ({})", cause) {}
 };
 
 // For voters: wrap the route's handler with WriteForwarder. Thread-safe.

@@ -1,7 +1,10 @@
 #include "server/push/receive_pack.h"
 
 #include "replication/model/refs.h"
+#include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
+#include "util/text.h"
+#include "wire/protocol.h"
 
 namespace weir::server {
 namespace {
@@ -90,11 +93,14 @@ void advertise_refs(Services& services, net::Request& request, net::Response& re
 
 PushRequest make_push_request(const ReceivePackRequest& commands, const net::Request& request,
                               Source& pack) {
-  PushRequest push{.updates = commands.updates,
-                   .is_atomic = commands.is_atomic,
-                   .author = request.identity,
-                   .is_administrator = request.is_administrator,
-                   .options = commands.options};
+  PushRequest push{
+      .updates = commands.updates,
+      .is_atomic = commands.is_atomic,
+      .min_change_id =
+          parse_unsigned(request.headers.find(wire::kRefsVersionHeader).value_or("")).value_or(0),
+      .author = request.identity,
+      .is_administrator = request.is_administrator,
+      .options = commands.options};
   if (commands.has_pack()) {
     push.ingest = [&pack](auto& store, const auto& reader, const auto& options) {
       return storage::ingest_pack(store, reader, pack, options);
@@ -116,6 +122,8 @@ void receive_push(Services& services, net::Request& request, net::Response& resp
   }
   PushReporter reporter(commands, response);
   EndDetectingSource pack(reader, [&] { reporter.start_keepalives(); });
+  // An earlier copy may have taken effect, or may still, so this one cannot prove a refusal.
+  const bool is_repeated = request.headers.find(kRepeatedPushHeader).has_value();
   std::vector<replication::RefRejection> rejections;
   try {
     rejections =
@@ -125,10 +133,18 @@ void receive_push(Services& services, net::Request& request, net::Response& resp
     return;
   } catch (const Error& error) {
     discard_rest(pack);
-    reporter.report_failure(error);
+    if (is_repeated) {
+      reporter.report_unknown_outcome(UnknownPushOutcome(error.what()));
+    } else {
+      reporter.report_failure(error);
+    }
     return;
   }
-  reporter.report_result(rejections);
+  if (is_repeated && !rejections.empty()) {
+    reporter.report_unknown_outcome(UnknownPushOutcome(rejections.front().reason));
+  } else {
+    reporter.report_result(rejections);
+  }
 }
 
 }  // namespace
@@ -138,7 +154,8 @@ void register_receive_pack_routes(Router& router, Services& services) {
                     std::bind_front(advertise_refs, std::ref(services)), "git-receive-pack"});
   router.add_route(
       {"POST", "/{repository}.git/git-receive-pack", Access::write,
-       services.forwarder.wrap_handler(std::bind_front(receive_push, std::ref(services)))});
+       services.forwarder.wrap_handler(std::bind_front(receive_push, std::ref(services)),
+                                       std::bind_front(forward_push, std::ref(services)))});
 }
 
 }  // namespace weir::server

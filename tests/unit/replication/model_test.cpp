@@ -76,6 +76,23 @@ TEST_F(Model, AcknowledgesAResentPushOnlyWhileItIsTheLatestChange) {
   EXPECT_THAT(push({make_update("refs/heads/a", 0, 1)}), ElementsAre(Rejects(0, "stale info")));
 }
 
+TEST_F(Model, AppliesNoSecondCopyOfAPushThatStatesWhenItBegan) {
+  push({make_update("refs/heads/a", 0, 1)});
+  push({make_update("refs/heads/a", 1, 0)});
+  UpdateRefs creation = make_push(game, {make_update("refs/heads/a", 0, 1)});
+  creation.min_change_id = get_game().refs_version + 1;
+  EXPECT_THAT(creation.apply(state).rejections, IsEmpty());
+  EXPECT_EQ(get_ref("refs/heads/a"), 1);
+
+  push({make_update("refs/heads/a", 1, 0)});
+  EXPECT_THAT(creation.apply(state).rejections, IsEmpty());
+  EXPECT_EQ(get_ref("refs/heads/a"), 0);
+
+  push({make_update("refs/heads/a", 0, 2)});
+  creation.author = "bob";
+  EXPECT_THAT(creation.apply(state).rejections, ElementsAre(Rejects(0, "stale info")));
+}
+
 TEST_F(Model, RefusesARefThatIsADirectoryOfAnother) {
   push({make_update("refs/heads/a/b", 0, 1)});
   EXPECT_THAT(push({make_update("refs/heads/a", 0, 1), make_update("refs/heads/a/b/c", 0, 1),

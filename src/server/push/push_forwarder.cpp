@@ -1,0 +1,89 @@
+#include "server/push/push_forwarder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/push/push_reporter.h"
+#include "server/push/receive_pack_request.h"
+#include "server/push/replayable_source.h"
+#include "util/text.h"
+#include "wire/protocol.h"
+
+namespace weir::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMaxAttemptCount = 3;
+// Leaving a live voter by mistake only costs a repetition. A queued push gets no byte for long.
+constexpr PeerTimeouts kTimeouts{.silent = 2s, .busy = 1h};
+constexpr ByteView kKeepalivePacket = "0005\x01";
+constexpr uint64_t kMaxReportBytes = 2 * kMaxPushCommandBytes;
+
+// Makes one response out of those of several voters: keepalives pass at once, and the report is
+// held back until it is complete.
+class ReportRelay {
+ public:
+  explicit ReportRelay(net::Response& response) : response_(response) {}
+
+  // Returns the rest of `input` after its keepalives. If it throws, it may be called again.
+  Bytes relay_keepalives(Source& input) {
+    Bytes packet(kKeepalivePacket.size(), '\0');
+    packet.resize(read_fully(input, packet));
+    while (packet == kKeepalivePacket) {
+      get_output().write(packet);
+      get_output().flush();
+      packet.resize(read_fully(input, packet));
+    }
+    return packet + read_all(input, kMaxReportBytes, "the report of a push");
+  }
+
+  Sink& get_output() {
+    if (output_ == nullptr) {
+      response_.headers.set("Cache-Control", "no-cache");
+      output_ = &response_.start_stream(kReceivePackResultContentType);
+    }
+    return *output_;
+  }
+
+ private:
+  net::Response& response_;
+  Sink* output_ = nullptr;  // Null until the response has started.
+};
+
+}  // namespace
+
+void forward_push(Services& services, net::Request& request, net::Response& response) {
+  WritableVoter voter = services.forwarder.choose_voter();
+  const std::string current_version = std::to_string(voter.last_id + 1);
+  net::Headers headers = {
+      {wire::kRefsVersionHeader,
+       request.headers.find(wire::kRefsVersionHeader).value_or(current_version)}};
+  ReplayableSource body(request.body, services.config.replica.data_directory, services.disk);
+  ReportRelay relay(response);
+  for (int attempt_count = 1;; ++attempt_count) {
+    bool is_refused = false;
+    try {
+      const auto input = services.forwarder.send(voter.peer, request, body, headers, kTimeouts);
+      if (input->get_status() != 200) {
+        is_refused = true;
+        throw net::make_response_error(input->get_status(), input->get_headers(),
+                                       read_all(*input, kMaxReportBytes, "an error response"));
+      }
+      const Bytes report = relay.relay_keepalives(*input);
+      relay.get_output().write(report);
+      return;
+    } catch (const Error& error) {
+      if (is_refused || error.get_code() != ErrorCode::unavailable ||
+          attempt_count == kMaxAttemptCount || !response.is_client_connected() ||
+          !body.try_rewind()) {
+        throw;
+      }
+      spdlog::info("repeating a push that voter {} did not finish: {}", voter.peer.name,
+                   escape_text(error.what()));
+    }
+    headers.set(kRepeatedPushHeader, "1");
+    voter = services.forwarder.choose_voter();
+  }
+}
+
+}  // namespace weir::server
