@@ -66,7 +66,7 @@ def write_template(name: str, directory: Path, values: Mapping[str, object]) -> 
 @contextlib.contextmanager
 def run_process_group(command: list[str], **options: Any) -> Iterator[subprocess.Popen]:
     """Starts `command` in a new process group, and kills that group on exit."""
-    process = subprocess.Popen(command, start_new_session=True, **options)
+    process = subprocess.Popen(command, process_group=0, **options)
     try:
         yield process
     finally:
