@@ -8,7 +8,7 @@
 namespace weir::client {
 namespace {
 
-// Four of the threads are in the ordered stages, and the others read and compress.
+// These threads read and compress.
 constexpr size_t kThreadCount = 12;
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "git/pack_stream.h"
 #include "git/tree.h"
 #include "util/ordered_stages.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
