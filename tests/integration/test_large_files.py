@@ -193,11 +193,32 @@ def test_add_stages_what_git_would(author):
     assert author.get_output("write-tree") == tree
 
 
+@pytest.mark.parametrize("directory", [".", "art [1]"])
+def test_add_of_a_directory_stages_what_git_would(author, directory):
+    art = author.path / "art [1]"
+    author.commit_files({".gitignore": "*.tmp\n", ".gitattributes": "*.txt text\n"})
+    author.commit_files({f"{art.name}/{name}": "old\n" for name in ("edited", "deleted", "small")})
+    for seed, name in enumerate(["new", "edited", "ignored.tmp"]):
+        (art / name).write_bytes(generate_content(5 * MIB, seed))
+    (art / "converted.txt").write_bytes(b"line\r\n" * MIB)
+    (art / "small").write_text("edited\n")
+    (art / "deleted").unlink()
+    (art / "link").symlink_to("new")
+    (author.path / "README").write_text("edited\n")
+
+    staged_paths = [file["path"] for file in run_json(author, "add", directory)["files"]]
+    assert staged_paths == ["art [1]/edited", "art [1]/new"]
+    tree = author.get_output("write-tree")
+    assert run_json(author, "add", directory)["files"] == []
+    author.run("read-tree", "HEAD")
+    author.run("--literal-pathspecs", "add", directory)
+    assert author.get_output("write-tree") == tree
+
+
 @pytest.mark.parametrize(
     "path, message",
     [
         ("absent", "no such file"),
-        ("directory", "not a regular file"),
         ("link", "not a regular file"),
         (".git/config", "does not allow"),
         ("../outside", "outside the workspace"),
@@ -206,7 +227,6 @@ def test_add_stages_what_git_would(author):
 )
 def test_add_refuses_and_changes_nothing(author, path, message):
     author.commit_files({".gitattributes": "*.txt text\n"})
-    (author.path / "directory").mkdir()
     (author.path / "link").symlink_to("README")
     (author.path / "lines.txt").write_bytes(b"a\r\n")
     (author.path / "valid").write_bytes(b"a")

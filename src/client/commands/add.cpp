@@ -1,9 +1,11 @@
 #include "client/commands/add.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "client/large_files/import.h"
@@ -13,6 +15,7 @@
 #include "client/workspace/paths.h"
 #include "git/chunking/chunk.h"
 #include "git/object_check.h"
+#include "util/child_process.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -158,9 +161,48 @@ class FileAdder {
   absl::flat_hash_set<git::ObjectId> small_blob_ids_;
 };
 
-}  // namespace
+// Returns the standard output of a Git command on `directories`.
+Bytes run_git(const Workspace& workspace, const std::vector<std::string>& command,
+              std::span<const std::string> directories) {
+  ProcessOptions options{.arguments = {"git", "--literal-pathspecs"},
+                         .directory = workspace.get_directory().work_tree};
+  options.arguments.insert(options.arguments.end(), command.begin(), command.end());
+  options.arguments.emplace_back("--");
+  options.arguments.insert(options.arguments.end(), directories.begin(), directories.end());
+  ProcessResult result = run_process(std::move(options));
+  if (result.exit.code != 0) {
+    throw Error(ErrorCode::invalid_input, "'git {}' exited with status {}", command.front(),
+                result.exit.code);
+  }
+  return std::move(result.output);
+}
 
-std::vector<AddedFile> add_files(Workspace& workspace, std::span<const std::string> paths) {
+// Returns the large files below `directories` that are new and not ignored, or whose status differs
+// from the index. Neither Git command hashes a file whose status differs.
+std::set<std::string> list_large_changes(const Workspace& workspace,
+                                         std::span<const std::string> directories) {
+  if (directories.empty()) {
+    return {};
+  }
+  const Bytes listing =
+      run_git(workspace, {"ls-files", "-z", "--others", "--exclude-standard"}, directories) +
+      run_git(workspace, {"diff-files", "-z", "--name-only"}, directories);
+  std::set<std::string> paths;
+  for (const absl::string_view name : absl::StrSplit(listing, '\0', absl::SkipEmpty())) {
+    std::string path(name);
+    struct stat status{};
+    if (::lstat((workspace.get_directory().work_tree / path).c_str(), &status) == 0 &&
+        S_ISREG(status.st_mode) &&
+        static_cast<uint64_t>(status.st_size) > git::kMaxUnchunkedBlobBytes) {
+      paths.insert(std::move(path));
+    }
+  }
+  return paths;
+}
+
+// A path of `optional_paths` that needs `git add` is skipped.
+std::vector<AddedFile> add_files(Workspace& workspace, std::span<const std::string> paths,
+                                 std::set<std::string> optional_paths) {
   LockSet locks(workspace.get_directory());
   locks.acquire(workspace.get_index_path());
   Index index = read_index(workspace.get_index_path(), workspace.get_algorithm());
@@ -168,10 +210,38 @@ std::vector<AddedFile> add_files(Workspace& workspace, std::span<const std::stri
   std::vector<AddedFile> files;
   for (const std::string& path : paths) {
     files.push_back(adder.add_file(path));
+    optional_paths.erase(path);
+  }
+  for (const std::string& path : optional_paths) {
+    try {
+      files.push_back(adder.add_file(path));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::invalid_input) {
+        throw;
+      }
+    }
   }
   adder.finish();
   write_index(workspace.get_index_path(), index, workspace.get_algorithm());
   return files;
+}
+
+}  // namespace
+
+AddResult add_paths(Workspace& workspace, std::span<const std::string> paths) {
+  AddResult result;
+  std::vector<std::string> file_paths;
+  for (const std::string& path : paths) {
+    const bool is_directory = std::filesystem::is_directory(
+        std::filesystem::symlink_status(workspace.get_directory().work_tree / path));
+    (is_directory ? result.directories : file_paths).push_back(path.empty() ? "." : path);
+  }
+  result.files =
+      add_files(workspace, file_paths, list_large_changes(workspace, result.directories));
+  if (!result.directories.empty()) {
+    run_git(workspace, {"add"}, result.directories);
+  }
+  return result;
 }
 
 }  // namespace weir::client

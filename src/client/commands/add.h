@@ -12,11 +12,19 @@ struct AddedFile {
   uint64_t size = 0;
 };
 
-// Stores the regular files at `paths`, which are relative to the root, and stages them as
-// `git add --force` would. The index changes once, after every blob is durable.
+struct AddResult {
+  std::vector<AddedFile> files;  // Without those that `git add` staged.
+  std::vector<std::string> directories;
+};
+
+// Stages `paths`, which are relative to the root. The caller holds the WorkspaceLock.
 //
-// Throws invalid_input for what needs `git add`: a directory, a link, a conversion, or a path
-// that replaces a directory or a file of the index. The caller holds the WorkspaceLock.
-std::vector<AddedFile> add_files(Workspace& workspace, std::span<const std::string> paths);
+// A regular file is staged as `git add --force` would. Below a directory, the new and changed large
+// files that Git does not ignore are staged likewise. The index changes once for all of these,
+// after every blob is durable. Then `git add` stages the other changes below the directories.
+//
+// Throws invalid_input, and changes nothing, for a named file that needs `git add`: a link, a
+// conversion, or a path that replaces a directory or a file of the index.
+AddResult add_paths(Workspace& workspace, std::span<const std::string> paths);
 
 }  // namespace weir::client

@@ -17,15 +17,18 @@ void run_add(Console& console, const std::vector<std::string>& arguments) {
   }
   const client::WorkspaceLock lock(workspace);
 
+  const client::AddResult result = client::add_paths(workspace, paths);
   nlohmann::json files = nlohmann::json::array();
   uint64_t byte_count = 0;
-  for (const client::AddedFile& file : client::add_files(workspace, paths)) {
+  for (const client::AddedFile& file : result.files) {
     files.push_back({{"path", file.path}, {"id", file.id.to_hex()}, {"size", file.size}});
     byte_count += file.size;
   }
-  console.print_result({{"files", files}},
-                       fmt::format("Staged {}, {}.", format_count(files.size(), "file"),
-                                   format_byte_count(byte_count)));
+  const std::string_view other_changes =
+      result.directories.empty() ? "" : ", and the other changes with 'git add'";
+  console.print_result({{"files", files}, {"directories", result.directories}},
+                       fmt::format("Staged {}, {}{}.", format_count(files.size(), "file"),
+                                   format_byte_count(byte_count), other_changes));
 }
 
 }  // namespace
@@ -33,9 +36,11 @@ void run_add(Console& console, const std::vector<std::string>& arguments) {
 void add_add_command(CLI::App& app, Console& console) {
   const auto arguments = std::make_shared<std::vector<std::string>>();
   CLI::App* command = app.add_subcommand("add", "Stage files, large ones at the speed of hashing");
-  command->add_option("file", *arguments, "Regular files; they are staged even if Git ignores them")
+  command
+      ->add_option("path", *arguments,
+                   "Directories, or files; a named file is staged even if Git ignores it")
       ->required();
-  command->footer("Example:\n  weir add art/*.psd && git commit -m 'Repaint' && weir push");
+  command->footer("Example:\n  weir add art && git commit -m 'Repaint' && weir push");
   command->callback([&console, arguments] { run_add(console, *arguments); });
 }
 
