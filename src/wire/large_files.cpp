@@ -46,6 +46,27 @@ BlobList BlobList::decode(ByteView message, ErrorCode error_code) {
   return list;
 }
 
+Bytes encode_blob_prefix(const git::BlobPrefix& prefix) {
+  Bytes message;
+  Encoder encoder(message);
+  write_header(encoder, prefix.id.get_algorithm());
+  encoder.write_raw(prefix.id.get_bytes());
+  encoder.write_varint(prefix.blob_size);
+  encoder.write_string(git::Manifest{prefix.chunks}.encode());
+  append_checksum(message);
+  return message;
+}
+
+git::BlobPrefix decode_blob_prefix(ByteView message) {
+  Decoder decoder(message, "blob prefix", ErrorCode::invalid_input);
+  const git::HashAlgorithm algorithm = read_header(decoder);
+  git::BlobPrefix prefix{
+      read_id(decoder, algorithm), decoder.read_varint(),
+      git::Manifest::decode(algorithm, decoder.read_string(), ErrorCode::invalid_input).chunks};
+  expect_checksum(decoder, message);
+  return prefix;
+}
+
 Bytes ChunkHeader::encode() const {
   Bytes header;
   Encoder encoder(header);

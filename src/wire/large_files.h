@@ -16,6 +16,8 @@ inline constexpr std::string_view kChunksEndpoint = "chunks";
 inline constexpr std::string_view kMissingEndpoint = "missing";
 // Stores a chunk stream on a majority of the voters.
 inline constexpr std::string_view kUploadChunksEndpoint = "upload-chunks";
+// Hashes the uploaded chunks of a blob prefix, so that kUploadBlobsEndpoint has less left to hash.
+inline constexpr std::string_view kHashPrefixEndpoint = "hash-prefix";
 // Verifies the blobs of a BlobList against their uploaded chunks, and stores them likewise.
 inline constexpr std::string_view kUploadBlobsEndpoint = "upload-blobs";
 
@@ -38,6 +40,10 @@ struct BlobList {
   // Throws `error_code`.
   static BlobList decode(ByteView message, ErrorCode error_code = ErrorCode::corruption);
 };
+
+Bytes encode_blob_prefix(const git::BlobPrefix& prefix);
+// Throws invalid_input.
+git::BlobPrefix decode_blob_prefix(ByteView message);
 
 // A chunk stream is this header, then a ChunkHeader and the encoded bytes for each chunk.
 inline constexpr ByteView kChunkStreamHeader = "\x01";

@@ -1,5 +1,6 @@
 """HTTP proxies that interrupt or delay a transfer, or simulate overload."""
 
+import contextlib
 import http.client
 import http.server
 import sys
@@ -70,9 +71,12 @@ class MeteringProxy:
                 status, content = forward(self)
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(content)))
-                self.end_headers()
                 self.close_connection = try_cut()
-                self.wfile.write(content[: len(content) // 2] if self.close_connection else content)
+                sent_size = len(content) // 2 if self.close_connection else len(content)
+                # A client cancels the slower of two hedged requests.
+                with contextlib.suppress(ConnectionError):
+                    self.end_headers()
+                    self.wfile.write(content[:sent_size])
 
             do_POST = do_GET
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "client/large_files/prefix_reporter.h"
 #include "git/chunking/blob_chunker.h"
 #include "git/chunking/chunk.h"
 #include "wire/large_files.h"
@@ -22,16 +23,15 @@ constexpr uint64_t kMinRequestBytes = 2 * kMebibyte;
 constexpr uint64_t kMaxRequestBytes = 12 * kMebibyte;
 // Blobs are committed in groups of about this size, which keeps each request small and short.
 constexpr uint64_t kMaxBlobGroupBytes = kGibibyte;
-// The server is silent while it replicates an upload, and while it hashes blobs.
+// The server is silent while it replicates an upload.
 constexpr Milliseconds kUploadStallTimeout = std::chrono::seconds(20);
-constexpr uint64_t kMinHashedBytesPerSecond = 100 * kMebibyte;
 
-void post_upload(Remote& remote, std::string_view endpoint, ByteView body, Milliseconds timeout) {
+void post_chunks(Remote& remote, ByteView stream) {
   remote.stream(
-      {.endpoint = std::string(endpoint),
-       .body = body,
-       .affinity = compute_checksum(body.substr(0, kKibibyte)),
-       .stall_timeout = timeout},
+      {.endpoint = std::string(wire::kUploadChunksEndpoint),
+       .body = stream,
+       .affinity = compute_checksum(stream.substr(0, kKibibyte)),
+       .stall_timeout = kUploadStallTimeout},
       [](Source& response) { read_all(response, kKibibyte, "the response to an upload"); });
 }
 
@@ -64,29 +64,45 @@ class ChunkUploader {
         progress_(progress) {}
 
   void add_chunks(std::span<const git::ChunkView> chunks) {
-    encoded_chunks_.resize(std::max(encoded_chunks_.size(), chunks.size()));
+    std::vector<Bytes> encoded(chunks.size());
     tbb::parallel_for(size_t{0}, chunks.size(), [&](size_t index) {
-      encoded_chunks_[index].clear();
-      git::append_encoded_chunk(encoded_chunks_[index], chunks[index].content);
+      git::append_encoded_chunk(encoded[index], chunks[index].content);
     });
     for (size_t index = 0; index < chunks.size(); ++index) {
+      ++added_count_;
       if (added_ids_.insert(chunks[index].id).second) {
-        add_to_batch(chunks[index], encoded_chunks_[index]);
+        add_to_batch(chunks[index], encoded[index]);
       }
     }
   }
+
+  // The cluster has every chunk that was added, except perhaps for this many at the end.
+  size_t count_unstored_chunks() const { return added_count_ - stored_count_; }
 
   // Returns when the cluster has every chunk that was added.
   void flush() {
     if (!batch_.ids.empty()) {
       start_request();
     }
-    for (; !running_requests_.empty(); running_requests_.pop_front()) {
-      running_requests_.front().get();
+    while (!running_requests_.empty()) {
+      finish_oldest_request();
     }
   }
 
  private:
+  struct RunningRequest {
+    size_t added_count = 0;  // When it started.
+    std::future<Bytes> buffer;
+  };
+
+  Bytes finish_oldest_request() {
+    RunningRequest request = std::move(running_requests_.front());
+    running_requests_.pop_front();
+    Bytes buffer = request.buffer.get();
+    stored_count_ = request.added_count;
+    return buffer;
+  }
+
   void add_to_batch(const git::ChunkView& chunk, ByteView encoded) {
     batch_.stream.reserve(request_bytes_ + git::kMaxEncodedChunkBytes);
     batch_.stream += wire::ChunkHeader{static_cast<uint32_t>(chunk.content.size()),
@@ -103,12 +119,12 @@ class ChunkUploader {
   void start_request() {
     UploadBatch next_batch;
     if (running_requests_.size() == kMaxRunningRequests) {
-      next_batch.stream = running_requests_.front().get();
+      next_batch.stream = finish_oldest_request();
       next_batch.stream = wire::kChunkStreamHeader;
-      running_requests_.pop_front();
     }
-    running_requests_.push_back(std::async(std::launch::async, &ChunkUploader::send_batch, this,
-                                           std::exchange(batch_, std::move(next_batch))));
+    running_requests_.push_back(
+        {added_count_, std::async(std::launch::async, &ChunkUploader::send_batch, this,
+                                  std::exchange(batch_, std::move(next_batch)))});
   }
 
   // Returns the batch's buffer, whose pages are already mapped, for reuse.
@@ -116,7 +132,7 @@ class ChunkUploader {
     const std::vector<git::ObjectId> missing_ids = find_missing_ids(remote_, batch.ids);
     if (!missing_ids.empty()) {
       batch.keep_only({missing_ids.begin(), missing_ids.end()});
-      post_upload(remote_, wire::kUploadChunksEndpoint, batch.stream, kUploadStallTimeout);
+      post_chunks(remote_, batch.stream);
       progress_.add_received(TransferPhase::upload, 0, batch.stream.size());
     }
     return std::move(batch.stream);
@@ -126,16 +142,23 @@ class ChunkUploader {
   const uint64_t request_bytes_;
   TransferProgress& progress_;
   absl::flat_hash_set<git::ObjectId> added_ids_;
-  std::vector<Bytes> encoded_chunks_;
+  size_t added_count_ = 0;  // With repeated chunks.
+  size_t stored_count_ = 0;
   UploadBatch batch_;
-  std::deque<std::future<Bytes>> running_requests_;  // Last: its destructor waits for them.
+  std::deque<RunningRequest> running_requests_;  // Last: its destructor waits for them.
 };
 
-git::ChunkedBlob upload_chunks(const ObjectStore& store, const wire::LargeBlob& blob,
-                               ChunkUploader& uploader) {
+git::ChunkedBlob upload_chunks(Remote& remote, const ObjectStore& store,
+                               const wire::LargeBlob& blob, ChunkUploader& uploader) {
+  PrefixReporter reporter(remote, blob.id, blob.size);
   git::BlobChunker chunker(
-      store.get_algorithm(), blob.size,
-      [&](std::span<const git::ChunkView> chunks) { uploader.add_chunks(chunks); });
+      store.get_algorithm(), blob.size, [&](std::span<const git::ChunkView> chunks) {
+        uploader.add_chunks(chunks);
+        for (const git::ChunkView& chunk : chunks) {
+          reporter.add_chunk({chunk.id, static_cast<uint32_t>(chunk.content.size())});
+        }
+        reporter.report_progress(uploader.count_unstored_chunks());
+      });
   store.read_to_sink(blob.id, chunker);
   git::ChunkedBlob chunked = chunker.finish();
   if (chunked.id != blob.id) {
@@ -171,12 +194,11 @@ void upload_large_blobs(Remote& remote, const ObjectStore& store,
     wire::BlobList group{store.get_algorithm()};
     uint64_t group_bytes = 0;
     for (; !blobs.empty() && group_bytes < kMaxBlobGroupBytes; blobs = blobs.subspan(1)) {
-      group.blobs.push_back(upload_chunks(store, blobs.front(), uploader));
+      group.blobs.push_back(upload_chunks(remote, store, blobs.front(), uploader));
       group_bytes += blobs.front().size;
     }
     uploader.flush();
-    post_upload(remote, wire::kUploadBlobsEndpoint, group.encode(),
-                kUploadStallTimeout + std::chrono::seconds(group_bytes / kMinHashedBytesPerSecond));
+    request_hashing(remote, wire::kUploadBlobsEndpoint, group.encode(), group_bytes);
     progress.add_received(TransferPhase::upload, group.blobs.size(), 0);
   }
 }

@@ -33,4 +33,11 @@ struct ChunkedBlob {
   Manifest manifest;
 };
 
+// The first chunks of a blob whose upload is in progress.
+struct BlobPrefix {
+  ObjectId id;
+  uint64_t blob_size = 0;
+  std::vector<ChunkReference> chunks;
+};
+
 }  // namespace weir::git

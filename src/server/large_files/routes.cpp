@@ -103,12 +103,28 @@ void receive_chunks(Services& services, net::Request& request, net::Response& /*
                 });
 }
 
-void receive_blobs(Services& services, net::Request& request, net::Response& /*response*/) {
+using VerifierPointer = std::shared_ptr<storage::BlobVerifier>;
+
+void hash_prefix(Services& services, const VerifierPointer& verifier, net::Request& request,
+                 net::Response& /*response*/) {
+  const RepositoryPointer repository = services.repositories.get_repository(request);
+  const git::BlobPrefix prefix =
+      wire::decode_blob_prefix(request.read_body(wire::kMaxRequestBytes));
+  repository->check_algorithm(prefix.id.get_algorithm());
+  storage::check_chunked_blob_size(prefix.id, prefix.blob_size,
+                                   {.limits = services.config.push_limits});
+  const storage::ObjectReader reader = repository->read_snapshot().objects;
+  const auto ticket = services.admission.admit(CostClass::bulk);
+  verifier->hash_prefix(reader, prefix);
+}
+
+void receive_blobs(Services& services, const VerifierPointer& verifier, net::Request& request,
+                   net::Response& /*response*/) {
   const RepositoryPointer repository = services.repositories.get_repository(request);
   const auto list = read_message<wire::BlobList>(*repository, request);
   commit_upload(services, *repository, request,
                 [&](auto& store, const auto& reader, const auto& options) {
-                  return storage::ingest_manifests(store, reader, list.blobs, options);
+                  return storage::ingest_manifests(store, reader, *verifier, list.blobs, options);
                 });
 }
 
@@ -119,7 +135,10 @@ std::string make_pattern(std::string_view endpoint) {
 }  // namespace
 
 void register_large_file_routes(Router& router, Services& services) {
-  const auto bind = [&](auto handler) { return std::bind_front(handler, std::ref(services)); };
+  const auto bind = [&](auto handler, const auto&... arguments) {
+    return std::bind_front(handler, std::ref(services), arguments...);
+  };
+  const auto verifier = std::make_shared<storage::BlobVerifier>();
   router.add_route(
       {"GET", make_pattern(wire::kManifestEndpoint) + "/{id}", Access::read, bind(serve_manifest)});
   router.add_route({"POST", make_pattern(wire::kChunksEndpoint), Access::read, bind(serve_chunks)});
@@ -127,8 +146,10 @@ void register_large_file_routes(Router& router, Services& services) {
       {"POST", make_pattern(wire::kMissingEndpoint), Access::write, bind(serve_missing)});
   router.add_route({"POST", make_pattern(wire::kUploadChunksEndpoint), Access::write,
                     services.forwarder.wrap_handler(bind(receive_chunks))});
+  router.add_route({"POST", make_pattern(wire::kHashPrefixEndpoint), Access::write,
+                    services.forwarder.wrap_handler(bind(hash_prefix, verifier))});
   router.add_route({"POST", make_pattern(wire::kUploadBlobsEndpoint), Access::write,
-                    services.forwarder.wrap_handler(bind(receive_blobs))});
+                    services.forwarder.wrap_handler(bind(receive_blobs, verifier))});
 }
 
 }  // namespace weir::server

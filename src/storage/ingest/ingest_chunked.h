@@ -4,9 +4,14 @@
 
 #pragma once
 
+#include "storage/ingest/blob_verifier.h"
 #include "storage/ingest/ingested_pack.h"
 
 namespace weir::storage {
+
+// Throws limit_exceeded if `size` is above the limit for a blob, and invalid_input if it is too
+// small to be chunked.
+void check_chunked_blob_size(const git::ObjectId& id, uint64_t size, const IngestOptions& options);
 
 // Stores the content of the next chunk in `content`. Returns false at the end.
 using ChunkSupplier = absl::FunctionRef<bool(Bytes& content)>;
@@ -19,7 +24,7 @@ IngestedPack ingest_chunks(SegmentStore& store, const ObjectReader& reader,
 // Hashes the existing chunks of each blob and stages its manifest. Throws conflict if a chunk is
 // absent, and invalid_input if the chunks are not the blob or the blob is too small to be chunked.
 IngestedPack ingest_manifests(SegmentStore& store, const ObjectReader& reader,
-                              std::span<const git::ChunkedBlob> blobs,
+                              BlobVerifier& verifier, std::span<const git::ChunkedBlob> blobs,
                               const IngestOptions& options);
 
 }  // namespace weir::storage

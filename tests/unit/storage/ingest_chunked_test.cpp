@@ -35,11 +35,22 @@ class ChunkedIngest : public testing::Test {
   }
 
   size_t upload_blob(const git::ChunkedBlob& uploaded, const IngestOptions& options = {}) {
-    return commit(ingest_manifests(repository.store, repository.database.open_reader(),
+    return commit(ingest_manifests(repository.store, repository.database.open_reader(), verifier,
                                    {&uploaded, 1}, options));
   }
 
+  void hash_prefix(const git::BlobPrefix& prefix) {
+    verifier.hash_prefix(repository.database.open_reader(), prefix);
+  }
+
+  git::BlobPrefix get_prefix(size_t chunk_count) const {
+    git::BlobPrefix prefix{blob.id, content.size(), blob.manifest.chunks};
+    prefix.chunks.resize(chunk_count);
+    return prefix;
+  }
+
   TestRepository repository;
+  BlobVerifier verifier;
   const Bytes content = generate_incompressible(1, 5 * kMebibyte);
   std::vector<Bytes> chunks;
   git::ChunkedBlob blob;
@@ -69,6 +80,45 @@ TEST_F(ChunkedIngest, RejectsAManifestThatMisdescribesItsBlob) {
   }
   EXPECT_THAT([&] { upload_blob(blob, {.limits = {.max_blob_bytes = content.size() - 1}}); },
               ThrowsError(ErrorCode::limit_exceeded));
+}
+
+TEST_F(ChunkedIngest, ContinuesFromAHashedPrefix) {
+  upload_chunks(2);
+  hash_prefix(get_prefix(1));
+  hash_prefix(get_prefix(2));
+  EXPECT_THAT([&] { hash_prefix(get_prefix(3)); },
+              ThrowsError(ErrorCode::conflict, "not been uploaded"));
+
+  // With the first chunks unreadable, only the remembered state can give the blob's id.
+  for (const auto& file : std::filesystem::directory_iterator(repository.store.get_directory())) {
+    std::filesystem::resize_file(file.path(), 0);
+  }
+  upload_chunks(chunks.size());
+  EXPECT_EQ(upload_blob(blob), 1);
+}
+
+TEST_F(ChunkedIngest, AWrongPrefixDoesNotAffectTheBlob) {
+  upload_chunks(chunks.size());
+  std::vector<git::BlobPrefix> wrong_prefixes(3, get_prefix(2));
+  std::swap(wrong_prefixes[0].chunks[0], wrong_prefixes[0].chunks[1]);
+  ++wrong_prefixes[1].blob_size;
+  wrong_prefixes[2] = get_prefix(chunks.size());
+  wrong_prefixes[2].chunks.push_back(blob.manifest.chunks[0]);
+  wrong_prefixes[2].blob_size += chunks[0].size();
+  for (const git::BlobPrefix& wrong_prefix : wrong_prefixes) {
+    hash_prefix(wrong_prefix);
+    EXPECT_NO_THROW(upload_blob(blob));
+  }
+  EXPECT_THAT([&] { hash_prefix({blob.id, 1, blob.manifest.chunks}); },
+              ThrowsError(ErrorCode::invalid_input, "its chunks have"));
+}
+
+TEST_F(ChunkedIngest, AHashedPrefixDoesNotExcuseAWrongManifest) {
+  upload_chunks(chunks.size());
+  hash_prefix(get_prefix(2));
+  git::ChunkedBlob wrong_blob = blob;
+  std::swap(wrong_blob.manifest.chunks[0], wrong_blob.manifest.chunks[1]);
+  EXPECT_THAT([&] { upload_blob(wrong_blob); }, ThrowsError(ErrorCode::invalid_input));
 }
 
 TEST_F(ChunkedIngest, RecognisesAnExistingBlobThatIsNotChunked) {

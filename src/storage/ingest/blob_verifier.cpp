@@ -1,0 +1,101 @@
+#include "storage/ingest/blob_verifier.h"
+
+#include <libdeflate.h>
+
+#include "storage/chunk_reader.h"
+#include "util/error.h"
+#include "util/ordered_stages.h"
+
+namespace weir::storage {
+namespace {
+
+constexpr size_t kChunksPerBatch = 8;
+// These threads read and inflate ahead of the hash.
+constexpr size_t kReaderThreadCount = 6;
+
+std::vector<EntryLocation> locate_uploaded_chunks(const ObjectReader& reader,
+                                                  const git::BlobPrefix& prefix,
+                                                  ObjectSet& chunk_ordinals) {
+  std::vector<EntryLocation> locations;
+  uint64_t prefix_size = 0;
+  for (const git::ChunkReference& chunk : prefix.chunks) {
+    const std::optional<Ordinal> ordinal = reader.find_chunk(chunk.id);
+    if (!ordinal) {
+      throw Error(ErrorCode::conflict, "chunk {} of blob {} has not been uploaded", chunk.id,
+                  prefix.id);
+    }
+    if (reader.get_size(*ordinal) != chunk.size) {
+      throw Error(ErrorCode::invalid_input, "chunk {} has {} bytes, not {}", chunk.id,
+                  reader.get_size(*ordinal), chunk.size);
+    }
+    prefix_size += chunk.size;
+    chunk_ordinals.add(*ordinal);
+    locations.push_back(reader.locate(*ordinal));
+  }
+  if (prefix_size > prefix.blob_size) {
+    throw Error(ErrorCode::invalid_input, "blob {} has {} bytes, but its chunks have {}", prefix.id,
+                prefix.blob_size, prefix_size);
+  }
+  return locations;
+}
+
+void hash_chunks(std::span<const EntryLocation> chunks, git::Hasher& hasher, uint32_t& adler32) {
+  run_ordered_stages<Bytes>(
+      (chunks.size() + kChunksPerBatch - 1) / kChunksPerBatch, kReaderThreadCount,
+      [&](size_t batch, Bytes& content) {
+        const std::span<const EntryLocation> rest = chunks.subspan(batch * kChunksPerBatch);
+        content.clear();
+        MemorySink sink(content);
+        write_decoded_chunks(rest.first(std::min(rest.size(), kChunksPerBatch)), sink);
+      },
+      {[&](const Bytes& content) {
+         adler32 = libdeflate_adler32(adler32, content.data(), content.size());
+       },
+       [&](const Bytes& content) { hasher.write(content); }});
+}
+
+bool starts_with(std::span<const git::ChunkReference> chunks,
+                 std::span<const git::ChunkReference> prefix) {
+  return prefix.size() <= chunks.size() && std::ranges::equal(chunks.first(prefix.size()), prefix);
+}
+
+}  // namespace
+
+void BlobVerifier::hash_prefix(const ObjectReader& reader, const git::BlobPrefix& prefix) {
+  ObjectSet chunk_ordinals;
+  states_.insert(prefix.id,
+                 std::make_shared<HashState>(compute_state(reader, prefix, chunk_ordinals)),
+                 prefix.chunks.size() * sizeof(git::ChunkReference));
+}
+
+ObjectSet BlobVerifier::verify_blob(const ObjectReader& reader, const git::ChunkedBlob& blob) {
+  ObjectSet chunk_ordinals;
+  const HashState state = compute_state(
+      reader, {blob.id, blob.manifest.compute_blob_size(), blob.manifest.chunks}, chunk_ordinals);
+  states_.erase(blob.id);
+  if (state.hasher.finish() != blob.id || state.manifest != blob.manifest) {
+    throw Error(ErrorCode::invalid_input, "the chunks of blob {} do not match its id or checksum",
+                blob.id);
+  }
+  return chunk_ordinals;
+}
+
+BlobVerifier::HashState BlobVerifier::compute_state(const ObjectReader& reader,
+                                                    const git::BlobPrefix& prefix,
+                                                    ObjectSet& chunk_ordinals) {
+  const std::vector<EntryLocation> locations =
+      locate_uploaded_chunks(reader, prefix, chunk_ordinals);
+  HashState state{
+      prefix.blob_size, {}, {prefix.id.get_algorithm(), git::ObjectType::blob, prefix.blob_size}};
+  const std::shared_ptr<const HashState> earlier = states_.find(prefix.id);
+  if (earlier && earlier->blob_size == prefix.blob_size &&
+      starts_with(prefix.chunks, earlier->manifest.chunks)) {
+    state = *earlier;
+  }
+  hash_chunks(std::span(locations).subspan(state.manifest.chunks.size()), state.hasher,
+              state.manifest.adler32);
+  state.manifest.chunks = prefix.chunks;
+  return state;
+}
+
+}  // namespace weir::storage
