@@ -10,8 +10,10 @@ import argparse
 import contextlib
 import hashlib
 import json
+import mmap
 import os
 import random
+import shutil
 import statistics
 import subprocess
 import sys
@@ -26,6 +28,7 @@ from compare import BENCH_DIRECTORY, GIT_PEER, run_server
 from git_peer import find_free_port, write_template
 
 MIB = 1 << 20
+DISK_BLOCK_BYTES = 8 * MIB
 FILE_NAME = "art.bin"
 EDIT_COUNT = 5
 VOTER_COUNT = 3
@@ -188,7 +191,7 @@ class Run:
         self.run_git(author, "commit", "--allow-empty", "-m", "Start")
         self.run_git(author, "push", "origin", "main")
 
-    def transfer_version(self, work: Path, size: int, has_edits: bool) -> None:
+    def transfer_version(self, work: Path, size: int, has_edits: bool, is_last: bool) -> None:
         author, reader, prefix = work / "author", work / "reader", "edit_" if has_edits else ""
         write_content(author / FILE_NAME, size, has_edits)
         expected_hash = hash_file(author / FILE_NAME)
@@ -196,6 +199,8 @@ class Run:
         self.run_git(author, "commit", "-m", "Change the file")
         (author / FILE_NAME).unlink()
         self.measure(prefix + "push", author, "push", "origin", "main")
+        if is_last:
+            shutil.rmtree(author)
         if has_edits:
             self.measure("edit_sync", reader, "sync" if self.side == "weir" else "pull")
         else:
@@ -205,13 +210,15 @@ class Run:
 
 
 def measure_disk(options: argparse.Namespace, size: int) -> dict[str, Any]:
-    block = os.urandom(8 * MIB)
+    """Direct I/O spares the page cache's cost, which a push does pay."""
+    block = mmap.mmap(-1, DISK_BLOCK_BYTES)
+    block.write(os.urandom(DISK_BLOCK_BYTES))
 
     def write_copy(_: int) -> float:
-        with tempfile.TemporaryFile(dir=options.server_dir, buffering=0) as file:
-            for offset in range(0, size, len(block)):
-                file.write(memoryview(block)[: size - offset])
-                os.posix_fadvise(file.fileno(), offset, len(block), os.POSIX_FADV_DONTNEED)
+        flags = os.O_TMPFILE | os.O_WRONLY | os.O_DIRECT
+        with open(os.open(options.server_dir, flags), "wb", buffering=0) as file:
+            for _ in range(0, size, DISK_BLOCK_BYTES):
+                file.write(block)
             os.fsync(file.fileno())
             return time.monotonic()
 
@@ -249,10 +256,10 @@ def run_side(options: argparse.Namespace, side: str, size: int) -> dict[str, Any
         server_directory = Path(parent) / "server"
         run = Run(options, side, stack.enter_context(SERVERS[side](options, server_directory)))
         run.create_author(work / "author")
-        run.transfer_version(work, size, has_edits=False)
+        run.transfer_version(work, size, has_edits=False, is_last=not options.edit)
         if options.edit:
             stored_bytes = count_stored_bytes(server_directory)
-            run.transfer_version(work, size, has_edits=True)
+            run.transfer_version(work, size, has_edits=True, is_last=True)
             if stored_bytes > 0:
                 added_bytes = count_stored_bytes(server_directory) - stored_bytes
                 run.steps["edit_push"]["stored_bytes"] = added_bytes
@@ -268,8 +275,10 @@ def main() -> None:
     parser.add_argument("--git", default="git", help="see scripts/install-newest-git")
     parser.add_argument("--gitea", default="gitea", help="the LFS server")
     parser.add_argument("--bin", type=Path, default=BENCH_DIRECTORY.parent / "build" / "bin")
-    parser.add_argument("--work-dir", type=Path, help="needs 3 times the size; 6 with --edit")
-    parser.add_argument("--server-dir", type=Path, help="needs 3 times the size")
+    parser.add_argument("--work-dir", type=Path, help="needs 2 times the size; 5 with --edit")
+    parser.add_argument(
+        "--server-dir", type=Path, default=tempfile.gettempdir(), help="needs 3 times the size"
+    )
     options = parser.parse_args()
     results = []
     for size in options.sizes:
