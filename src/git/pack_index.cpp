@@ -2,6 +2,8 @@
 
 #include <tbb/parallel_sort.h>
 
+#include <algorithm>
+
 #include "git/checksummed_writer.h"
 #include "util/codec.h"
 
@@ -11,6 +13,8 @@ namespace {
 constexpr ByteView kSignatureAndVersion{"\xfftOc\0\0\0\2", 8};
 constexpr size_t kFanoutCount = 256;
 constexpr uint32_t kLargeOffsetFlag = 0x80000000;
+// Fewer entries are sorted in less time than it takes to start oneTBB's workers.
+constexpr size_t kMinParallelSortCount = 32768;
 
 // The number of ids whose first byte is at most `first_byte`.
 uint32_t load_fanout(ByteView data, size_t first_byte) {
@@ -26,8 +30,12 @@ uint64_t load_search_key(const char* id_bytes) {
 
 void write_pack_index(Sink& output, std::span<PackIndexEntry> entries,
                       const ObjectId& pack_checksum) {
-  tbb::parallel_sort(entries.begin(), entries.end(),
-                     [](const auto& left, const auto& right) { return left.id < right.id; });
+  const auto is_less = [](const auto& left, const auto& right) { return left.id < right.id; };
+  if (entries.size() < kMinParallelSortCount) {
+    std::ranges::sort(entries, is_less);
+  } else {
+    tbb::parallel_sort(entries.begin(), entries.end(), is_less);
+  }
   ChecksummedWriter writer(output, pack_checksum.get_algorithm());
   writer.write(kSignatureAndVersion);
   writer.write_fanout(entries, &PackIndexEntry::id);

@@ -3,6 +3,7 @@
 #include <oneapi/tbb/info.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <utility>
 #include <vector>
@@ -38,6 +39,11 @@ void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<vo
   if (first_error) {
     std::rethrow_exception(first_error);
   }
+}
+
+size_t choose_thread_count(size_t item_count, size_t items_per_thread) {
+  const size_t thread_count = item_count / items_per_thread;
+  return thread_count <= 1 ? 1 : std::min(thread_count, get_core_count());
 }
 
 PeriodicTask::PeriodicTask(std::string name, Clock::duration interval, Task task)

@@ -1,4 +1,4 @@
-// Threads for work that blocks. Work that only computes uses oneTBB.
+// Threads for work that blocks or is short. Long work that only computes uses oneTBB.
 
 #pragma once
 
@@ -21,6 +21,11 @@ size_t get_core_count();
 // `thread_count` threads including the caller's. After an exception no further task starts, and the
 // first exception is rethrown once the running tasks have returned.
 void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<void(size_t)> task);
+
+// Returns how many threads suit `item_count` items: one for each `items_per_thread`, at least one,
+// and at most one for each core. A short phase of a short process passes this to run_on_threads():
+// oneTBB would start a worker for every core, and idle workers spin (journal/storm.md).
+size_t choose_thread_count(size_t item_count, size_t items_per_thread);
 
 // Runs `task` on its own thread: at once, then `interval` after each return or upon wake().
 // An exception is logged under `name` and does not end the repetition.

@@ -1,18 +1,18 @@
 #include "client/fetch/reference_check.h"
 
-#include <tbb/parallel_for_each.h>
-
 #include <algorithm>
 
 #include "git/filter.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
 
 constexpr uint64_t kMaxObjectCount = uint64_t{1} << 32;
 constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kObjectsPerThread = 8192;
 
 // The table is at most three quarters full, so every probe sequence ends.
 size_t compute_slot_count(uint64_t object_count) {
@@ -95,8 +95,9 @@ std::optional<git::ObjectId> ReferenceCheck::find_absent(const ObjectStore& stor
   const git::ObjectId empty_tree = git::get_empty_tree_id(algorithm_);
   std::atomic<bool> is_found = false;
   std::optional<git::ObjectId> absent_id;
-  tbb::parallel_for_each(unmatched_, [&](const Bytes& ids) {
-    visit_unmatched(ids, [&](ByteView bytes) {
+  const size_t thread_count = choose_thread_count(slot_count_, kObjectsPerThread);
+  run_on_threads(unmatched_.size(), thread_count, [&](size_t index) {
+    visit_unmatched(unmatched_[index], [&](ByteView bytes) {
       const git::ObjectId id(algorithm_, bytes.data());
       if (!is_found && id != empty_tree && !store.contains(id) && !store.try_read_header(id) &&
           !is_found.exchange(true)) {

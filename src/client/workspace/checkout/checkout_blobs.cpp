@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
-#include <tbb/parallel_for.h>
 
 #include <algorithm>
 
@@ -10,21 +9,21 @@
 #include "client/workspace/files/directory.h"
 #include "client/workspace/paths.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
 
 std::vector<FileChange*> list_absent(const ObjectStore& objects, std::span<FileChange> changes) {
-  constexpr size_t kGrainSize = 512;
+  constexpr size_t kLookupsPerThread = 2048;
   std::vector<FileChange*> absent(changes.size());
-  tbb::parallel_for(
-      tbb::blocked_range<size_t>(0, changes.size(), kGrainSize), [&](const auto& range) {
-        for (size_t index = range.begin(); index < range.end(); ++index) {
-          FileChange& change = changes[index];
-          absent[index] =
-              change.writes_blob() && !objects.contains(change.new_version->id) ? &change : nullptr;
-        }
-      });
+  const size_t thread_count = choose_thread_count(changes.size(), kLookupsPerThread);
+  run_on_threads(changes.size(), thread_count, [&](size_t index) {
+    FileChange& change = changes[index];
+    if (change.writes_blob() && !objects.contains(change.new_version->id)) {
+      absent[index] = &change;
+    }
+  });
   std::erase(absent, nullptr);
   return absent;
 }

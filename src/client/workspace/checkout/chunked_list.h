@@ -1,11 +1,11 @@
 #pragma once
 
-#include <tbb/parallel_for_each.h>
-
 #include <algorithm>
 #include <list>
 #include <span>
 #include <vector>
+
+#include "util/threads.h"
 
 namespace weir::client {
 
@@ -42,14 +42,17 @@ class ChunkedList {
       destinations.emplace_back(&chunk, destination);
       destination += chunk.borrowed.size() + chunk.owned.size();
     }
-    tbb::parallel_for_each(destinations, [](const std::pair<Chunk*, Element*>& item) {
-      const auto& [chunk, start] = item;
+    const size_t thread_count = choose_thread_count(size_, kElementsPerThread);
+    run_on_threads(destinations.size(), thread_count, [&](size_t index) {
+      const auto& [chunk, start] = destinations[index];
       std::ranges::move(chunk->owned, std::ranges::copy(chunk->borrowed, start).out);
     });
     return elements;
   }
 
  private:
+  static constexpr size_t kElementsPerThread = 8192;
+
   // The borrowed elements come first.
   struct Chunk {
     std::span<const Element> borrowed;

@@ -13,6 +13,8 @@ namespace {
 // Up to this many changes are synced one by one. syncfs(2) is faster for more, but it also waits
 // for the data of every other process on the file system.
 constexpr size_t kMaxSeparatelySyncedChanges = 128;
+// Threads that sync files one by one mostly wait, and concurrent syncs share a journal commit.
+constexpr size_t kSyncsPerThread = 2;
 // The disk then works while files are written, and the final sync has less to do.
 constexpr Milliseconds kWritebackInterval{50};
 
@@ -69,7 +71,8 @@ class FileWriter {
     for_each_batch(changes, is_removal, [this](const Batch& batch) { remove_batch(batch); });
     remove_emptied_directories();
     for_each_batch(changes, std::not_fn(is_removal),
-                   [this](const Batch& batch) { write_batch(batch); });
+                   [this](const Batch& batch) { write_batch(batch); },
+ syncs_separately_ ? kSyncsPerThread : kFilesPerThread);
     progress_.finish_phase("files");
     writeback.reset();
     sync_changes();
@@ -208,8 +211,11 @@ class FileWriter {
       return;
     }
     const auto is_any = [](const FileChange&) { return true; };
-    tbb::parallel_for_each(list_ancestors(plan_.changes, is_any), [&](std::string_view prefix) {
-      if (const std::optional<Directory> directory = root_.open_below(prefix)) {
+    const DirectorySet ancestors = list_ancestors(plan_.changes, is_any);
+    const std::vector<std::string_view> prefixes(ancestors.begin(), ancestors.end());
+    const size_t thread_count = choose_thread_count(prefixes.size(), kSyncsPerThread);
+    run_on_threads(prefixes.size(), thread_count, [&](size_t index) {
+      if (const std::optional<Directory> directory = root_.open_below(prefixes[index])) {
         directory->sync();
       }
     });

@@ -4,6 +4,8 @@
 #include <tbb/concurrent_vector.h>
 #include <tbb/parallel_for.h>
 
+#include <atomic>
+
 #include "client/workspace/checkout/chunked_list.h"
 #include "client/workspace/checkout/directory_listing.h"
 #include "client/workspace/paths.h"
@@ -14,6 +16,9 @@ namespace {
 
 using Entries = std::span<const IndexEntry>;
 using Version = std::optional<git::PathEntry>;
+
+// A smaller plan takes less time than starting oneTBB's workers.
+constexpr size_t kMinDirectoryCountForWorkers = 400;
 
 struct DirectoryPlan {
   ChunkedList<IndexEntry> entries;
@@ -141,7 +146,7 @@ class Planner {
       }
     }
     std::vector<DirectoryPlan> subplans(subdirectories.size());
-    tbb::parallel_for(size_t{0}, subdirectories.size(), [&](size_t position) {
+    plan_subdirectories(subdirectories.size(), [&](size_t position) {
       const MergedEntry& child = *subdirectories[position];
       subplans[position] =
           plan_directory(fmt::format("{}{}/", prefix, child.name), child,
@@ -174,6 +179,17 @@ class Planner {
       plan.equals_target = plan.entries.size() > 0;
     }
     return plan;
+  }
+
+  void plan_subdirectories(size_t count, absl::FunctionRef<void(size_t)> plan_at) {
+    ++merged_directory_count_;
+    size_t position = 0;
+    for (; position < count && merged_directory_count_ < kMinDirectoryCountForWorkers; ++position) {
+      plan_at(position);
+    }
+    if (position < count) {
+      tbb::parallel_for(position, count, plan_at);
+    }
   }
 
   void plan_file(const std::string& prefix, const MergedEntry& file, bool is_included,
@@ -235,6 +251,7 @@ class Planner {
 
   const git::ObjectReader& objects_;
   const PlanOptions& options_;
+  std::atomic<size_t> merged_directory_count_ = 0;
   tbb::concurrent_vector<Conflict> conflicts_;
   tbb::concurrent_vector<git::ObjectId> missing_trees_;
 };

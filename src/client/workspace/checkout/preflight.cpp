@@ -1,13 +1,13 @@
 #include "client/workspace/checkout/preflight.h"
 
-#include <tbb/parallel_for_each.h>
-
+#include <algorithm>
 #include <atomic>
 #include <climits>
 #include <map>
 #include <mutex>
 
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -16,6 +16,7 @@ constexpr uint64_t kBlockBytes = 4 * kKibibyte;
 // For the index, the refs and new directories.
 constexpr uint64_t kReservedBytes = 256 * kKibibyte;
 constexpr uint64_t kIndexEntryBytes = 128;
+constexpr size_t kChangesPerThread = 2048;
 
 uint64_t round_up_to_block(uint64_t size) {
   return (size + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
@@ -90,7 +91,9 @@ void check_writable(const CheckoutContext& context, const Config& config,
   FirstUses encodings;
   std::atomic<uint64_t> added_bytes = 0;
   std::atomic<uint64_t> removed_bytes = 0;
-  tbb::parallel_for_each(changes.begin(), changes.end(), [&](FileChange& change) {
+  const size_t thread_count = choose_thread_count(changes.size(), kChangesPerThread);
+  run_on_threads(changes.size(), thread_count, [&](size_t index) {
+    FileChange& change = changes[index];
     if (!change.writes_blob()) {
       removed_bytes += change.old_stat.size;
       return;

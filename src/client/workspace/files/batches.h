@@ -1,13 +1,15 @@
 #pragma once
 
-#include <tbb/parallel_for_each.h>
-
 #include <algorithm>
 #include <vector>
 
 #include "client/workspace/paths.h"
+#include "util/threads.h"
 
 namespace weir::client {
+
+// A thread pays for its start and its memory from about this many files on.
+inline constexpr size_t kFilesPerThread = 256;
 
 // Files of one directory. The kernel serialises changes to a directory, so a batch is the unit of
 // parallel work, and its directory is opened once.
@@ -23,9 +25,11 @@ struct DirectoryBatch {
 // Calls `process` in parallel for batches of the `items` that `is_selected` accepts. Each item has
 // a string member `path`, and `items` is sorted by it.
 template <typename Item, typename Predicate, typename Function>
-void for_each_batch(std::span<Item> items, Predicate is_selected, Function process) {
+void for_each_batch(std::span<Item> items, Predicate is_selected, Function process,
+ size_t items_per_thread = kFilesPerThread) {
   constexpr size_t kMaxBatchSize = 64;
   std::vector<DirectoryBatch<Item>> batches;
+  size_t selected_count = 0;
   for (Item& item : items) {
     if (!std::invoke(is_selected, item)) {
       continue;
@@ -36,8 +40,10 @@ void for_each_batch(std::span<Item> items, Predicate is_selected, Function proce
       batches.push_back({prefix});
     }
     batches.back().items.push_back(&item);
+    ++selected_count;
   }
-  tbb::parallel_for_each(batches, process);
+  run_on_threads(batches.size(), choose_thread_count(selected_count, items_per_thread),
+ [&](size_t index) { process(batches[index]); });
 }
 
 }  // namespace weir::client
