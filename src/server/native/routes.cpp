@@ -163,7 +163,8 @@ class NativeService {
     const storage::ObjectReader reader = open_tree_reader(repository, trees);
     const auto ticket = services_.admission.admit(CostClass::bulk);
     TreeDiffer differ(repository.get_id(), reader, diffs_);
-    response.send(wire::kContentType, plan_checkout(differ, query).encode());
+    const auto node_urls = list_slice_owner_urls(services_.replica.get_membership());
+    response.send(wire::kContentType, plan_checkout(differ, query, node_urls).encode());
   }
 
   void serve_checkout_slice(Repository& repository, net::Request& request,
