@@ -9,6 +9,9 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kLargeBlobThreadCount = 8;
+// Above what a slice of tree deltas usually builds. Growing the buffer would fault in each page
+// twice, and unused capacity costs only address space.
+constexpr size_t kTreeRunReservedBytes = 8 * kMebibyte;
 
 uint64_t count_objects(const wire::HistoryPlan& plan) {
   uint64_t count = 0;
@@ -120,6 +123,9 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
   const bool is_encoded_again = slice.kind == wire::SliceKind::tree_deltas;
   Summary summary;
   EntryRun& run = summary.run;
+  if (is_encoded_again) {
+    run.data.reserve(kTreeRunReservedBytes);
+  }
   resolve_history_slice(
       store_.get_algorithm(), slice, data,
       [&](const git::ObjectId& id) { return read_base_tree(id); },

@@ -8,7 +8,8 @@ namespace weir::client {
 namespace {
 
 // Small enough that a run is still in the core's cache when it is written.
-constexpr size_t kRunTargetBytes = 512 * kKibibyte;
+constexpr size_t kRunTargetBytes = 256 * kKibibyte;
+constexpr size_t kMessageReservedBytes = 8 * kMebibyte;
 
 // Inflates the entry at the start of `data` into `buffer`, which only grows. Returns the inflated
 // bytes and the entry's length.
@@ -35,6 +36,12 @@ ByteView inflate_record(const wire::Record& record, const git::EntryHeader& head
 }
 
 }  // namespace
+
+// Growing a buffer would fault in each page twice, and unused capacity costs only address space.
+RecordReceiver::Buffers::Buffers() {
+  message.reserve(kMessageReservedBytes);
+  run.data.reserve(4 * kRunTargetBytes);
+}
 
 void RecordReceiver::receive(ByteView message, Buffers& buffers) {
   progress_.add_received(TransferPhase::blobs, 0, message.size());

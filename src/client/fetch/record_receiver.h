@@ -10,6 +10,8 @@ namespace weir::client {
 class RecordReceiver {
  public:
   struct Buffers {
+    Buffers();
+
     Bytes message;
     Bytes inflated;
     Bytes base;
