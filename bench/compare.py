@@ -8,6 +8,7 @@ The table goes to the standard error, and every run's result to the standard out
 import argparse
 import contextlib
 import json
+import os
 import signal
 import statistics
 import subprocess
@@ -54,6 +55,12 @@ def make_server_command(options: argparse.Namespace, side: str, directory: Path)
     return command if options.tls else [*command, "--no-auth"]
 
 
+def make_affinity_prefix(server_core_count: int) -> list[str]:
+    """Returns the prefix that binds a command to the cores that weir-bench keeps free of agents."""
+    cores = sorted(os.sched_getaffinity(0))[:server_core_count]
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+
+
 def run_benchmark(options: argparse.Namespace, side: str, bench_arguments: list[str]) -> Result:
     command = [options.bin / "weir-bench", options.benchmark, *bench_arguments]
     # `poll` creates the refs that it needs.
@@ -63,10 +70,13 @@ def run_benchmark(options: argparse.Namespace, side: str, bench_arguments: list[
         kinds = options.client.split(",")
         client = ",".join(PEER_CLIENTS[kind] if side == "peer" else kind for kind in kinds)
         command += ["--git", options.git, "--client", client]
+    if options.server_cores > 0:
+        command += ["--server-cores", str(options.server_cores)]
     with tempfile.TemporaryDirectory(dir=options.server_dir) as parent:
         directory = Path(parent) / side
         cluster_file = directory / "cluster.json"
-        with run_server(make_server_command(options, side, directory), cluster_file):
+        server_command = make_server_command(options, side, directory)
+        with run_server(make_affinity_prefix(options.server_cores) + server_command, cluster_file):
             run = subprocess.run([*command, "--cluster", cluster_file], stdout=subprocess.PIPE)
     if run.returncode != 0:
         sys.exit(f"the benchmark of {side} failed\n{run.stdout.decode()}")
@@ -116,7 +126,12 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--edges", type=int, default=0)
     parser.add_argument("--tls", action="store_true", help="use TLS, and for Weir also tokens")
     parser.add_argument("--server-dir", type=Path, help="where the servers keep their data")
+    parser.add_argument(
+        "--server-cores", type=int, default=0, help="in a storm, the cores that only servers use"
+    )
     options, bench_arguments = parser.parse_known_args()
+    if options.server_cores < 0:
+        parser.error(f"--server-cores must not be negative, but is {options.server_cores}")
     if options.runs < 1:
         parser.error(f"--runs must be positive, not {options.runs}")
     if not PEER_CLIENTS.keys() >= set(options.client.split(",")):

@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "bench/measure/core_partition.h"
 #include "bench/measure/process_usage.h"
 #include "bench/storm/assignments.h"
 #include "git/tree.h"
@@ -31,6 +32,7 @@ class Storm {
   Storm(const Deployment& deployment, const StormOptions& options)
       : deployment_(deployment),
         options_(options),
+        cores_(options.server_core_count),
         source_(options.source, options.programs.git),
         work_directory_(options.work_directory),
         scenario_{.source = source_,
@@ -55,10 +57,13 @@ class Storm {
     BackgroundLoad load(deployment_, options_.background_load,
                         uses_native_protocol(options_.client_kinds.front()),
                         list_shuffled_blobs(scenario_, options_.seed), kStormRef, failures_);
+    // The background load times the servers, so it must not wait for a core behind the agents.
+    cores_.bind_to_server_cores();
     measure_idle_phase(load);
     measure_merge_push();
     spdlog::info("syncing to {}", scenario_.target);
     measure_storm(load);
+    cores_.bind_to_all_cores();
     spdlog::info("verifying");
     verify_agents();
     failures_.add_to_result(result_);
@@ -71,6 +76,7 @@ class Storm {
       result_["client_kinds"].push_back(get_client_name(kind));
     }
     result_["client_count"] = assignments_.size();
+    result_["server_core_count"] = options_.server_core_count;
     result_["profiles"] = options_.profile_prefix;
     result_["git_version"] = source_.run_git({"version"});
   }
@@ -152,6 +158,7 @@ class Storm {
       samples_by_kind.try_emplace(kind);
     }
     run_on_threads(agents_.size(), agents_.size(), [&](size_t index) {
+      cores_.bind_to_agent_cores();
       start_barrier.arrive_and_wait();
       if (failures_.try_run([&] { agents_[index]->sync_to_target(); })) {
         const double seconds = get_seconds_since(start);
@@ -181,6 +188,7 @@ class Storm {
 
   const Deployment& deployment_;
   const StormOptions& options_;
+  const CorePartition cores_;
   const SourceRepository source_;
   const TemporaryDirectory work_directory_;
   const Scenario scenario_;

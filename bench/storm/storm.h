@@ -16,6 +16,8 @@ struct StormOptions {
   size_t client_count = 100;
   // Agents draw from the profiles whose names start with this. Empty checks out the whole tree.
   std::string profile_prefix = "team-";
+  // How many cores the agents leave to the servers and the background load. With 0, all are shared.
+  size_t server_core_count = 0;
   uint64_t seed = 1;
   Path work_directory;
   Programs programs;
