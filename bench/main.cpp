@@ -147,7 +147,7 @@ void add_storm_command(CLI::App& app, Json& result) {
   add_duration_option(command, "--push-interval", options.background_load.push_interval,
                       "Between background pushes; 0s turns them off");
   command.add_option("--server-cores", options.server_core_count,
- "Keep the agents off the first N cores, to which the servers should be bound");
+                     "Keep the agents off the first N cores, to which the servers should be bound");
   add_duration_option(command, "--idle", options.idle_duration,
                       "How long the background load is measured alone");
 }

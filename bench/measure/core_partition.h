@@ -7,8 +7,8 @@
 namespace weir::bench {
 
 // Divides the cores that this process may use between the servers and the agents, as separate
-// machines would. Each method binds the calling thread, and the threads and processes that it starts
-// afterwards. Thread-safe.
+// machines would. Each method binds the calling thread, and the threads and processes that it
+// starts afterwards. Thread-safe.
 class CorePartition {
  public:
   // The first `server_core_count` cores are the servers'. With 0, both sides get every core. Throws

@@ -20,6 +20,11 @@ bool is_small_blob(const storage::ObjectReader& reader, storage::Ordinal ordinal
          reader.get_size(ordinal) < wire::kLargeBlobBytes;
 }
 
+// If compression saved nothing on a blob, it saves nothing on the parts of it that a delta inserts.
+bool is_incompressible(const storage::ObjectInfo& blob) {
+  return !blob.is_chunked && blob.stored_size >= blob.size;
+}
+
 Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
   Bytes entry;
   git::append_entry_header(entry, {.type = git::to_entry_type(reader.get_type(ordinal)),
@@ -41,10 +46,12 @@ std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
   if (!delta) {
     return std::nullopt;
   }
+  const bool is_worth_compressing =
+      delta->size() >= kMinCompressedDeltaBytes && !is_incompressible(reader.get_info(ordinal));
   Bytes entry;
   git::append_ref_delta_entry(
       entry, base_id, *delta,
-      delta->size() < kMinCompressedDeltaBytes ? git::kNoCompression : git::kDefaultCompression);
+      is_worth_compressing ? git::kDefaultCompression : git::kNoCompression);
   return entry;
 }
 

@@ -37,7 +37,8 @@ std::optional<ByteView> ContentArena::try_copy(ByteView content) {
   }
   // The copy that enters a step commits it. If the kernel refuses, page faults do the same.
   const uint64_t begin = round_up_to_step(offset);
-  const uint64_t end = std::min<uint64_t>(round_up_to_step(offset + content.size()), memory_.size());
+  const uint64_t end =
+      std::min<uint64_t>(round_up_to_step(offset + content.size()), memory_.size());
   if (begin < end) {
     ::madvise(memory_.data() + begin, end - begin, MADV_POPULATE_WRITE);
   }

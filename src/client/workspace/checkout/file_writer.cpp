@@ -70,9 +70,9 @@ class FileWriter {
     }
     for_each_batch(changes, is_removal, [this](const Batch& batch) { remove_batch(batch); });
     remove_emptied_directories();
-    for_each_batch(changes, std::not_fn(is_removal),
-                   [this](const Batch& batch) { write_batch(batch); },
- syncs_separately_ ? kSyncsPerThread : kFilesPerThread);
+    for_each_batch(
+        changes, std::not_fn(is_removal), [this](const Batch& batch) { write_batch(batch); },
+        syncs_separately_ ? kSyncsPerThread : kFilesPerThread);
     progress_.finish_phase("files");
     writeback.reset();
     sync_changes();

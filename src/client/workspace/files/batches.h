@@ -26,7 +26,7 @@ struct DirectoryBatch {
 // a string member `path`, and `items` is sorted by it.
 template <typename Item, typename Predicate, typename Function>
 void for_each_batch(std::span<Item> items, Predicate is_selected, Function process,
- size_t items_per_thread = kFilesPerThread) {
+                    size_t items_per_thread = kFilesPerThread) {
   constexpr size_t kMaxBatchSize = 64;
   std::vector<DirectoryBatch<Item>> batches;
   size_t selected_count = 0;
@@ -43,7 +43,7 @@ void for_each_batch(std::span<Item> items, Predicate is_selected, Function proce
     ++selected_count;
   }
   run_on_threads(batches.size(), choose_thread_count(selected_count, items_per_thread),
- [&](size_t index) { process(batches[index]); });
+                 [&](size_t index) { process(batches[index]); });
 }
 
 }  // namespace weir::client

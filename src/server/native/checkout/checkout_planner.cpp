@@ -18,7 +18,8 @@ constexpr uint64_t kMinTargetCostBytes = 4 * kMebibyte;
 constexpr uint64_t kMaxTargetCostBytes = 16 * kMebibyte;
 // A subtree whose cost is within these bounds has its own affinity. A larger one is split, and a
 // smaller one shares the affinity of its parent's files. The bounds do not depend on the request,
-// so plans for different profiles send a file to the same node, and only that node builds its delta.
+// so plans for different profiles send a file to the same node, and only that node builds its
+// delta.
 constexpr uint64_t kMinUnitCostBytes = 256 * kKibibyte;
 constexpr uint64_t kMaxUnitCostBytes = 2 * kMebibyte;
 
@@ -33,15 +34,16 @@ std::string join_path(const std::string& directory, const std::string& name) {
 class CheckoutPlanner {
  public:
   CheckoutPlanner(TreeDiffer& differ, const wire::CheckoutRequest& request,
- std::span<const std::string> node_urls)
+                  std::span<const std::string> node_urls)
       : differ_(differ),
         profile_(request.cone_directories
                      ? git::SparseProfile::from_directories(*request.cone_directories)
                      : git::SparseProfile()),
         plan_{.algorithm = request.target_tree.get_algorithm()},
         root_{request.base_tree.value_or(git::ObjectId(plan_.algorithm)), request.target_tree},
-        allows_deltas_(request.allows_deltas), node_urls_(node_urls),
- open_slices_(std::max<size_t>(node_urls.size(), 1)) {}
+        allows_deltas_(request.allows_deltas),
+        node_urls_(node_urls),
+        open_slices_(std::max<size_t>(node_urls.size(), 1)) {}
 
   wire::CheckoutPlan run() {
     const ChangeTotals totals = count_selected(root_, "", 0);
@@ -177,7 +179,7 @@ class CheckoutPlanner {
 }  // namespace
 
 wire::CheckoutPlan plan_checkout(TreeDiffer& differ, const wire::CheckoutRequest& request,
- std::span<const std::string> node_urls) {
+                                 std::span<const std::string> node_urls) {
   return CheckoutPlanner(differ, request, node_urls).run();
 }
 

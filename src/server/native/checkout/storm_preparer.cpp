@@ -64,9 +64,10 @@ void StormPreparer::prepare(Repository& repository, const git::ObjectId& old_com
   }
   TreeDiffer differ(repository.get_id(), reader, diffs_);
   const wire::CheckoutPlan plan =
-      plan_checkout(differ, {.target_tree = read_root_tree(reader, new_commit),
-                             .base_tree = read_root_tree(reader, old_commit)},
- list_slice_owner_urls(services_.replica.get_membership()));
+      plan_checkout(differ,
+                    {.target_tree = read_root_tree(reader, new_commit),
+                     .base_tree = read_root_tree(reader, old_commit)},
+                    list_slice_owner_urls(services_.replica.get_membership()));
   if (plan.count_blobs() < kMinBlobCount) {
     return;
   }
