@@ -2,6 +2,9 @@ cmake_minimum_required(VERSION 3.25)
 project(weir VERSION 0.1.0 DESCRIPTION "Replicated Git server and partial-clone client" LANGUAGES C CXX)
 
 option(WEIR_BUILD_TESTS "Build the unit tests" ON)
+# It saves about 1 ms of each client command (journal/start-up-time.md). It is off because a fix in
+# OpenSSL then needs a new client. Turn it on if you rebuild the client for each OpenSSL update.
+option(WEIR_STATIC_OPENSSL "Link OpenSSL statically into weir and git-remote-weir" OFF)
 set(WEIR_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 include(cmake/compiler.cmake)
@@ -13,7 +16,7 @@ weir_add_library(util fmt::fmt spdlog::spdlog TBB::tbb absl::flat_hash_map absl:
                  absl::btree absl::inlined_vector absl::function_ref absl::strings PkgConfig::xxhash
                  OpenSSL::Crypto nlohmann_json::nlohmann_json)
 weir_add_library(git weir_util PkgConfig::libdeflate PkgConfig::libisal ZLIB::ZLIB)
-weir_add_library(net weir_util Boost::headers OpenSSL::SSL CURL::libcurl ZLIB::ZLIB)
+weir_add_library(net weir_util Boost::headers OpenSSL::SSL ZLIB::ZLIB)
 weir_add_library(wire weir_git PkgConfig::libzstd roaring)
 weir_add_library(storage weir_git roaring)
 weir_add_library(graph weir_storage)
@@ -24,6 +27,7 @@ weir_add_library(client weir_wire weir_net)
 
 weir_add_program(weir src/cli/weir weir_client CLI11::CLI11)
 weir_add_program(git-remote-weir src/cli/remote_helper weir_client)
+weir_prefer_static_libraries(weir git-remote-weir)
 weir_add_program(weir-server src/cli/server weir_server CLI11::CLI11)
 weir_add_program(weir-bench bench weir_client CLI11::CLI11)
 

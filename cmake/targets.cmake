@@ -25,6 +25,21 @@ function(weir_add_program name directory)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 
+# weir_prefer_static_libraries(TARGET...) shortens the start of programs that run for milliseconds.
+# Archives that come first on the link line win, and --as-needed then drops their shared libraries.
+function(weir_prefer_static_libraries)
+  set(names absl_base absl_city absl_hash absl_int128 absl_low_level_hash absl_raw_hash_set
+            absl_raw_logging_internal absl_strings absl_strings_internal absl_throw_delegate
+            deflate z zstd)
+  if(WEIR_STATIC_OPENSSL)
+    list(APPEND names ssl crypto)
+  endif()
+  list(TRANSFORM names REPLACE "(.+)" "-l:lib\\1.a")
+  foreach(target ${ARGN})
+    target_link_options(${target} PRIVATE ${names} LINKER:--gc-sections LINKER:--exclude-libs,ALL)
+  endforeach()
+endfunction()
+
 # weir_add_unit_tests(NAME) builds tests/unit/NAME as tests/NAME_test.
 function(weir_add_unit_tests name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS tests/unit/${name}/*.cpp)

@@ -22,13 +22,13 @@ fact would appear in every signature above it.
 ## How
 
 The workers use the leader/followers pattern on one epoll instance with one-shot events. The thread
-that is woken serves the request, so there is no hand-off. Beast parses, libcurl is the client, and
+that is woken serves the request, so there is no hand-off. Beast parses, and
 OpenSSL runs directly on non-blocking sockets. Beast's own synchronous reads were not usable, because
 they have no timeout.
 
-libcurl's easy interface pushes data into a callback, but the pack readers pull. Each pooled handle
-therefore has its own multi handle, which `read()` drives. That also gave immediate cancellation
-(`curl_multi_wakeup`), which hedged requests need.
+The client was libcurl at first. Its easy interface pushes data into a callback, but the pack readers
+pull, so each pooled handle had its own multi handle, which `read()` drove. It is now Beast and OpenSSL
+too, for the sake of [start-up time](start-up-time.md).
 
 ## Admission and slow readers
 

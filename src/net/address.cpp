@@ -1,24 +1,32 @@
 #include "net/address.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <arpa/inet.h>
-#include <curl/curl.h>
 
-#include "util/c_pointer.h"
+// Boost.URL is compiled into this file, so that the programs load no library for it.
+#include <boost/url/src.hpp>
+
 #include "util/error.h"
 #include "util/text.h"
 
 namespace weir::net {
-namespace {
 
-// Returns an empty string if the URL has no such part.
-std::string get_url_part(CURLU* url, CURLUPart part, unsigned flags = 0) {
-  char* text = nullptr;
-  curl_url_get(url, part, &text, flags);
-  const CPointer<char, curl_free> owner(text);
-  return text == nullptr ? "" : text;
+std::optional<std::string> parse_ip_address(const std::string& text) {
+  const bool is_ipv6 = text.find(':') != std::string::npos;
+  std::string bytes(is_ipv6 ? sizeof(in6_addr) : sizeof(in_addr), '\0');
+  if (inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.c_str(), bytes.data()) != 1) {
+    return std::nullopt;
+  }
+  return bytes;
 }
 
-}  // namespace
+std::string strip_credentials(std::string_view url) {
+  const size_t separator = url.find("://");
+  const size_t host_offset = url.rfind('@') + 1;
+  const size_t prefix_size = separator < host_offset ? separator + 3 : 0;
+  return fmt::format("{}{}", url.substr(0, prefix_size), url.substr(host_offset));
+}
 
 Address Address::parse(std::string_view text) {
   const size_t colon = text.rfind(':');
@@ -48,26 +56,42 @@ bool Address::is_loopback() const {
 }
 
 Url Url::parse(std::string_view text) {
-  const CPointer<CURLU, curl_url_cleanup> handle(curl_url());
-  const CURLUcode result = curl_url_set(handle.get(), CURLUPART_URL, std::string(text).c_str(), 0);
-  Url url{.scheme = get_url_part(handle.get(), CURLUPART_SCHEME)};
-  if (result != CURLUE_OK || (url.scheme != "http" && url.scheme != "https")) {
+  const bool is_https = absl::StartsWithIgnoreCase(std::string(text), "https:");
+  std::optional<Url> url = try_parse(text, is_https ? kHttpsPort : kHttpPort);
+  if (!url || (url->scheme != "http" && url->scheme != "https")) {
     throw Error(ErrorCode::invalid_input,
                 "invalid URL {}: expected http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH",
-                quote_text(text.substr(text.rfind('@') + 1)));
+                quote_text(strip_credentials(text)));
   }
-  url.user = get_url_part(handle.get(), CURLUPART_USER, CURLU_URLDECODE);
-  url.password = get_url_part(handle.get(), CURLUPART_PASSWORD, CURLU_URLDECODE);
-  url.address = Address::parse(get_url_part(handle.get(), CURLUPART_HOST) + ":" +
-                               get_url_part(handle.get(), CURLUPART_PORT, CURLU_DEFAULT_PORT));
-  url.path = get_url_part(handle.get(), CURLUPART_PATH);
-  url.path.erase(url.path.find_last_not_of('/') + 1);
-  return url;
+  return std::move(*url);
+}
+
+std::optional<Url> Url::try_parse(std::string_view text, uint16_t default_port) {
+  const auto parsed = boost::urls::parse_uri(text);
+  if (!parsed) {
+    return std::nullopt;
+  }
+  // The host stays encoded, so it cannot hold a control character.
+  const std::string host(parsed->encoded_host_address());
+  const std::optional<uint64_t> port =
+      parsed->port().empty() ? default_port : parse_unsigned(parsed->port());
+  if (host.empty() || !port || *port > UINT16_MAX) {
+    return std::nullopt;
+  }
+  std::string path(parsed->encoded_path());
+  path.erase(path.find_last_not_of('/') + 1);
+  return Url{.scheme = absl::AsciiStrToLower(std::string(parsed->scheme())),
+             .user = parsed->user(),
+             .password = parsed->password(),
+             .address = {host, static_cast<uint16_t>(*port)},
+             .path = std::move(path)};
 }
 
 std::string Url::get_authority() const {
   const std::string text = address.to_string();
-  return address.port == (scheme == "https" ? 443 : 80) ? text.substr(0, text.rfind(':')) : text;
+  return address.port == (scheme == "https" ? kHttpsPort : kHttpPort)
+             ? text.substr(0, text.rfind(':'))
+             : text;
 }
 
 std::string Url::get_origin() const {

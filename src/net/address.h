@@ -1,9 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace weir::net {
+
+inline constexpr uint16_t kHttpPort = 80;
+inline constexpr uint16_t kHttpsPort = 443;
+
+// Returns the 4 bytes of an IPv4 address or the 16 of an IPv6 address, or nullopt for a name.
+std::optional<std::string> parse_ip_address(const std::string& text);
+
+// Removes the user name and password from a URL, which may be malformed.
+std::string strip_credentials(std::string_view url);
 
 struct Address {
   std::string host;  // A name or a numeric address, without brackets.
@@ -19,7 +29,6 @@ struct Address {
   bool operator==(const Address&) const = default;
 };
 
-// An http or https URL.
 struct Url {
   std::string scheme;
   std::string user;      // Decoded; empty if absent.
@@ -27,8 +36,10 @@ struct Url {
   Address address;       // With the scheme's default port if the text has none.
   std::string path;      // Still percent-encoded, with no trailing slash.
 
-  // Throws invalid_input, with a message that does not contain the password.
+  // Accepts http and https. Throws invalid_input, with a message that lacks the password.
   static Url parse(std::string_view text);
+  // Accepts any scheme.
+  static std::optional<Url> try_parse(std::string_view text, uint16_t default_port);
 
   // Returns "SCHEME://HOST:PORT".
   std::string get_origin() const;

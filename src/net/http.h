@@ -37,6 +37,12 @@ class Headers {
   std::vector<Field> fields_;
 };
 
+// Returns a request line and the fields that have a value. Throws invalid_input if `target` has a
+// space or a control character.
+std::string format_request_header(std::string_view method, std::string_view target,
+                                  const Headers& headers);
+std::string format_basic_authorization(std::string_view user, std::string_view password);
+
 int get_http_status(ErrorCode code);
 
 // Rebuilds the Error behind a response with a status outside 2xx, including its Retry-After.

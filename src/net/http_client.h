@@ -1,4 +1,4 @@
-// A blocking HTTP client on libcurl, with a pool of open connections. Retries are the caller's.
+// A blocking HTTP/1.1 client, with a pool of open connections. Retries are the caller's.
 //
 // A failure to connect, a timeout, a cut connection and a cancellation throw unavailable. A status
 // outside 2xx throws make_response_error() unless the request sets `is_error_status_accepted`.
@@ -14,6 +14,9 @@
 #include "util/stream.h"
 
 namespace weir::net {
+
+class ConnectionPool;
+class Transfer;
 
 // Supplies the Authorization header. Implementations are thread-safe.
 class Authenticator {
@@ -33,7 +36,7 @@ struct HttpClientOptions {
   // If set, a request that is refused as unauthenticated is repeated with the next credentials,
   // unless its body is streamed.
   std::shared_ptr<Authenticator> authenticator;
-  // nullopt follows the http_proxy, https_proxy and no_proxy variables; "" connects directly.
+  // nullopt follows the proxy variables, and "" connects directly. no_proxy applies in any case.
   std::optional<std::string> proxy = "";
 };
 
@@ -85,8 +88,11 @@ class HttpClient {
   std::unique_ptr<ResponseStream> open(const ClientRequest& request);
 
  private:
-  class Pool;
-  std::unique_ptr<Pool> pool_;
+  std::unique_ptr<Transfer> start_transfer(const ClientRequest& request);
+  std::unique_ptr<Transfer> start_authenticated_transfer(const ClientRequest& request);
+
+  const HttpClientOptions options_;
+  const std::unique_ptr<ConnectionPool> pool_;
 };
 
 }  // namespace weir::net

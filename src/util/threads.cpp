@@ -1,6 +1,6 @@
 #include "util/threads.h"
 
-#include <oneapi/tbb/info.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,7 +11,9 @@
 namespace weir {
 
 size_t get_core_count() {
-  return static_cast<size_t>(tbb::info::default_concurrency());
+  cpu_set_t cores;
+  // The call fails only on a machine with more cores than cpu_set_t holds.
+  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<void(size_t)> task) {

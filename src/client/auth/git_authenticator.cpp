@@ -7,10 +7,6 @@
 namespace weir::client {
 namespace {
 
-std::string format_basic_authorization(std::string_view user, std::string_view password) {
-  return "Basic " + encode_base64(fmt::format("{}:{}", user, password));
-}
-
 ProcessResult run_git_credential(const std::string& action, ByteView description) {
   return run_process({.arguments = {"git", "credential", action}}, description);
 }
@@ -32,7 +28,7 @@ GitAuthenticator::GitAuthenticator(net::Url url) : url_(std::move(url)) {
   const auto token_lines = split_trimmed_lines(variable);
   const std::string_view password = token_lines.empty() ? url_.password : token_lines.front();
   if (!password.empty() || !url_.user.empty()) {
-    authorization_ = format_basic_authorization(url_.user, password);
+    authorization_ = net::format_basic_authorization(url_.user, password);
   }
   can_ask_helpers_ = password.empty();
 }
@@ -66,8 +62,8 @@ void GitAuthenticator::ask_credential_helpers() {
   const ProcessResult result = run_git_credential(
       "fill", fmt::format("url={}://{}{}{}\n", url_.scheme, user, url_.get_authority(), url_.path));
   if (result.exit.code == 0) {
-    authorization_ = format_basic_authorization(find_attribute(result.output, "username="),
-                                                find_attribute(result.output, "password="));
+    authorization_ = net::format_basic_authorization(find_attribute(result.output, "username="),
+                                                     find_attribute(result.output, "password="));
     unconfirmed_credential_ = result.output;
   }
 }

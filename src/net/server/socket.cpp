@@ -18,48 +18,12 @@ namespace {
 
 constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
 
-std::string_view get_tls_error() {
-  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
-  return reason == nullptr ? "connection closed" : reason;
-}
-
-void check_loaded(int result, const Path& file) {
-  if (result != 1) {
-    throw Error(ErrorCode::invalid_input, "cannot load TLS file {}: {}", quote_text(file.native()),
-                get_tls_error());
-  }
-}
-
 void enable_option(int socket, int level, int option) {
   const int enabled = 1;
   ::setsockopt(socket, level, option, &enabled, sizeof(enabled));
 }
 
 }  // namespace
-
-TlsContext create_server_tls_context(const TlsCredentials& credentials) {
-  TlsContext owner(SSL_CTX_new(TLS_server_method()));
-  SSL_CTX* context = owner.get();
-  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  // HTTP frames its own messages, so a missing close_notify cannot hide a truncation.
-  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_CIPHER_SERVER_PREFERENCE);
-  SSL_CTX_set_ciphersuites(
-      context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
-  constexpr std::string_view kSessionContext = "weir";
-  SSL_CTX_set_session_id_context(context, to_unsigned(kSessionContext.data()),
-                                 kSessionContext.size());
-  check_loaded(SSL_CTX_use_certificate_chain_file(context, credentials.certificate_file.c_str()),
-               credentials.certificate_file);
-  check_loaded(SSL_CTX_use_PrivateKey_file(context, credentials.key_file.c_str(), SSL_FILETYPE_PEM),
-               credentials.key_file);
-  if (!credentials.ca_file.empty()) {
-    check_loaded(SSL_CTX_load_verify_file(context, credentials.ca_file.c_str()),
-                 credentials.ca_file);
-    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
-  }
-  return owner;
-}
 
 FileDescriptor listen_on(const Address& address) {
   const addrinfo hints{.ai_flags = AI_PASSIVE | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};

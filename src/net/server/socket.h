@@ -2,22 +2,14 @@
 
 #pragma once
 
-#include <openssl/ssl.h>
-
 #include <atomic>
 #include <initializer_list>
 
 #include "net/address.h"
-#include "net/tls_credentials.h"
-#include "util/c_pointer.h"
+#include "net/tls_context.h"
 #include "util/clock.h"
 
 namespace weir::net {
-
-using TlsContext = CPointer<SSL_CTX, SSL_CTX_free>;
-
-// Asks every client for a certificate and verifies one that is presented, but requires none.
-TlsContext create_server_tls_context(const TlsCredentials& credentials);
 
 // Returns a non-blocking listening socket.
 FileDescriptor listen_on(const Address& address);

@@ -48,6 +48,31 @@ TEST_F(TlsTest, RefusesCertificatesOfAnotherAuthority) {
   EXPECT_THAT([&] { post(foreign); }, ThrowsError(ErrorCode::unavailable));
 }
 
+TEST_F(TlsTest, ChecksTheNameInTheCertificate) {
+  HttpClient client({.tls = {.ca_file = server_credentials_.ca_file}});
+  const HttpServer other_server({.address = {"127.0.0.2", 0}, .tls = server_credentials_},
+                                [](Request&, Response&) {});
+  EXPECT_EQ(client.send({.url = fmt::format("https://localhost:{}", server_.get_port())}).status,
+            200);
+  EXPECT_THAT(
+      [&] { client.send({.url = fmt::format("https://127.0.0.2:{}", other_server.get_port())}); },
+      ThrowsError(ErrorCode::unavailable, "mismatch"));
+}
+
+TEST_F(TlsTest, SystemAuthoritiesDoNotIncludeAPrivateOne) {
+  EXPECT_THAT([&] { post({}); }, ThrowsError(ErrorCode::unavailable, "not trusted"));
+  EXPECT_THAT([&] { post({.ca_file = "absent.pem"}); },
+              ThrowsError(ErrorCode::invalid_input, "'absent.pem': no such file"));
+}
+
+TEST_F(TlsTest, ReusesConnection) {
+  HttpClient client({.tls = {.ca_file = server_credentials_.ca_file}});
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    client.send({.url = fmt::format("https://127.0.0.1:{}/", server_.get_port())});
+  }
+  EXPECT_EQ(server_.get_statistics().connection_count, 1);
+}
+
 TEST_F(TlsTest, HostCannotAddAlternativeNames) {
   const CertificateAuthority authority(directory_.get_path() / "cluster");
   EXPECT_THAT([&] { authority.issue_node_certificate({"a,DNS:b"}, directory_.get_path()); },

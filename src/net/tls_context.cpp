@@ -1,0 +1,81 @@
+#include "net/tls_context.h"
+
+#include <openssl/err.h>
+
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::net {
+namespace {
+
+void check_loaded(int result, const Path& file) {
+  if (result != 1) {
+    throw Error(ErrorCode::invalid_input, "cannot load TLS file {}: {}", quote_text(file.native()),
+                exists(file) ? get_tls_error() : "no such file");
+  }
+}
+
+TlsContext create_context(const SSL_METHOD* method, const TlsCredentials& credentials) {
+  TlsContext owner(SSL_CTX_new(method));
+  SSL_CTX* context = owner.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // HTTP frames its own messages, so a missing close_notify cannot hide a truncation.
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
+  if (credentials.has_certificate()) {
+    const Path& certificate = credentials.certificate_file;
+    check_loaded(SSL_CTX_use_certificate_chain_file(context, certificate.c_str()), certificate);
+    check_loaded(
+        SSL_CTX_use_PrivateKey_file(context, credentials.key_file.c_str(), SSL_FILETYPE_PEM),
+        credentials.key_file);
+  }
+  if (!credentials.ca_file.empty()) {
+    check_loaded(SSL_CTX_load_verify_file(context, credentials.ca_file.c_str()),
+                 credentials.ca_file);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  }
+  return owner;
+}
+
+// Parsing the bundle of all authorities takes tens of milliseconds. Debian keeps the same ones in a
+// hashed directory, from which OpenSSL reads only the one that it needs.
+void trust_system_authorities(SSL_CTX* context) {
+  SSL_CTX_set_default_verify_dir(context);
+  std::error_code ignored;
+  if (std::getenv(X509_get_default_cert_file_env()) != nullptr ||
+      !exists(Path(X509_get_default_cert_dir()) / "ca-certificates.crt", ignored)) {
+    SSL_CTX_set_default_verify_file(context);
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+}
+
+}  // namespace
+
+TlsContext create_server_tls_context(const TlsCredentials& credentials) {
+  TlsContext owner = create_context(TLS_server_method(), credentials);
+  SSL_CTX* context = owner.get();
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_ciphersuites(
+      context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE);
+  constexpr std::string_view kSessionContext = "weir";
+  SSL_CTX_set_session_id_context(context, to_unsigned(kSessionContext.data()),
+                                 kSessionContext.size());
+  return owner;
+}
+
+TlsContext create_client_tls_context(const TlsCredentials& credentials) {
+  TlsContext context = create_context(TLS_client_method(), credentials);
+  // Any certificate in the file is a trust anchor, as in Git, even if it is not self-signed.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
+  if (credentials.ca_file.empty()) {
+    trust_system_authorities(context.get());
+  }
+  return context;
+}
+
+std::string_view get_tls_error() {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  return reason == nullptr ? "connection closed" : reason;
+}
+
+}  // namespace weir::net
