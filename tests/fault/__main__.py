@@ -1,6 +1,7 @@
 """The command line of scripts/fault-test. The exit code is 1 if there is a violation."""
 
 import argparse
+import ctypes
 import json
 import os
 import sys
@@ -15,6 +16,9 @@ from fault.injector.sandbox import SCRATCH_DIRECTORY, enter_sandbox
 from fault.record import Event, Kind, Recorder, load_record
 from fault.workload.context import WorkloadOptions
 from fault.workload.runner import Workload
+
+_M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
+_MMAP_THRESHOLD_BYTES = 256 << 10
 
 
 def check_record(path: Path) -> int:
@@ -122,5 +126,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 if __name__ == "__main__":
+    # Otherwise each client thread's arena keeps its freed large files: 5 GB with 200 clients.
+    ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
     parsed = parse_arguments()
     sys.exit(parsed.run(parsed))

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import threading
 import time
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
@@ -103,8 +102,8 @@ class Recorder:
     """Appends events to a file. Thread-safe. Time 0 is the moment of construction."""
 
     def __init__(self, path: Path, retention_seconds: float) -> None:
-        self._file = path.open("w", buffering=1)
-        self._mutex = threading.Lock()
+        path.write_bytes(b"")
+        self._file = path.open("ab", buffering=0)
         self._origin = time.monotonic()
         self._write(
             {
@@ -136,9 +135,8 @@ class Recorder:
             self.append(event)
 
     def _write(self, value: dict[str, Any]) -> None:
-        line = json.dumps(value, separators=(",", ":"))
-        with self._mutex:
-            self._file.write(line + "\n")
+        # One append is atomic. A mutex would make hundreds of clients queue here, off the cluster.
+        self._file.write(json.dumps(value, separators=(",", ":")).encode() + b"\n")
 
 
 def load_record(path: Path) -> Record:

@@ -5,15 +5,23 @@ import os
 from fault.injector.disk import flip_random_bit
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.machine import Machine
+from fault.record import Update
+from support.packs import ZERO_ID, GitObject
 
 _FLIPPED_FILE_COUNT = 12
+_LAST_PUSH_BYTES = 2 << 20
 
 
 def erase_disk(injector: FaultInjector) -> None:
-    """The voter sends slowly first, so that its newest data has had no time to spread."""
+    """The voter sends slowly, and dies as soon as it has acknowledged a push of a large file."""
     voter = injector.choose_voter()
     voter.host.limit_rate(8000, is_outgoing=True)
     injector.hold()
+    client = injector.make_client()
+    blob = GitObject("blob", injector.random.randbytes(_LAST_PUSH_BYTES))
+    objects = client.make_objects(None, other_blob_ids={"large": blob.id})
+    update = Update(f"refs/heads/{client.name}", ZERO_ID, objects[0].id)
+    client.push_objects([update], [*objects, blob], voter.url)
     voter.kill()
     voter.host.heal()
     replace_disk(injector, voter, is_empty=True)

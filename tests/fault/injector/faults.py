@@ -32,6 +32,7 @@ FAULTS: dict[str, Fault] = {
     ),
     "cut-link": network_faults.cut_one_link,
     "slow-link": network_faults.throttle_minority,
+    "slow-leader": network_faults.throttle_leader,
     "empty-disk": disk_faults.erase_disk,
     "old-disk": disk_faults.roll_back_disk,
     "empty-disk-majority": disk_faults.make_stale_majority(is_empty=True),

@@ -38,10 +38,13 @@ class FaultInjector:
         with self._recorder.record(Event(Kind.NO_QUORUM)):
             self.hold()
 
+    def make_client(self) -> LightClient:
+        """Returns a client with a new name."""
+        return LightClient(self.context, f"injector-{self._recorder.get_time():.3f}")
+
     def wait_for_push(self) -> None:
         """Waits until a push that starts after this call has been acknowledged."""
-        client = LightClient(self.context, f"injector-{self._recorder.get_time():.3f}")
-        self.cluster.wait_until(client.create_branch, "a push is acknowledged")
+        self.cluster.wait_until(self.make_client().create_branch, "a push is acknowledged")
 
     def mark_faulty(self, machine: Machine) -> Machine:
         self._event.nodes.append(machine.url)

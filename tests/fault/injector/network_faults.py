@@ -35,6 +35,13 @@ def throttle_minority(injector: FaultInjector) -> None:
     _hold_and_heal(injector)
 
 
+def throttle_leader(injector: FaultInjector) -> None:
+    """The leader's responses congest the link that the log needs too."""
+    leader = injector.mark_faulty(injector.cluster.find_leader())
+    leader.host.limit_rate(injector.random.choice([2000, 8000]), is_outgoing=True)
+    _hold_and_heal(injector)
+
+
 def _hold_and_heal(injector: FaultInjector) -> None:
     injector.hold()
     for machine in injector.cluster.machines:

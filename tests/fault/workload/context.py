@@ -46,10 +46,11 @@ class Context:
         self.recorder = recorder
         self.stop_event = threading.Event()
         self.tls_context = ssl.create_default_context(cafile=options.ca_file)
+        self.first_commit_id = ""  # An ancestor of MAIN_REF, so it never expires.
         self.pushed_refs: set[str] = set()
         self._large_content = random.Random(options.seed).randbytes(max(_LARGE_FILE_SIZES_BYTES))
         self._mutex = threading.Lock()
-        # Ref values, in the order in which they were first served or pinned.
+        # Ref values, in the order in which they were first served.
         self._served_ids: collections.deque[str] = collections.deque()
         self._served_id_set: set[str] = set()
         # For each commit that was pushed, the id of its file "data".
@@ -65,12 +66,7 @@ class Context:
                     self._served_ids.append(commit_id)
                     self._served_id_set.add(commit_id)
             while len(self._served_ids) > _MAX_SERVED_VALUES:
-                self._served_id_set.discard(self._served_ids.popleft())
-
-    def add_pinned_value(self, commit_id: str) -> None:
-        """Makes clients fetch a served value as often as a new one."""
-        with self._mutex:
-            self._served_ids.append(commit_id)
+                self._served_id_set.remove(self._served_ids.popleft())
 
     def choose_served_value(self, generator: random.Random) -> str:
         """Chooses the age log-uniformly: current, retained and expired values all occur."""

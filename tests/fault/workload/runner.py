@@ -19,6 +19,7 @@ from fault.workload.context import (
 from fault.workload.git_client import GitClient
 from fault.workload.light_client import LightClient
 from fault.workload.lock_client import LockClient
+from fault.workload.pin_client import PinClient
 from fault.workload.probe_clients import PollingClient, PushingClient
 from fault.workload.process_client import get_branch_name
 from fault.workload.project_clients import ProjectPushingClient, ProjectSyncingClient
@@ -60,6 +61,7 @@ class Workload:
             self.start_client(lock_type(self.context, name, json.loads(output)["token"]))
         if options.token:
             self.start_client(TokenClient(self.context, "reader"))
+        self.start_client(PinClient(self.context, "pinner"))
         self.start_client(self._project_pusher)
         for node in options.node_urls:
             self.start_probes(node)
@@ -80,6 +82,7 @@ class Workload:
         self._run_admin("ref", "unprotect", options.repository, "HEAD")
         client = LightClient(self.context, "setup")
         objects = client.make_objects(None)
+        self.context.first_commit_id = objects[0].id
         refs = [MAIN_REF, ART_REF, *SHARED_REFS]
         event = client.push_objects([Update(ref, ZERO_ID, objects[0].id) for ref in refs], objects)
         if event.outcome != Outcome.OK:

@@ -18,7 +18,6 @@ _OUTCOMES_BY_EXIT_CODE = {
 }
 _CONFLICT_EXIT_CODE = 3
 _MAX_KILL_DELAY_SECONDS = 0.15
-_PIN_PROBABILITY = 0.3
 
 
 class WeirClient(ProcessClient):
@@ -97,13 +96,8 @@ class WeirClient(ProcessClient):
 
     def sync_served_value(self) -> None:
         commit_id = self.context.choose_served_value(self.random)
-        outcome = self.sync_commit(commit_id)
-        if outcome in (Outcome.OK, Outcome.EXPIRED):
+        if self.sync_commit(commit_id) in (Outcome.OK, Outcome.EXPIRED):
             self.verify_working_tree()
-        if outcome == Outcome.OK and self.random.random() < _PIN_PROBABILITY:
-            with self.record(Kind.PIN, action="pin", root_id=commit_id):
-                self.run_weir("pin", commit_id)
-                self.context.add_pinned_value(commit_id)
 
     def sync_commit(self, commit_id: str, *options: str) -> Outcome:
         with self.record(Kind.FETCH, action="sync", root_id=commit_id) as event:
