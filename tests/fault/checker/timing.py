@@ -16,19 +16,20 @@ def measure_max_visibility_seconds(record: Record, history: RefHistory) -> Optio
     It is an upper bound: it includes the pause between two polls.
     """
     faults = record.select(Kind.FAULT)
-    polls_by_node = collections.defaultdict(list)
-    for read in record.select(Kind.READ):
-        if read.outcome == Outcome.OK and read.client.startswith("poller"):
-            polls_by_node[read.node].append(read)
+    reads = sorted(record.select(Kind.READ), key=lambda read: read.end)
+    polled_refs = {ref for read in reads if read.client.startswith("poller") for ref in read.refs}
+    reads_by_source = collections.defaultdict(list)
+    for read in reads:
+        for ref in polled_refs & read.refs.keys() if read.node else ():
+            reads_by_source[read.node, ref].append(read)
     delays = []
-    for node, polls in polls_by_node.items():
-        for ref in polls[0].refs:
-            observed = (history.get_position(ref, poll.refs[ref]) or 0 for poll in polls)
-            positions = list(itertools.accumulate(observed, max))
-            for position, (_, push) in enumerate(history.chains[ref], 1):
-                index = bisect.bisect_left(positions, position)
-                if push.outcome == Outcome.OK and 0 < index < len(polls):
-                    delays.append(Event(Kind.READ, push.end, polls[index].end, node=node))
+    for (node, ref), reads in reads_by_source.items():
+        observed = (history.get_position(ref, read.refs[ref]) or 0 for read in reads)
+        positions = list(itertools.accumulate(observed, max))
+        for position, (_, push) in enumerate(history.chains[ref], 1):
+            index = bisect.bisect_left(positions, position)
+            if push.outcome == Outcome.OK and 0 < index < len(reads):
+                delays.append(Event(Kind.READ, push.end, reads[index].end, node=node))
     delays.sort(key=lambda delay: delay.start - delay.end)
     return next((d.end - d.start for d in delays if not is_affected_by_fault(d, faults)), None)
 
