@@ -58,6 +58,10 @@ class Response {
   virtual Sink& start_stream(std::string_view content_type,
                              std::optional<uint64_t> content_length = std::nullopt) = 0;
 
+  // Ends the response, and returns when the client has received nearly all of it, or has gone. A
+  // socket buffer can swallow a whole response, so until then the node is still sending it.
+  virtual void wait_until_delivered() = 0;
+
   // Lets a waiting handler give up when the client has closed the connection.
   virtual bool is_client_connected() const = 0;
 };

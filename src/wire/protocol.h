@@ -47,10 +47,10 @@ inline constexpr std::string_view kRefsVersionHeader = "Weir-Refs-Version";
 
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.
-inline constexpr std::string_view kAffinityParameter = "affinity";
-
-inline std::string format_affinity_query(uint64_t affinity) {
-  return "?" + std::string(kAffinityParameter) + "=" + std::to_string(affinity);
-}
+inline constexpr std::string_view kAffinityHeader = "Weir-Affinity";
+// In a response: the node has no spare capacity for bulk transfers.
+inline constexpr std::string_view kBusyHeader = "Weir-Busy";
+// In a request: a node without spare capacity refuses it at once, as overloaded.
+inline constexpr std::string_view kIfIdleHeader = "Weir-If-Idle";
 
 }  // namespace weir::wire

@@ -97,6 +97,7 @@ def test_edges_get_deltas_from_upstream(git, start_cluster, source, tmp_path):
     sync_to_merge(source, workspace)
     # An edge builds a record itself only after its sources have timed out.
     assert sum(edge.get_metric(BUILT_RECORDS) for edge in cluster.edges) - built_count < 100
+    assert sum_metric(cluster, "weir_native_records_filled_bytes_total") > 0
 
 
 def test_a_large_push_is_prepared_once_across_the_cluster(start_cluster, source):

@@ -115,8 +115,7 @@ class BlobFetch {
 
   void fetch_slice(const wire::CheckoutSlice& slice, Buffers& buffers) {
     const RemoteRequest request{
-        .endpoint = fmt::format("{}/{}{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key),
-                                wire::format_affinity_query(slice.affinity)),
+        .endpoint = fmt::format("{}/{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key)),
         .affinity = slice.affinity};
     bool is_receiving = false;
     try {

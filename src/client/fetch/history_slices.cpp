@@ -1,6 +1,7 @@
 #include "client/fetch/history_slices.h"
 
 #include <bit>
+#include <random>
 
 #include "client/cache/shared_cache.h"
 #include "client/fetch/verification.h"
@@ -29,8 +30,10 @@ void download_history_slice(Remote& remote, const wire::HistorySlice& slice, boo
                                         ? wire::kTreeDeltasEndpoint
                                         : wire::kHistorySliceEndpoint;
   RemoteRequest request{fmt::format("{}/{}", endpoint, encode_hex(slice.key))};
-  if (is_one_of_many) {
-    request.affinity = compute_checksum(slice.key);
+  // Every node holds the history, and a whole fleet wants the same slices: equal affinities would
+  // overload a few nodes and save nothing.
+  if (is_one_of_many || slice.kind == wire::SliceKind::tree_deltas) {
+    request.affinity = std::random_device()();
   }
   const auto download = [&] { remote.download(request, buffer, accept); };
   if (SharedCache* cache = remote.get_cache()) {

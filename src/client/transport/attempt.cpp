@@ -33,6 +33,12 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   if (request.is_git_service) {
     request_.headers.set("Git-Protocol", "version=2");  // A push has no versions and ignores it.
   }
+  if (request.affinity) {
+    request_.headers.set(wire::kAffinityHeader, std::to_string(*request.affinity));
+  }
+  if (request.needs_idle_node) {
+    request_.headers.set(wire::kIfIdleHeader, "1");
+  }
   ++remote_.request_count_;
   remote_.sent_bytes_ += request_.body.size();
   try {
@@ -44,6 +50,10 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   }
   is_reachable_ = true;
   last_progress_time_ = Clock::now();
+  if (response_->get_headers().find(wire::kBusyHeader)) {
+    is_node_busy_ = true;
+    remote_.nodes_.mark_busy(node_);
+  }
 
   if (response_->get_status() / 100 != 2) {
     Bytes message(kMaxErrorBodyBytes, '\0');

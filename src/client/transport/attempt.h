@@ -5,7 +5,7 @@
 namespace weir::client {
 
 // One request to one node, and the source of its response body. It releases the node when it is
-// destroyed. Other threads may call cancel(), get_node() and the time accessors.
+// destroyed. Other threads may call cancel(), get_node(), is_node_busy() and the time accessors.
 class Remote::Attempt final : public Source {
  public:
   // `node` was acquired from the remote's NodeSet.
@@ -27,6 +27,8 @@ class Remote::Attempt final : public Source {
   Clock::time_point get_last_progress_time() const { return last_progress_time_; }
   // False if the node did not accept the connection.
   bool is_reachable() const { return is_reachable_; }
+  // Whether the response header said that the node is busy.
+  bool is_node_busy() const { return is_node_busy_; }
   // Whether the node refused the request. Otherwise an error arose on the way or in the client.
   bool is_refused() const { return is_refused_; }
 
@@ -38,6 +40,7 @@ class Remote::Attempt final : public Source {
   std::stop_source stop_source_;
   net::ClientRequest request_;
   std::unique_ptr<net::ResponseStream> response_;
+  std::atomic<bool> is_node_busy_ = false;
   bool is_reachable_ = false;
   bool is_refused_ = false;
 };

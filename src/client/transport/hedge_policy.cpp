@@ -10,16 +10,20 @@ constexpr Milliseconds kMinSlowDuration{500};
 constexpr int kSlowFactor = 6;
 constexpr int kAverageWindow = 8;
 constexpr Milliseconds kHedgeInterval{3000};
+constexpr Milliseconds kRefusedHedgeInterval{250};
 
 }  // namespace
 
-Deadline HedgePolicy::get_due_time(Clock::time_point start, Clock::time_point last_progress,
-                                   bool is_slice) const {
+Deadline HedgePolicy::get_due_time(const RequestState& request) const {
   const std::scoped_lock lock(mutex_);
-  if (!is_slice || !typical_duration_) {
-    return last_progress + kMaxSilence;
+  const Deadline silent_time = request.last_progress_time + kMaxSilence;
+  if (!request.is_slice || (!typical_duration_ && !request.is_node_busy)) {
+    return silent_time;
   }
-  return start + std::max<Clock::duration>(kMinSlowDuration, kSlowFactor * *typical_duration_);
+  const Clock::duration slow_duration =
+      request.is_node_busy ? Clock::duration() : kSlowFactor * *typical_duration_;
+  return std::min(silent_time,
+                  request.start_time + std::max<Clock::duration>(kMinSlowDuration, slow_duration));
 }
 
 void HedgePolicy::record_slice(Clock::duration duration) {
@@ -40,6 +44,11 @@ bool HedgePolicy::try_start_hedge() {
 void HedgePolicy::record_hedge_win() {
   const std::scoped_lock lock(mutex_);
   next_hedge_time_ = {};
+}
+
+void HedgePolicy::record_hedge_refusal() {
+  const std::scoped_lock lock(mutex_);
+  next_hedge_time_ = std::min(next_hedge_time_, get_deadline_after(kRefusedHedgeInterval));
 }
 
 }  // namespace weir::client

@@ -13,16 +13,24 @@ namespace weir::client {
 // few seconds, unless the last one won. Thread-safe.
 class HedgePolicy {
  public:
-  // When a request should be hedged: after a silence, or, if `is_slice`, once it has taken several
-  // times as long as this client's recent slices.
-  Deadline get_due_time(Clock::time_point start, Clock::time_point last_progress,
-                        bool is_slice) const;
+  struct RequestState {
+    Clock::time_point start_time;
+    Clock::time_point last_progress_time;
+    bool is_slice = false;
+    bool is_node_busy = false;
+  };
+
+  // When a request should be hedged: after a silence, or, for a slice, once it has taken several
+  // times as long as this client's recent slices. A slice on a busy node is due almost at once.
+  Deadline get_due_time(const RequestState& request) const;
 
   void record_slice(Clock::duration duration);
 
   // Returns false if a hedge may not start yet.
   bool try_start_hedge();
   void record_hedge_win();
+  // No node took the hedge. That cost little, so the next may start soon.
+  void record_hedge_refusal();
 
  private:
   mutable std::mutex mutex_;

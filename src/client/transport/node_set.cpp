@@ -10,6 +10,7 @@ namespace {
 
 // A node takes requests by affinity until it has twice the mean in flight, plus this many.
 constexpr size_t kInFlightSlack = 2;
+constexpr Milliseconds kBusyPeriod = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -82,6 +83,27 @@ std::optional<NodeIndex> NodeSet::acquire(std::optional<uint64_t> affinity,
   const NodeIndex node = affinity ? select_by_affinity(*affinity, candidates) : candidates.front();
   ++nodes_[node].in_flight_count;
   return node;
+}
+
+std::optional<NodeIndex> NodeSet::acquire_idle(uint64_t affinity, std::vector<NodeIndex> excluded) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto now = Clock::now();
+    const bool is_site_busy = std::ranges::any_of(
+        nodes_, [&](const Node& node) { return !node.is_far && node.busy_until > now; });
+    for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+      const Node& node = nodes_[index];
+      if (std::max(node.busy_until, node.unhealthy_until) > now || (node.is_far && is_site_busy)) {
+        excluded.push_back(index);
+      }
+    }
+  }
+  return acquire(affinity, excluded);
+}
+
+void NodeSet::mark_busy(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  nodes_[node].busy_until = get_deadline_after(kBusyPeriod);
 }
 
 void NodeSet::release(NodeIndex node) {

@@ -35,7 +35,13 @@ class NodeSet {
   // release(). Without an affinity, it is the first of the best nodes, which reuses one connection.
   std::optional<NodeIndex> acquire(std::optional<uint64_t> affinity,
                                    const std::vector<NodeIndex>& excluded);
+  // Like acquire(), among the healthy nodes that are not marked busy. While a near node is so
+  // marked it returns no far one: the wide-area link is no spare capacity.
+  std::optional<NodeIndex> acquire_idle(uint64_t affinity, std::vector<NodeIndex> excluded);
   void release(NodeIndex node);
+
+  // The mark lasts a few seconds, and only acquire_idle() heeds it.
+  void mark_busy(NodeIndex node);
 
   // A node that failed is unhealthy for `duration`.
   void mark_unhealthy(NodeIndex node, Clock::duration duration);
@@ -49,6 +55,7 @@ class NodeSet {
     bool is_retired = false;
     size_t in_flight_count = 0;
     Deadline unhealthy_until;
+    Deadline busy_until;
   };
 
   std::vector<NodeIndex> list_best_nodes(const std::vector<NodeIndex>& excluded) const;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "client/transport/attempt.h"
+#include "client/transport/hedge.h"
 #include "client/transport/node_file.h"
 #include "client/transport/proximity.h"
 #include "client/transport/retry_policy.h"
@@ -16,9 +16,6 @@ namespace {
 // A download is hedged long before its timeout. A stream is not, so it fails over sooner.
 constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
-// The first request goes on meanwhile, so a hedge loses nothing by moving to the next node early.
-constexpr Milliseconds kHedgeStallTimeout = std::chrono::seconds(2);
-constexpr Milliseconds kHedgePollInterval{250};
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
 constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
@@ -46,10 +43,6 @@ std::vector<std::string> select_usable_urls(const std::vector<std::string>& urls
     }
   }
   return origins;
-}
-
-Milliseconds get_penalty(const Error& error) {
-  return error.get_code() == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty;
 }
 
 }  // namespace
@@ -177,7 +170,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       if (!is_retryable(error, attempt.is_refused())) {
         throw;
       }
-      nodes_.mark_unhealthy(*node, get_penalty(error));
+      mark_failed(*node, error.get_code());
       policy.record_failure(*node, error, attempt.is_reachable());
       ++retry_count_;
     }
@@ -185,83 +178,24 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
 }
 
 void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer) {
-  std::optional<HedgeAnswer> hedge_answer;
-  std::jthread hedge;
-  if (nodes_.get_count() > 1) {
-    hedge = std::jthread([&](const std::stop_token& stop_token) {
-      hedge_answer = run_hedge(request, primary, stop_token);
-      if (hedge_answer) {
-        hedge_policy_.record_hedge_win();
-        nodes_.mark_unhealthy(primary.get_node(), kFailurePenalty);
-        primary.cancel();
-      }
-    });
-  }
+  Hedge hedge(*this, request, primary);
   try {
     primary.open(request, kDownloadStallTimeout);
     primary.read_body(buffer);
   } catch (const Error&) {
-    hedge = {};  // Stops and joins the thread.
-    if (!hedge_answer) {
+    std::optional<Hedge::Answer> answer = hedge.take_answer();
+    if (!answer) {
       throw;
     }
-    if (const auto* error = std::get_if<Error>(&*hedge_answer)) {
+    if (const auto* error = std::get_if<Error>(&*answer)) {
       throw Error(*error);
     }
-    buffer = std::get<Bytes>(std::move(*hedge_answer));
+    buffer = std::get<Bytes>(std::move(*answer));
   }
 }
 
-// Returns false if it is stopped first.
-bool Remote::wait_until_hedge_is_due(const RemoteRequest& request, const Attempt& primary,
-                                     const std::stop_token& stop_token) {
-  Clock::duration delay{};
-  do {
-    delay = hedge_policy_.get_due_time(primary.get_start_time(), primary.get_last_progress_time(),
-                                       request.affinity.has_value()) -
-            Clock::now();
-    if (delay <= Clock::duration::zero()) {
-      // Leaving a node that is known to be failing adds no load to a busy cluster.
-      const bool is_failing = !nodes_.is_healthy(primary.get_node()) && nodes_.has_healthy_node();
-      if (is_failing || hedge_policy_.try_start_hedge()) {
-        return true;
-      }
-      delay = kHedgePollInterval;
-    }
-  } while (sleep_unless_stopped(stop_token, delay));
-  return false;
-}
-
-// Returns the answer of another node, or nullopt when it is stopped or has tried every node.
-std::optional<Remote::HedgeAnswer> Remote::run_hedge(const RemoteRequest& request,
-                                                     const Attempt& primary,
-                                                     const std::stop_token& stop_token) {
-  if (!wait_until_hedge_is_due(request, primary, stop_token)) {
-    return std::nullopt;
-  }
-  std::vector<NodeIndex> tried_nodes = {primary.get_node()};
-  while (const std::optional<NodeIndex> node = nodes_.acquire(request.affinity, tried_nodes)) {
-    tried_nodes.push_back(*node);
-    ++hedge_count_;
-    Attempt attempt(*this, *node);
-    const std::stop_callback cancellation(stop_token, [&] { attempt.cancel(); });
-    try {
-      Bytes body;
-      attempt.open(request, kHedgeStallTimeout);
-      attempt.read_body(body);
-      return body;
-    } catch (const Error& error) {
-      // Only a current node gives these answers, so the primary would give the same.
-      if (error.get_code() == ErrorCode::not_found || error.get_code() == ErrorCode::expired) {
-        return error;
-      }
-      if (stop_token.stop_requested() || !is_retryable(error, attempt.is_refused())) {
-        break;
-      }
-      nodes_.mark_unhealthy(*node, get_penalty(error));
-    }
-  }
-  return std::nullopt;
+void Remote::mark_failed(NodeIndex node, ErrorCode code) {
+  nodes_.mark_unhealthy(node, code == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty);
 }
 
 RemoteStatistics& RemoteStatistics::operator+=(const RemoteStatistics& other) {

@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
-#include <variant>
 
 #include "client/transport/hedge_policy.h"
 #include "client/transport/node_set.h"
@@ -42,6 +41,7 @@ struct RemoteRequest {
   // If set, `endpoint` is a service of Git's smart HTTP protocol, directly below the repository.
   bool is_git_service = false;
   net::Headers headers;
+  bool needs_idle_node = false;  // If set, a busy node refuses the request.
 };
 
 struct RemoteStatistics {
@@ -95,14 +95,11 @@ class Remote {
 
  private:
   class Attempt;
-  using HedgeAnswer = std::variant<Bytes, Error>;
+  class Hedge;
 
   void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
   void receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer);
-  bool wait_until_hedge_is_due(const RemoteRequest& request, const Attempt& primary,
-                               const std::stop_token& stop_token);
-  std::optional<HedgeAnswer> run_hedge(const RemoteRequest& request, const Attempt& primary,
-                                       const std::stop_token& stop_token);
+  void mark_failed(NodeIndex node, ErrorCode code);
   void update_nodes();
   // Returns the current nodes of the cluster in the cluster file, or none.
   std::vector<std::string> ask_remembered_cluster();

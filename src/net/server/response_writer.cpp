@@ -21,7 +21,15 @@ Sink& ResponseWriter::start_stream(std::string_view content_type,
   return body_.emplace(static_cast<Sink&>(*this));
 }
 
+void ResponseWriter::wait_until_delivered() {
+  finish();
+  socket_.wait_until_drained(get_deadline_after(stall_timeout_));
+}
+
 void ResponseWriter::finish() {
+  if (std::exchange(is_finished_, true)) {
+    return;
+  }
   if (!body_) {
     send(kTextContentType, {});
   }
@@ -40,6 +48,7 @@ bool ResponseWriter::send_error(const Error& error) {
     return false;
   }
   body_.reset();
+  is_finished_ = false;
   body_size_ = 0;
   status = get_http_status(error.get_code());
   headers = {{kErrorCodeHeader, to_string(error.get_code())}};

@@ -19,9 +19,10 @@ class ResponseWriter final : public Response, private Sink {
   void send(std::string_view content_type, ByteView body) override;
   Sink& start_stream(std::string_view content_type,
                      std::optional<uint64_t> content_length) override;
+  void wait_until_delivered() override;
   bool is_client_connected() const override { return !socket_.is_closed_by_client(); }
 
-  // Ends the response after its handler has returned.
+  // Ends the response unless it has been ended.
   void finish();
   // Replaces the response with `error`. Returns false if a part of it has already been sent.
   bool send_error(const Error& error);
@@ -39,6 +40,7 @@ class ResponseWriter final : public Response, private Sink {
   uint64_t body_size_ = 0;
   bool is_chunked_ = false;
   bool is_header_sent_ = false;
+  bool is_finished_ = false;
 };
 
 }  // namespace weir::net

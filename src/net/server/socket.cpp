@@ -1,10 +1,12 @@
 #include "net/server/socket.h"
 
 #include <absl/container/inlined_vector.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -17,6 +19,8 @@ namespace weir::net {
 namespace {
 
 constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
+constexpr size_t kDrainedBytes = 32 * kKibibyte;
+constexpr int kDrainSampleIntervalMilliseconds = 100;
 
 void enable_option(int socket, int level, int option) {
   const int enabled = 1;
@@ -171,6 +175,19 @@ void Socket::wait_until_ready(short events, Deadline deadline) {
   pollfd request{.fd = descriptor_.get(), .events = events};
   if (timeout.count() <= 0 || ::poll(&request, 1, static_cast<int>(timeout.count())) == 0) {
     throw Error(ErrorCode::unavailable, "the client connection timed out");
+  }
+}
+
+// No event tells that the send queue has shrunk, so it is sampled.
+void Socket::wait_until_drained(Deadline deadline) {
+  int queued_bytes = 0;
+  while (::ioctl(descriptor_.get(), SIOCOUTQ, &queued_bytes) == 0 &&
+         std::cmp_greater(queued_bytes, kDrainedBytes) && Clock::now() < deadline) {
+    const BlockingScope blocking;
+    pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+    if (::poll(&request, 1, kDrainSampleIntervalMilliseconds) != 0) {
+      return;
+    }
   }
 }
 

@@ -31,6 +31,9 @@ class Socket {
   size_t read(MutableByteView buffer, Deadline deadline);
   // Sends the concatenation of at most four `parts`.
   void write(std::initializer_list<ByteView> parts, Milliseconds stall_timeout);
+  // Returns when few written bytes are unacknowledged, when the client sends or closes, or at
+  // `deadline`.
+  void wait_until_drained(Deadline deadline);
   // Makes every current and later call return or fail at once.
   void shut_down();
 

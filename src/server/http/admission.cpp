@@ -11,6 +11,8 @@ namespace {
 
 constexpr auto kKeepaliveInterval = std::chrono::seconds(1);
 constexpr auto kRetryDelay = std::chrono::seconds(1);
+// One client alone may have this many requests in flight.
+constexpr size_t kMinBusyRequestCount = 16;
 
 }  // namespace
 
@@ -61,6 +63,12 @@ class AdmissionController::Lane {
   void resume() {
     const std::scoped_lock lock(mutex_);
     ++statistics_.running_count;
+  }
+
+  bool is_busy() const {
+    const std::scoped_lock lock(mutex_);
+    return statistics_.admitted_count + queue_.size() >=
+           std::max(kMinBusyRequestCount, limits_.max_running_count);
   }
 
   AdmissionStatistics get_statistics() const {
@@ -174,6 +182,10 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
   Lane& lane = *lanes_[static_cast<size_t>(cost_class)];
   lane.acquire(policy);
   return Ticket(lane);
+}
+
+bool AdmissionController::is_busy() const {
+  return lanes_[static_cast<size_t>(CostClass::bulk)]->is_busy();
 }
 
 AdmissionStatistics AdmissionController::get_statistics(CostClass cost_class) const {

@@ -82,6 +82,10 @@ class AdmissionController {
   // Throws overloaded, with a retry hint, if the queue is full or the policy's deadline passes.
   [[nodiscard]] Ticket admit(CostClass cost_class, const QueuePolicy& policy = {});
 
+  // Whether so many bulk requests are in progress that one more would mostly wait, for a core or
+  // for the link.
+  bool is_busy() const;
+
   AdmissionStatistics get_statistics(CostClass cost_class) const;
 
  private:

@@ -56,6 +56,7 @@ void serve_chunks(Services& services, net::Request& request, net::Response& resp
                    .encode());
     body.write(encoded);
   });
+  response.wait_until_delivered();
 }
 
 void serve_missing(Services& services, net::Request& request, net::Response& response) {

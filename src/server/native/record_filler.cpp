@@ -25,7 +25,18 @@ std::vector<Bytes> split_records(ByteView message, std::span<const ChangedBlob> 
   return records;
 }
 
+prometheus::Counter& add_fill_counter(Metrics& metrics, const std::string& source) {
+  return metrics.add_counter("weir_native_records_filled_bytes_total",
+                             "Bytes of records that this edge fetched", {{"source", source}});
+}
+
 }  // namespace
+
+RecordFiller::RecordFiller(PeerClient& peers, RecordCache& records, Metrics& metrics)
+    : peers_(peers),
+      records_(records),
+      bytes_from_edges_(add_fill_counter(metrics, "edge")),
+      bytes_from_voters_(add_fill_counter(metrics, "voter")) {}
 
 void RecordFiller::fill_records(const Repository& repository, std::span<const ChangedBlob> blobs,
                                 std::optional<uint64_t> affinity) {
@@ -50,8 +61,7 @@ std::vector<Bytes> RecordFiller::fetch_records(const Repository& repository,
   }
   const Bytes body = query.encode();
   const std::string target =
-      fmt::format("/{}.git{}{}{}", repository.get_name(), wire::kPathPrefix, wire::kObjectsEndpoint,
-                  affinity ? wire::format_affinity_query(*affinity) : "");
+      fmt::format("/{}.git{}{}", repository.get_name(), wire::kPathPrefix, wire::kObjectsEndpoint);
   const std::vector<Peer> sources =
       affinity ? peers_.list_sources(*affinity) : peers_.list_voters(compute_checksum(body));
   if (std::ranges::all_of(sources, [&](const Peer& peer) { return peers_.is_suspected(peer); })) {
@@ -61,7 +71,13 @@ std::vector<Bytes> RecordFiller::fetch_records(const Repository& repository,
   peers_.try_peers(sources, "records", [&](const Peer& peer, const PeerTimeouts& timeouts) {
     net::ClientRequest request = peers_.make_request(peer, "POST", target, timeouts);
     request.body = body;
-    records = split_records(peers_.send(peer, request).body, blobs);
+    if (affinity) {
+      request.headers.set(wire::kAffinityHeader, std::to_string(*affinity));
+    }
+    const Bytes message = peers_.send(peer, request).body;
+    const bool is_edge = peer.role == replication::Role::edge;
+    (is_edge ? bytes_from_edges_ : bytes_from_voters_).Increment(message.size());
+    records = split_records(message, blobs);
   });
   return records;
 }

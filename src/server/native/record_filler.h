@@ -14,7 +14,7 @@ namespace weir::server {
 // Thread-safe. The arguments must outlive it.
 class RecordFiller {
  public:
-  RecordFiller(PeerClient& peers, RecordCache& records) : peers_(peers), records_(records) {}
+  RecordFiller(PeerClient& peers, RecordCache& records, Metrics& metrics);
 
   // Caches the records of those of `blobs` that have a base. They come from the edge to which
   // clients send `affinity`, or from a voter if that is this edge. It does nothing on a voter, and
@@ -29,6 +29,8 @@ class RecordFiller {
 
   PeerClient& peers_;
   RecordCache& records_;
+  prometheus::Counter& bytes_from_edges_;
+  prometheus::Counter& bytes_from_voters_;
 };
 
 }  // namespace weir::server

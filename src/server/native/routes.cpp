@@ -39,9 +39,7 @@ Bytes read_slice_key(const net::Request& request) {
 }
 
 std::optional<uint64_t> read_affinity(const net::Request& request) {
-  return request.parameters.contains(wire::kAffinityParameter)
-             ? std::optional(request.get_unsigned_parameter(wire::kAffinityParameter))
-             : std::nullopt;
+  return parse_unsigned(request.headers.find(wire::kAffinityHeader).value_or(""));
 }
 
 bool is_delta_candidate(const storage::ObjectReader& reader, const wire::WantedObject& object) {
@@ -77,7 +75,7 @@ class NativeService {
             std::chrono::duration_cast<std::chrono::seconds>(services.config.replica.retention)),
         diffs_(services.config.storage.slice_cache_bytes / 8),
         records_(services.config.storage.slice_cache_bytes / 4 * 3, services.metrics),
-        filler_(services.peers, records_),
+        filler_(services.peers, records_, services.metrics),
         tree_deltas_(services.config.storage.slice_cache_bytes / 8, diffs_),
         preparer_(services, diffs_, records_, services.config.storage.slice_cache_bytes / 2) {}
 
@@ -141,6 +139,7 @@ class NativeService {
         open_tree_reader(repository, std::array{key.trees.base, key.trees.target});
     const auto ticket = services_.admission.admit(CostClass::bulk);
     response.send(wire::kContentType, *tree_deltas_.get_slice(repository.get_id(), reader, key));
+    response.wait_until_delivered();
   }
 
   void serve_history_slice(Repository& repository, net::Request& request, net::Response& response) {
@@ -154,6 +153,7 @@ class NativeService {
     const storage::PackAssembler assembler(reader, runs);
     const auto ticket = services_.admission.admit(CostClass::bulk);
     assembler.write_entries(response.start_stream(wire::kContentType));
+    response.wait_until_delivered();
   }
 
   void serve_checkout_plan(Repository& repository, net::Request& request, net::Response& response) {
@@ -178,6 +178,7 @@ class NativeService {
     Sink& body = response.start_stream(wire::kContentType);
     body.write(wire::encode_records_header(repository.get_algorithm()));
     records_.write_records(repository.get_id(), reader, blobs, body);
+    response.wait_until_delivered();
   }
 
   void serve_objects(Repository& repository, net::Request& request, net::Response& response) {
@@ -204,6 +205,7 @@ class NativeService {
       }
     }
     response.send(wire::kContentType, message);
+    response.wait_until_delivered();
   }
 
  private:

@@ -21,6 +21,7 @@
 #include "server/push/receive_pack.h"
 #include "server/upload_pack/routes.h"
 #include "util/text.h"
+#include "wire/protocol.h"
 
 namespace weir::server {
 namespace {
@@ -60,7 +61,7 @@ Node::Node(NodeConfig config)
       admission_(config_.admission),
       disk_(config_.replica.data_directory, config_.storage.reserved_bytes),
       replica_(config_.replica),
-      peers_(replica_),
+      peers_(replica_, admission_),
       edge_cache_(make_edge_cache(config_, peers_, metrics_)),
       fetcher_(peers_, edge_cache_.get()),
       caches_(std::make_shared<storage::StorageCaches>(config_.caches)),
@@ -86,7 +87,7 @@ Node::Node(NodeConfig config)
   observe_node(services_, *caches_);
   server_.emplace(
       net::HttpServerOptions{.address = config_.listen_address, .tls = config_.replica.tls},
-      std::bind_front(&RequestRecorder::handle_request, &recorder_));
+      std::bind_front(&Node::handle_request, this));
   observe_http_server(metrics_, *server_);
   spdlog::info("weir {} serves as {} on {}", WEIR_VERSION, to_string(config_.replica.self.role),
                config_.listen_address.to_string());
@@ -103,6 +104,17 @@ Node::~Node() {
 void Node::drain_requests() {
   spdlog::info("draining requests for up to {}", format_duration(config_.drain_timeout));
   server_->stop(get_deadline_after(config_.drain_timeout));
+}
+
+void Node::handle_request(net::Request& request, net::Response& response) {
+  if (admission_.is_busy()) {
+    if (request.headers.find(wire::kIfIdleHeader)) {
+      throw Error(ErrorCode::overloaded, "the node is busy, and the request has the header {}",
+                  wire::kIfIdleHeader);
+    }
+    response.headers.set(wire::kBusyHeader, "1");
+  }
+  recorder_.handle_request(request, response);
 }
 
 void Node::register_routes() {

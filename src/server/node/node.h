@@ -24,6 +24,7 @@ class Node {
   void drain_requests();
 
  private:
+  void handle_request(net::Request& request, net::Response& response);
   void register_routes();
 
   const NodeConfig config_;

@@ -12,6 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Milliseconds kBusyPeriod = 5s;
 constexpr Milliseconds kProbeInterval = 500ms;
 constexpr Milliseconds kProbeTimeout = 1s;
 constexpr Milliseconds kProbeRetryInterval = 100ms;
@@ -34,8 +35,9 @@ uint64_t get_rank(const Peer& peer, uint64_t affinity) {
 
 }  // namespace
 
-PeerClient::PeerClient(replication::Replica& replica)
+PeerClient::PeerClient(replication::Replica& replica, const AdmissionController& admission)
     : replica_(replica),
+      admission_(admission),
       http_({.tls = replica.get_options().tls}),
       probe_task_("peer probe", kProbeInterval, [this](const auto&) { probe_suspected_peers(); }) {}
 
@@ -54,10 +56,12 @@ std::vector<Peer> PeerClient::list_sources(uint64_t affinity) const {
     return sources;
   }
   const replication::Membership membership = replica_.get_membership();
+  const bool is_idle = !admission_.is_busy();
   const Peer* owner = &get_self();
   for (const Peer& peer : membership.members) {
     if (peer.role == replication::Role::edge &&
-        get_rank(peer, affinity) > get_rank(*owner, affinity) && !is_suspected(peer)) {
+        get_rank(peer, affinity) > get_rank(*owner, affinity) && !is_suspected(peer) &&
+        !(is_idle && is_busy(peer))) {
       owner = &peer;
     }
   }
@@ -77,6 +81,9 @@ net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method
 net::ClientRequest PeerClient::make_request(const Peer& peer, std::string method,
                                             std::string_view target, const PeerTimeouts& timeouts) {
   net::ClientRequest request = make_request(peer, std::move(method), target);
+  if (peer.role == replication::Role::edge && !admission_.is_busy()) {
+    request.headers.set(wire::kIfIdleHeader, "1");
+  }
   request.stall_timeout = timeouts.busy;
   request.is_server_alive = [this, peer, timeouts] { return probe_peer(peer, timeouts.silent); };
   return request;
@@ -135,7 +142,17 @@ bool PeerClient::is_suspected(const Peer& peer) const {
   return suspected_names_.contains(peer.name);
 }
 
+bool PeerClient::is_busy(const Peer& peer) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = busy_until_by_name_.find(peer.name);
+  return entry != busy_until_by_name_.end() && entry->second > Clock::now();
+}
+
 void PeerClient::record_failure(const Peer& peer, const Error& error) {
+  if (error.get_code() == ErrorCode::overloaded) {
+    const std::scoped_lock lock(mutex_);
+    busy_until_by_name_[peer.name] = get_deadline_after(kBusyPeriod);
+  }
   if (error.get_code() != ErrorCode::unavailable || stop_source_.stop_requested()) {
     return;
   }

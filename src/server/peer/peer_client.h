@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "net/http_client.h"
 #include "replication/replica.h"
+#include "server/http/admission.h"
 #include "util/single_flight.h"
 #include "util/threads.h"
 
@@ -26,8 +28,8 @@ struct PeerTimeouts {
 // timeout, not one for each request.
 class PeerClient {
  public:
-  // `replica` supplies the membership and the TLS credentials, and must outlive the client.
-  explicit PeerClient(replication::Replica& replica);
+  // `replica` supplies the membership and the TLS credentials. Both must outlive the client.
+  PeerClient(replication::Replica& replica, const AdmissionController& admission);
 
   // Cancels the calls in progress and makes later ones throw unavailable.
   void stop() { stop_source_.request_stop(); }
@@ -42,6 +44,8 @@ class PeerClient {
   // Where to get the immutable data that has `affinity`. On an edge the voters are preceded by the
   // unsuspected edge that ranks highest for it, unless that is this node. Requests between edges
   // therefore go only up the ranking, and cannot form a cycle.
+  //
+  // An edge with spare capacity passes over busy edges, whose work it may be taking over.
   std::vector<Peer> list_sources(uint64_t affinity) const;
 
   // Returns a request for `target`, a path and query, that stop() cancels.
@@ -62,17 +66,20 @@ class PeerClient {
   bool is_suspected(const Peer& peer) const;
 
  private:
+  bool is_busy(const Peer& peer) const;
   void record_failure(const Peer& peer, const Error& error);
   // Returns whether the peer answers within `timeout`. Concurrent calls share one probe.
   bool probe_peer(const Peer& peer, Milliseconds timeout);
   void probe_suspected_peers();
 
   replication::Replica& replica_;
+  const AdmissionController& admission_;
   net::HttpClient http_;
   std::stop_source stop_source_;
   SingleFlight<std::pair<std::string, int64_t>, bool> probes_;  // By name and timeout.
-  mutable std::mutex mutex_;                                    // Guards `suspected_names_`.
+  mutable std::mutex mutex_;                                    // Guards the two fields below.
   absl::flat_hash_set<std::string> suspected_names_;
+  absl::flat_hash_map<std::string, Deadline> busy_until_by_name_;
   PeriodicTask probe_task_;
 };
 

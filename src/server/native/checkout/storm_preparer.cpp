@@ -72,7 +72,7 @@ void StormPreparer::prepare(Repository& repository, const git::ObjectId& old_com
     return;
   }
   const std::vector<wire::CheckoutSlice> slices = list_own_slices(plan);
-  RecordFiller filler(services_.peers, records_);
+  RecordFiller filler(services_.peers, records_, services_.metrics);
   std::atomic<uint64_t> byte_count = 0;
   run_on_threads(slices.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
     if (stop_token.stop_requested() || byte_count >= max_bytes_) {

@@ -27,6 +27,9 @@ class FakeNode {
   void set_node_list(std::vector<std::string> urls) { other_urls_ = std::move(urls); }
   // Does not count requests for the node list.
   int get_request_count() const { return request_count_; }
+  // Makes the node refuse the requests that need an idle node, and counts them.
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
+  int get_refusal_count() const { return refusal_count_; }
 
  private:
   void serve(net::Request& request, net::Response& response) {
@@ -36,6 +39,13 @@ class FakeNode {
       response.send(wire::kContentType, wire::NodeList{other_urls_}.encode());
       return;
     }
+    if (is_busy_) {
+      if (request.headers.find(wire::kIfIdleHeader)) {
+        ++refusal_count_;
+        throw Error(ErrorCode::overloaded, "the node is busy");
+      }
+      response.headers.set(wire::kBusyHeader, "1");
+    }
     ++request_count_;
     const Bytes body = request.read_body(wire::kMaxRequestBytes);
     response.send(wire::kContentType, answer_(endpoint, body, response));
@@ -44,6 +54,8 @@ class FakeNode {
   const Answer answer_;
   std::vector<std::string> other_urls_;
   std::atomic<int> request_count_ = 0;
+  std::atomic<int> refusal_count_ = 0;
+  std::atomic<bool> is_busy_ = false;
   net::HttpServer server_;
 };
 

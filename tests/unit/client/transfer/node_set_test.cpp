@@ -28,6 +28,17 @@ TEST(NodeSetTest, AffinityIsBalancedAndIndependentOfTheOrderOfDiscovery) {
   }
 }
 
+TEST(NodeSetTest, AFarNodeIsNoSpareCapacityForABusySite) {
+  NodeSet nodes;
+  nodes.add_nodes({"near", "other near", "far"});
+  nodes.set_near_nodes({0, 1});
+  EXPECT_EQ(nodes.acquire_idle(1, {0}), 1);
+  EXPECT_EQ(nodes.acquire_idle(1, {0, 1}), 2);
+  nodes.mark_busy(1);
+  EXPECT_EQ(nodes.acquire_idle(1, {0}), std::nullopt);
+  EXPECT_EQ(nodes.acquire(1, {0}), 1);
+}
+
 TEST(NodeSetTest, WorkMovesFromANodeThatCollectsRequests) {
   NodeSet nodes;
   nodes.add_nodes({"a", "b", "c", "d"});

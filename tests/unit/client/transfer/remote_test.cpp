@@ -86,6 +86,36 @@ TEST(RemoteTest, AHedgeThatFindsTheDataGoneEndsTheRequest) {
   }
 }
 
+TEST(RemoteTest, ASliceIsHedgedOnlyOnceAnotherNodeIsIdle) {
+  FakeNode other([](auto&&...) { return Bytes("slice"); });
+  other.set_busy(true);
+  FakeNode saturated(
+      [&](std::string_view, ByteView, net::Response& response) {
+        Sink& body = response.start_stream(wire::kContentType);
+        while (response.is_client_connected()) {
+          other.set_busy(other.get_refusal_count() == 0);
+          body.write("s");
+          body.flush();
+          std::this_thread::sleep_for(Milliseconds(10));
+        }
+        return Bytes();
+      },
+      {other.get_origin()});
+  saturated.set_busy(true);
+  uint64_t affinity = 0;
+  while (wire::compute_affinity_score(saturated.get_origin(), affinity) <
+         wire::compute_affinity_score(other.get_origin(), affinity)) {
+    ++affinity;
+  }
+
+  Remote remote(saturated.get_url(), make_direct_options());
+  remote.discover_nodes();
+  Bytes slice;
+  remote.download({.endpoint = "slice", .affinity = affinity}, slice, [](ByteView) {});
+  EXPECT_EQ(slice, "slice");
+  EXPECT_GE(other.get_refusal_count(), 1);
+}
+
 TEST(RemoteTest, RememberedNodesOutliveTheNodeInTheUrl) {
   const TemporaryDirectory directory;
   RemoteOptions options = make_direct_options();

@@ -1,0 +1,108 @@
+#include "client/transport/hedge.h"
+
+#include "util/threads.h"
+
+namespace weir::client {
+namespace {
+
+// The first request goes on meanwhile, so a hedge loses nothing by moving to the next node early.
+constexpr Milliseconds kStallTimeout = std::chrono::seconds(2);
+constexpr Milliseconds kPollInterval{250};
+// A node that is silent for longer is taken to be dead, and even a busy node is better.
+constexpr Milliseconds kMaxBusySilence = std::chrono::seconds(10);
+
+}  // namespace
+
+Remote::Hedge::Hedge(Remote& remote, const RemoteRequest& request, Attempt& primary)
+    : remote_(remote), request_(request), primary_(primary), excluded_nodes_{primary.get_node()} {
+  if (remote.nodes_.get_count() > 1) {
+    thread_ = std::jthread(std::bind_front(&Hedge::run, this));
+  }
+}
+
+std::optional<Remote::Hedge::Answer> Remote::Hedge::take_answer() {
+  thread_ = {};
+  return std::move(answer_);
+}
+
+void Remote::Hedge::run(const std::stop_token& stop_token) {
+  while (wait_until_due(stop_token)) {
+    ask_other_nodes(stop_token);
+    if (answer_) {
+      remote_.hedge_policy_.record_hedge_win();
+      if (!primary_.is_node_busy()) {
+        remote_.mark_failed(primary_.get_node(), ErrorCode::unavailable);
+      }
+      primary_.cancel();
+      return;
+    }
+    if (!sleep_unless_stopped(stop_token, kPollInterval)) {
+      return;
+    }
+    remote_.hedge_policy_.record_hedge_refusal();
+  }
+}
+
+// Returns false if it is stopped first.
+bool Remote::Hedge::wait_until_due(const std::stop_token& stop_token) {
+  const NodeSet& nodes = remote_.nodes_;
+  do {
+    const Deadline due_time =
+        remote_.hedge_policy_.get_due_time({.start_time = primary_.get_start_time(),
+                                            .last_progress_time = primary_.get_last_progress_time(),
+                                            .is_slice = request_.affinity.has_value(),
+                                            .is_node_busy = primary_.is_node_busy()});
+    if (Clock::now() >= due_time) {
+      // Leaving a node that is known to be failing adds no load to a busy cluster.
+      const bool is_failing = !nodes.is_healthy(primary_.get_node()) && nodes.has_healthy_node();
+      if (is_failing || remote_.hedge_policy_.try_start_hedge()) {
+        return true;
+      }
+    }
+  } while (sleep_unless_stopped(stop_token, kPollInterval));
+  return false;
+}
+
+// Returns when a node has answered or is busy, or when no node is left.
+void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
+  NodeSet& nodes = remote_.nodes_;
+  request_.needs_idle_node =
+      request_.affinity && Clock::now() - primary_.get_last_progress_time() < kMaxBusySilence;
+  while (const std::optional<NodeIndex> node =
+             request_.needs_idle_node ? nodes.acquire_idle(*request_.affinity, excluded_nodes_)
+                                      : nodes.acquire(request_.affinity, excluded_nodes_)) {
+    Attempt attempt(remote_, *node);
+    try {
+      answer_ = download_from(attempt, stop_token);
+      return;
+    } catch (const Error& error) {
+      // Only a current node gives these answers, so the primary would give the same.
+      if (error.get_code() == ErrorCode::not_found || error.get_code() == ErrorCode::expired) {
+        answer_ = error;
+        return;
+      }
+      if (stop_token.stop_requested()) {
+        return;
+      }
+      // A refusal may be stuck in the queue of a saturated link, so a stall counts as one.
+      const bool is_stalled = attempt.is_reachable() && !attempt.is_refused();
+      if (request_.needs_idle_node && (error.get_code() == ErrorCode::overloaded || is_stalled)) {
+        nodes.mark_busy(*node);
+        return;
+      }
+      remote_.mark_failed(*node, error.get_code());
+      excluded_nodes_.push_back(*node);
+    }
+  }
+}
+
+Bytes Remote::Hedge::download_from(Attempt& attempt, const std::stop_token& stop_token) {
+  ++remote_.hedge_count_;
+  const std::stop_callback cancellation(stop_token, [&] { attempt.cancel(); });
+  Bytes body;
+  attempt.open(request_, kStallTimeout);
+  attempt.read_body(body);
+  return body;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,41 @@
+// Repeats a slow request on another node while the first attempt goes on.
+//
+// A duplicate on a saturated link delays everyone else by as much as it could gain. So a slice is
+// repeated only on a node that has spare capacity, which that node decides when it is asked.
+
+#pragma once
+
+#include <thread>
+#include <variant>
+
+#include "client/transport/attempt.h"
+
+namespace weir::client {
+
+class Remote::Hedge {
+ public:
+  // The body, or an error that every node would give.
+  using Answer = std::variant<Bytes, Error>;
+
+  // Starts a thread that cancels `primary` if another node answers first. The arguments must
+  // outlive the hedge.
+  Hedge(Remote& remote, const RemoteRequest& request, Attempt& primary);
+
+  // Stops the thread, and returns the other node's answer if there was one.
+  std::optional<Answer> take_answer();
+
+ private:
+  void run(const std::stop_token& stop_token);
+  bool wait_until_due(const std::stop_token& stop_token);
+  void ask_other_nodes(const std::stop_token& stop_token);
+  Bytes download_from(Attempt& attempt, const std::stop_token& stop_token);
+
+  Remote& remote_;
+  RemoteRequest request_;
+  Attempt& primary_;
+  std::vector<NodeIndex> excluded_nodes_;  // The primary's, and those that failed.
+  std::optional<Answer> answer_;
+  std::jthread thread_;
+};
+
+}  // namespace weir::client
