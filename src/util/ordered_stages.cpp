@@ -1,38 +1,30 @@
 #include "util/ordered_stages.h"
 
 #include <condition_variable>
-#include <mutex>
-#include <optional>
-#include <thread>
 
 namespace weir {
 namespace {
 
-// Passes the items of one preparing thread to the stages, one at a time. Thread-safe.
-class Slot {
+constexpr size_t kSubmittedStep = 1;
+constexpr size_t kPreparedStep = 2;
+
+}  // namespace
+
+// Counts the steps of the items that use one slot. Each item takes a step when it is submitted, one
+// when it is prepared, and one in each stage. Thread-safe.
+class OrderedStages::Slot {
  public:
-  // Returns when `stage_count` stages have released the item, or false once it is cancelled.
-  bool publish_item(size_t index, size_t stage_count) {
-    std::unique_lock lock(mutex_);
-    index_ = index;
-    remaining_stage_count_ = stage_count;
-    changed_.notify_all();
-    changed_.wait(lock, [&] { return is_cancelled_ || remaining_stage_count_ == 0; });
-    return !is_cancelled_;
-  }
-
-  // Returns false once it is cancelled.
-  bool wait_for_item(size_t index) {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return is_cancelled_ || index_ == index; });
-    return !is_cancelled_;
-  }
-
-  void release_item() {
+  void add_step() {
     const std::scoped_lock lock(mutex_);
-    if (--remaining_stage_count_ == 0) {
-      changed_.notify_all();
-    }
+    ++step_count_;
+    changed_.notify_all();
+  }
+
+  // Returns false once the slot is cancelled.
+  bool wait_for_steps(size_t step_count) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return is_cancelled_ || step_count_ >= step_count; });
+    return !is_cancelled_;
   }
 
   void cancel() {
@@ -44,61 +36,84 @@ class Slot {
  private:
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<size_t> index_;
-  size_t remaining_stage_count_ = 0;
+  size_t step_count_ = 0;
   bool is_cancelled_ = false;
 };
 
-}  // namespace
-
-void run_ordered_stages_on_slots(size_t item_count, size_t slot_count, size_t stage_count,
-                                 absl::FunctionRef<void(size_t, size_t)> prepare,
-                                 absl::FunctionRef<void(size_t, size_t)> run_stage) {
-  std::vector<Slot> slots(slot_count);
-  const auto prepare_items = [&](size_t slot) {
-    for (size_t index = slot; index < item_count; index += slot_count) {
-      prepare(index, slot);
-      if (!slots[slot].publish_item(index, stage_count)) {
-        return;
-      }
+OrderedStages::OrderedStages(size_t slot_count, SlotFunction prepare,
+                             std::vector<SlotFunction> stages)
+    : prepare_(std::move(prepare)), stages_(std::move(stages)), slots_(slot_count) {
+  try {
+    for (size_t slot = 0; slot < slots_.size(); ++slot) {
+      start_thread(&OrderedStages::prepare_items, slot);
     }
-  };
-  const auto consume_items = [&](size_t stage) {
-    for (size_t index = 0; index < item_count && slots[index % slot_count].wait_for_item(index);
-         ++index) {
-      run_stage(stage, index % slot_count);
-      slots[index % slot_count].release_item();
+    for (size_t stage = 0; stage < stages_.size(); ++stage) {
+      start_thread(&OrderedStages::consume_items, stage);
     }
-  };
+  } catch (...) {
+    cancel();
+    throw;
+  }
+}
 
-  std::once_flag first_failure;
-  std::exception_ptr first_error;
-  const auto run_or_cancel = [&](const auto& task, size_t argument) {
+OrderedStages::~OrderedStages() {
+  cancel();
+}
+
+size_t OrderedStages::acquire_slot() {
+  wait_until_unused(submitted_count_);
+  return submitted_count_ % slots_.size();
+}
+
+void OrderedStages::submit_item() {
+  slots_[submitted_count_++ % slots_.size()].add_step();
+}
+
+void OrderedStages::wait_until_idle() {
+  for (size_t offset = 0; offset < slots_.size(); ++offset) {
+    wait_until_unused(submitted_count_ + offset);
+  }
+}
+
+void OrderedStages::prepare_items(size_t slot) {
+  for (size_t index = slot; wait_for_item(index, kSubmittedStep); index += slots_.size()) {
+    prepare_(slot);
+    slots_[slot].add_step();
+  }
+}
+
+void OrderedStages::consume_items(size_t stage) {
+  for (size_t index = 0; wait_for_item(index, kPreparedStep); ++index) {
+    stages_[stage](index % slots_.size());
+    slots_[index % slots_.size()].add_step();
+  }
+}
+
+void OrderedStages::start_thread(void (OrderedStages::*run)(size_t), size_t argument) {
+  threads_.emplace_back([this, run, argument] {
     try {
-      task(argument);
+      (this->*run)(argument);
     } catch (...) {
-      std::call_once(first_failure, [&] { first_error = std::current_exception(); });
-      std::ranges::for_each(slots, &Slot::cancel);
+      std::call_once(first_failure_, [&] { first_error_ = std::current_exception(); });
+      cancel();
     }
-  };
-  std::vector<std::jthread> threads;
-  // Starting a thread can fail too, and the others must not wait for it.
-  const auto start_thread = [&](size_t number) {
-    threads.emplace_back([&, number] {
-      if (number < slot_count) {
-        run_or_cancel(prepare_items, number);
-      } else {
-        run_or_cancel(consume_items, number - slot_count);
-      }
-    });
-  };
-  for (size_t number = 0; number < slot_count + stage_count; ++number) {
-    run_or_cancel(start_thread, number);
+  });
+}
+
+bool OrderedStages::wait_for_item(size_t index, size_t step) {
+  const size_t steps_per_item = kPreparedStep + stages_.size();
+  const size_t earlier_item_count = index / slots_.size();
+  return slots_[index % slots_.size()].wait_for_steps((earlier_item_count * steps_per_item) + step);
+}
+
+void OrderedStages::wait_until_unused(size_t index) {
+  if (!wait_for_item(index, 0)) {
+    std::rethrow_exception(first_error_);
   }
-  threads.clear();
-  if (first_error) {
-    std::rethrow_exception(first_error);
-  }
+}
+
+void OrderedStages::cancel() {
+  std::ranges::for_each(slots_, &Slot::cancel);
 }
 
 }  // namespace weir

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <future>
+#include <array>
 #include <span>
 
 #include "git/chunking/manifest.h"
 #include "git/hasher.h"
+#include "util/ordered_stages.h"
 
 namespace weir::git {
 
@@ -13,8 +14,8 @@ struct ChunkView {
   ByteView content;
 };
 
-// Computes the object id and the manifest of a blob that is written to it. One batch is cut and
-// hashed, on several cores, while the caller fills the next. It holds two batches.
+// Computes the object id and the manifest of a blob that is written to it. The caller's thread cuts
+// batches of chunks, which other threads hash. It holds about 20 MiB.
 class BlobChunker final : public Sink {
  public:
   // Receives the chunks in order, on a background thread, one call at a time. The views are valid
@@ -28,22 +29,25 @@ class BlobChunker final : public Sink {
   ChunkedBlob finish();
 
  private:
-  void start_batch(bool is_last);
-  void process_batch(bool is_last);
-  void cut_chunks(ByteView content, bool is_last);
+  struct Batch {
+    Bytes content;
+    std::vector<ChunkView> chunks;
+  };
+
+  static constexpr size_t kBatchCount = 4;
+
+  void submit_batch(bool is_last);
+  void compute_chunk_ids(Batch& batch) const;
+  void hash_batch(const Batch& batch);
+  void visit_batch(const Batch& batch);
 
   const HashAlgorithm algorithm_;
   const ChunkVisitor visit_;
-  // Each batch starts with kMaxChunkBytes of room for the uncut end of the previous one.
-  Bytes filling_batch_;
-
-  // The background thread owns these while `processing_` is valid.
-  Bytes running_batch_;
-  Bytes uncut_bytes_;
-  Hasher hasher_;
-  Manifest manifest_;
-
-  std::future<void> processing_;  // Last, so that its destructor waits before the others run.
+  std::array<Batch, kBatchCount> batches_;
+  Hasher hasher_;         // Only hash_batch() uses it until the stages are idle.
+  Manifest manifest_;     // Likewise for visit_batch().
+  OrderedStages stages_;  // After what its threads use.
+  Batch* filling_batch_;
 };
 
 }  // namespace weir::git

@@ -9,9 +9,9 @@
 namespace weir::storage {
 namespace {
 
-constexpr size_t kChunksPerBatch = 8;
+constexpr size_t kChunksPerBatch = 4;
 // These threads read and inflate ahead of the hash.
-constexpr size_t kReaderThreadCount = 6;
+constexpr size_t kReaderThreadCount = 4;
 
 std::vector<EntryLocation> locate_uploaded_chunks(const ObjectReader& reader,
                                                   const git::BlobPrefix& prefix,
