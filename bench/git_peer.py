@@ -44,14 +44,18 @@ def link_repository(source: Path, destination: Path) -> None:
     shutil.copytree(source, destination, copy_function=link_or_copy)
 
 
+def pack_repository(git: str, repository: Path) -> None:
+    command = [git, "--git-dir", str(repository), "-c", "core.bigFileThreshold=16m"]
+    subprocess.check_call([*command, "pack-refs", "--all"])
+    subprocess.check_call([*command, "commit-graph", "write", "--reachable"])
+    subprocess.check_call([*command, "repack", "-adq", "--write-midx", "--write-bitmap-index"])
+
+
 def prepare_repository(git: str, source: Path, destination: Path) -> None:
     partial = destination.with_name(destination.name + ".partial")
     shutil.rmtree(partial, ignore_errors=True)
     link_repository(source, partial)
-    command = [git, "--git-dir", str(partial), "-c", "core.bigFileThreshold=16m"]
-    subprocess.check_call([*command, "pack-refs", "--all"])
-    subprocess.check_call([*command, "commit-graph", "write", "--reachable"])
-    subprocess.check_call([*command, "repack", "-adq", "--write-midx", "--write-bitmap-index"])
+    pack_repository(git, partial)
     partial.rename(destination)
 
 

@@ -1,0 +1,144 @@
+"""What a scenario of sweep.py works with: the source, and one client of one server."""
+
+import contextlib
+import functools
+import os
+import subprocess
+import sys
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Iterator
+
+from fetch_cost import read_children_cpu_seconds
+from sweep_servers import Server
+
+GIT_SETTINGS = {
+    "advice.detachedHead": "false",
+    "checkout.workers": "0",
+    "maintenance.auto": "false",
+    "gc.auto": "0",
+    "user.name": "Benchmark",
+    "user.email": "benchmark@example.com",
+}
+
+Sample = dict[str, float]
+
+
+class Programs:
+    """Runs Git and Weir's programs, with no configuration of the user's."""
+
+    def __init__(self, git: str, bin_directory: Path) -> None:
+        self.git = git
+        self.weir = bin_directory / "weir"
+        self.environment = {
+            "PATH": f"{bin_directory}:{os.environ['PATH']}",
+            "GIT_CONFIG_NOSYSTEM": "1",
+            "GIT_CONFIG_COUNT": str(len(GIT_SETTINGS)),
+        }
+        for index, (key, value) in enumerate(GIT_SETTINGS.items()):
+            self.environment |= {f"GIT_CONFIG_KEY_{index}": key, f"GIT_CONFIG_VALUE_{index}": value}
+
+    def run(self, *command: Any, stdin: bytes = b"", **variables: str) -> bytes:
+        environment = self.environment | variables
+        result = subprocess.run(command, input=stdin, env=environment, capture_output=True)
+        if result.returncode != 0:
+            sys.exit(f"{' '.join(map(str, command))} failed:\n{result.stderr.decode()}")
+        return result.stdout
+
+    def run_git(self, directory: Path, *arguments: Any, **options: Any) -> bytes:
+        return self.run(self.git, "-C", directory, *arguments, **options)
+
+
+class Source:
+    """A bare repository that is only read. It gives the expected results."""
+
+    def __init__(self, programs: Programs, directory: Path) -> None:
+        self.directory = directory
+        self.run_git = functools.cache(functools.partial(programs.run_git, directory))
+        self.branch = self.run_git("symbolic-ref", "--short", "HEAD").decode().strip()
+        self.tip = self.resolve_ancestor(0)
+
+    def resolve_ancestor(self, distance: int) -> str:
+        """Follows first parents from HEAD, at most to the root."""
+        commits = self.run_git("rev-list", "--first-parent", f"-{distance + 1}", "HEAD")
+        return commits.split()[-1].decode()
+
+    def list_other_refs(self) -> dict[str, str]:
+        """Returns the value of each branch and tag, except the default branch."""
+        lines = self.run_git("show-ref", "--branches", "--tags").decode().splitlines()
+        refs = {name: value for value, name in map(str.split, lines)}
+        del refs[f"refs/heads/{self.branch}"]
+        return refs
+
+    def list_objects(self, *arguments: str) -> set[bytes]:
+        return set(self.run_git("rev-list", "--objects", "--no-object-names", *arguments).split())
+
+
+def check_equal(subject: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        sys.exit(f"wrong {subject}: {actual!r:.300}, expected {expected!r:.300}")
+
+
+@dataclass
+class Session:
+    """One side in one scenario. `directory` is empty at first, and is removed afterwards."""
+
+    side: str
+    server: Server
+    programs: Programs
+    source: Source
+    directory: Path
+    seed: int
+    samples: dict[str, list[Sample]] = field(default_factory=dict)
+
+    @property
+    def clone(self) -> Path:
+        return self.directory / "clone"
+
+    def run_git(self, *arguments: Any, **options: Any) -> bytes:
+        """Runs in the clone if there is one."""
+        directory = self.clone if self.clone.exists() else self.directory
+        return self.programs.run_git(directory, *arguments, **options)
+
+    def run_client(self, git_arguments: list[Any], weir_arguments: list[Any]) -> bytes:
+        if self.side != "weir":
+            return self.run_git(*git_arguments)
+        directory = self.clone if self.clone.exists() else self.directory
+        return self.programs.run(self.programs.weir, "-C", directory, *weir_arguments)
+
+    def run_admin(self, *arguments: Any) -> bytes:
+        url = self.server.nodes[0]["url"]
+        return self.programs.run(self.programs.weir, "admin", "--url", url, *arguments)
+
+    @contextlib.contextmanager
+    def measure(self, operation: str) -> Iterator[None]:
+        def read_counters() -> Sample:
+            return {
+                "sent_bytes": self.server.read_sent_bytes(),
+                "server_cpu_seconds": self.server.read_cpu_seconds(),
+                "client_cpu_seconds": read_children_cpu_seconds(),
+            }
+
+        start_counters, start_time = read_counters(), time.monotonic()
+        yield
+        sample = {"wall_seconds": time.monotonic() - start_time}
+        self.server.wait_for_accounting()
+        sample |= {name: value - start_counters[name] for name, value in read_counters().items()}
+        self.samples.setdefault(operation, []).append(sample)
+
+    def check_objects(self, *rev_list_arguments: str) -> None:
+        """Checks that the clone has every object that `git rev-list` lists in the source."""
+        listing = ["cat-file", "--batch-all-objects", "--unordered", "--batch-check=%(objectname)"]
+        present = set(self.run_git(*listing).split())
+        missing = self.source.list_objects(*rev_list_arguments) - present
+        check_equal("set of missing objects", missing, set())
+
+    def check_working_tree(self, expected_commit: str) -> None:
+        """Uses a new index, which has no file times, so that Git hashes every file."""
+        check_equal("HEAD", self.run_git("rev-parse", "HEAD").decode().strip(), expected_commit)
+        index = self.directory / "check-index"
+        self.run_git("read-tree", "HEAD", GIT_INDEX_FILE=str(index))
+        status = self.run_git("status", "--porcelain", GIT_INDEX_FILE=str(index))
+        check_equal("status", status, b"")
+        index.unlink()
