@@ -27,9 +27,11 @@ struct StorageCaches {
 
   // Inflated delta bases, commits and trees, by Segment::get_cache_key().
   LruCache<uint64_t, Bytes> objects;
-  // Whole pack entries of objects that are stored as deltas, by Segment::get_cache_key().
-  LruCache<uint64_t, Bytes> expanded_entries;
-  SingleFlight<uint64_t, std::shared_ptr<const Bytes>> running_expansions;
+  // Pack entries that differ from the stored ones, by the Segment::get_cache_key() of the object
+  // and of its delta base. A whole entry has the object's key twice.
+  using ExpansionKey = std::pair<uint64_t, uint64_t>;
+  LruCache<ExpansionKey, Bytes> expanded_entries;
+  SingleFlight<ExpansionKey, std::shared_ptr<const Bytes>> running_expansions;
   LruCache<uint64_t, File> open_files;
 
   // Local reads that failed or did not match their checksum.

@@ -162,6 +162,25 @@ def test_shallow_fetch_with_haves_completes_the_filtered_history(servers, genera
         assert complete <= old | new, deepen
 
 
+@pytest.mark.parametrize("spec", [None, "blob:none", "blob:limit=1k", "tree:2"])
+@pytest.mark.parametrize("depth_lines", [[], ["deepen 1"]], ids=["whole", "shallow"])
+def test_thin_pack_needs_only_objects_of_the_client(
+    git, servers, generator, tmp_path, spec, depth_lines
+):
+    commits = servers.history.commits
+    for attempt in range(3):
+        have, want = generator.choice(commits[-30:-10]), generator.choice(commits[-10:])
+        first, old = servers.request_from_git([have], spec, extra=depth_lines)
+        extra = depth_lines + [f"shallow {commit}" for commit in first.list_values("shallow")]
+        _, new = servers.request_from_weir([want], spec, [have], extra)
+        body = servers.encode_fetch([want], spec, [have], [*extra, "thin-pack"])
+
+        client = git.init(tmp_path / str(attempt), servers.object_format, bare=True)
+        for pack in [first.pack, request_from_weir(servers.url, body).pack]:
+            client.run("index-pack", "--stdin", "--fix-thin", stdin=pack, binary=True)
+        assert client.list_objects() == old | new
+
+
 def test_deepen_since_and_deepen_not_equal_git(servers):
     tip = servers.history.commits[-1:]
     for number in [20, 45, 55]:

@@ -1,6 +1,7 @@
 """Fetches by real clients, and the edges of the protocol."""
 
 import gzip
+import random
 
 import dulwich.porcelain
 import pygit2
@@ -80,7 +81,24 @@ def test_fetch_sends_only_the_new_objects_after_many_local_commits(
     [index] = set(clone.path.glob(".git/objects/pack/*.idx")) - old_indexes
     listing = clone.get_output("show-index", stdin=index.read_bytes()).splitlines()
     names = [tip, f"{tip}^{{tree}}", f"{tip}:top.txt", "v1"]
-    assert {line.split()[1] for line in listing} == set(map(source.resolve_revision, names))
+    # Git completes the thin pack with the base of the root tree's delta.
+    received = {line.split()[1] for line in listing} - {source.resolve_revision(f"{tip}~^{{tree}}")}
+    assert received == set(map(source.resolve_revision, names))
+
+
+@pytest.mark.parametrize("depth_lines", [[], ["deepen 1"]], ids=["whole", "shallow"])
+def test_thin_pack_has_an_edit_as_a_delta(url, source, depth_lines):
+    text = random.Random(1).randbytes(20_000).hex()
+    old_tip = source.commit_files({"dir/large.txt": text})
+    source.run("push", "-q", url, "main")
+    tip = source.commit_files({"dir/large.txt": f"{text} edited"})
+    source.run("push", "-q", url, "main")
+
+    def get_pack_size(*flags):
+        arguments = [*flags, *depth_lines, f"want {tip}", f"have {old_tip}", "done"]
+        return len(request_from_weir(url, encode_command("fetch", arguments)).pack)
+
+    assert get_pack_size("thin-pack") < 1000 < 20_000 < get_pack_size()
 
 
 def test_fetch_of_a_renamed_directory_sends_no_blob(url, source):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/delta_bases.h"
 #include "replication/model/refs.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
@@ -181,8 +182,11 @@ void Fetch::send_pack(size_t band_data_size) {
     exchange_.admit(CostClass::bulk);
   }
 
-  const storage::PackAssembler assembler(reader_, objects,
-                                         {.allow_offset_deltas = request_.allows_offset_deltas});
+  storage::PackOptions options{.allow_offset_deltas = request_.allows_offset_deltas};
+  if (request_.allows_thin_pack) {
+    options.thin_bases = graph::find_delta_bases(reader_, history_, selection_, objects);
+  }
+  const storage::PackAssembler assembler(reader_, objects, std::move(options));
   if (band_data_size == 0) {
     assembler.write_pack(exchange_.get_output());
     return;

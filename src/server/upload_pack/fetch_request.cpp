@@ -76,9 +76,10 @@ bool FetchRequest::try_parse_flag(std::string_view flag) {
     includes_tags = true;
   } else if (flag == "deepen-relative") {
     is_depth_relative = true;
+  } else if (flag == "thin-pack") {
+    allows_thin_pack = true;
   } else {
-    // Both only permit something: every pack is self-contained, and there is no progress text.
-    return flag == "thin-pack" || flag == "no-progress";
+    return flag == "no-progress";  // There is never any progress text.
   }
   return true;
 }

@@ -44,6 +44,7 @@ struct FetchRequest {
   std::optional<git::ObjectFilter> filter;
   bool includes_tags = false;
   bool allows_offset_deltas = false;
+  bool allows_thin_pack = false;
   bool is_done = false;
 };
 

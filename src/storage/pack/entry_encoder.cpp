@@ -37,6 +37,17 @@ bool is_wholly_selected(const EntrySelection& selection, EntryRange range) {
              range.get_count();
 }
 
+// `index` is selected.
+EntryIndex find_first_selected_in_family(const EntrySelection& selection, EntryIndex index) {
+  const EntryTable& table = selection.segment->get_table();
+  while (table.get_entry(index).kind == EntryKind::delta) {
+    index = table.get_entry(index).base_index;
+  }
+  auto position = selection.indexes.begin();
+  position.equalorlarger(index);
+  return *position;
+}
+
 }  // namespace
 
 EntryEncoder::EntryEncoder(const ObjectReader& reader, const PackOptions& options, Sink& output)
@@ -50,7 +61,7 @@ void EntryEncoder::encode(const EntrySelection& selection) {
   EntryRange families;
   for (auto position = selection.indexes.begin(); position != selection.indexes.end();) {
     const EntryIndex index = *position;
-    if (index >= families.end && options_.allow_offset_deltas) {
+    if (index >= families.end && options_.allow_offset_deltas && options_.thin_bases.empty()) {
       families = take_history_families(segment.get_table(), index);
       if (is_wholly_selected(selection, families)) {
         write_window(segment);
@@ -61,8 +72,8 @@ void EntryEncoder::encode(const EntrySelection& selection) {
     }
     ++position;
     consecutive = {index == consecutive.end ? consecutive.begin : index, index + 1};
-    window_.push_back({index, choose_action(selection, index, consecutive.begin)});
-    if (window_.back().action == Action::expand) {
+    window_.push_back(choose_step(selection, index, consecutive.begin));
+    if (window_.back().action == Action::reencode) {
       expanded_bytes += segment.get_table().get_entry(index).content_size;
     }
     if (window_.size() == kMaxWindowSteps || expanded_bytes >= kMaxWindowExpandedBytes) {
@@ -73,38 +84,56 @@ void EntryEncoder::encode(const EntrySelection& selection) {
   write_window(segment);
 }
 
-EntryEncoder::Action EntryEncoder::choose_action(const EntrySelection& selection, EntryIndex index,
-                                                 EntryIndex first_consecutive_index) const {
-  const EntryTable& table = selection.segment->get_table();
-  const Entry& entry = table.get_entry(index);
-  if (entry.kind != EntryKind::delta) {
-    return entry.kind == EntryKind::manifest ? Action::join_chunks : Action::copy;
+EntryEncoder::Step EntryEncoder::choose_step(const EntrySelection& selection, EntryIndex index,
+                                             EntryIndex first_consecutive_index) const {
+  const Entry& entry = selection.segment->get_table().get_entry(index);
+  if (entry.kind == EntryKind::manifest) {
+    return {index, Action::join_chunks};
   }
-  if (entry.base_index >= first_consecutive_index || selection.indexes.contains(entry.base_index)) {
-    return Action::copy;
+  const bool is_delta = entry.kind == EntryKind::delta;
+  if (is_delta && (entry.base_index >= first_consecutive_index ||
+                   selection.indexes.contains(entry.base_index))) {
+    return {index, Action::copy};
   }
-  if (options_.thin_bases != nullptr) {
-    const std::optional<Ordinal> base = reader_.find(table.get_id(entry.base_index));
-    if (base && options_.thin_bases->contains(*base)) {
-      return Action::copy_as_thin;
-    }
+  if (const std::optional<EntryLocation> base = find_thin_base({selection.segment, index})) {
+    return {index, Action::reencode, base};
   }
-  return Action::expand;
+  if (!is_delta) {
+    return {index, Action::copy};
+  }
+  // Without this, each delta against one absent base would be sent whole.
+  const EntryIndex first = find_first_selected_in_family(selection, index);
+  return first == index
+             ? Step{index, Action::reencode}
+             : Step{index, Action::reencode, EntryLocation{selection.segment, first}, true};
+}
+
+std::optional<EntryLocation> EntryEncoder::find_thin_base(const EntryLocation& object) const {
+  if (options_.thin_bases.empty()) {
+    return std::nullopt;
+  }
+  const auto pair = options_.thin_bases.find(
+      reader_.get_ordinal(object.segment->get_table().get_id(object.index)));
+  if (pair == options_.thin_bases.end()) {
+    return std::nullopt;
+  }
+  const EntryLocation base = reader_.locate(pair->second);
+  return base.get_entry().kind == EntryKind::manifest ? std::nullopt : std::optional(base);
 }
 
 void EntryEncoder::write_window(const Segment& segment) {
-  const std::vector<ContentPointer> expanded_entries = expand_deltas(segment);
-  auto next_expanded = expanded_entries.begin();
+  const std::vector<ContentPointer> reencoded_entries = reencode_entries(segment);
+  auto next_reencoded = reencoded_entries.begin();
   std::span<const Step> steps = window_;
   while (!steps.empty()) {
     const Step step = steps.front();
     size_t step_count = 1;
-    if (step.reads_stored_entry()) {
+    if (step.action == Action::copy) {
       step_count = count_block_steps(segment, steps);
       copy_block(segment, steps.first(step_count));
-    } else if (step.action == Action::expand) {
+    } else if (step.action == Action::reencode) {
       start_entry(segment, step.index);
-      write(**next_expanded++);
+      write_reencoded_entry(step, **next_reencoded++);
     } else {
       start_entry(segment, step.index);
       write_header({git::EntryType::blob, segment.get_table().get_entry(step.index).content_size});
@@ -116,15 +145,15 @@ void EntryEncoder::write_window(const Segment& segment) {
   window_.clear();
 }
 
-std::vector<ContentPointer> EntryEncoder::expand_deltas(const Segment& segment) const {
+std::vector<ContentPointer> EntryEncoder::reencode_entries(const Segment& segment) const {
   std::vector<ContentPointer> entries;
-  std::vector<std::pair<size_t, EntryIndex>> misses;
+  std::vector<std::pair<size_t, Reencoding>> misses;
   for (const Step& step : window_) {
-    if (step.action == Action::expand) {
-      entries.push_back(
-          segment.get_caches().expanded_entries.find(segment.get_cache_key(step.index)));
+    if (step.action == Action::reencode) {
+      const Reencoding reencoding{{&segment, step.index}, step.new_base};
+      entries.push_back(find_reencoded_entry(reencoding));
       if (!entries.back()) {
-        misses.emplace_back(entries.size() - 1, step.index);
+        misses.emplace_back(entries.size() - 1, reencoding);
       }
     }
   }
@@ -132,11 +161,23 @@ std::vector<ContentPointer> EntryEncoder::expand_deltas(const Segment& segment) 
     // Isolated, because the caller may be a computation that other tasks wait for.
     tbb::this_task_arena::isolate([&] {
       tbb::parallel_for(size_t{0}, misses.size(), [&](size_t miss) {
-        entries[misses[miss].first] = expand_entry(segment, misses[miss].second);
+        entries[misses[miss].first] = reencode_entry(misses[miss].second);
       });
     });
   }
   return entries;
+}
+
+void EntryEncoder::write_reencoded_entry(const Step& step, ByteView bytes) {
+  if (step.is_new_base_selected && options_.allow_offset_deltas) {
+    const PackEntryView entry = split_pack_entry(reader_.get_algorithm(), bytes);
+    if (entry.header.type == git::EntryType::ref_delta) {
+      write_header({git::EntryType::offset_delta, entry.header.inflated_size,
+                    get_base_distance(step.new_base.value().index)});
+      bytes = entry.zlib_stream;
+    }
+  }
+  write(bytes);
 }
 
 size_t EntryEncoder::count_block_steps(const Segment& segment, std::span<const Step> steps) {
@@ -145,7 +186,7 @@ size_t EntryEncoder::count_block_steps(const Segment& segment, std::span<const S
   const bool is_local = segment.is_local(first);
   const uint64_t max_gap_bytes = is_local ? kMaxLocalGapBytes : kMaxRemoteGapBytes;
   size_t count = 1;
-  for (; count < steps.size() && steps[count].reads_stored_entry(); ++count) {
+  for (; count < steps.size() && steps[count].action == Action::copy; ++count) {
     const EntryIndex index = steps[count].index;
     if (segment.is_local(index) != is_local ||
         table.get_stored_size({steps[count - 1].index + 1, index}) > max_gap_bytes ||
@@ -169,11 +210,10 @@ void EntryEncoder::copy_block(const Segment& segment, std::span<const Step> step
     const Entry& entry = table.get_entry(step.index);
     const ByteView bytes = table.slice_entry(block, block_buffer_, step.index);
     start_entry(segment, step.index);
-    const bool is_offset_delta = step.action == Action::copy && options_.allow_offset_deltas;
     const bool is_unchanged =
         entry.kind == EntryKind::full ||
-        (is_offset_delta &&
-         get_base_distance(entry) == table.get_stored_size({entry.base_index, step.index}));
+        (options_.allow_offset_deltas && get_base_distance(entry.base_index) ==
+                                             table.get_stored_size({entry.base_index, step.index}));
     if (!is_unchanged || pending.data() + pending.size() != bytes.data()) {
       output_.write(pending);
       pending = bytes.substr(0, 0);
@@ -185,8 +225,8 @@ void EntryEncoder::copy_block(const Segment& segment, std::span<const Step> step
     }
     const PackEntryView delta = split_pack_entry(reader_.get_algorithm(), bytes);
     const uint64_t delta_size = delta.header.inflated_size;
-    if (is_offset_delta) {
-      write_header({git::EntryType::offset_delta, delta_size, get_base_distance(entry)});
+    if (options_.allow_offset_deltas) {
+      write_header({git::EntryType::offset_delta, delta_size, get_base_distance(entry.base_index)});
     } else {
       write_header({git::EntryType::ref_delta, delta_size, 0, table.get_id(entry.base_index)});
     }
@@ -195,13 +235,13 @@ void EntryEncoder::copy_block(const Segment& segment, std::span<const Step> step
   output_.write(pending);
 }
 
-uint64_t EntryEncoder::get_base_distance(const Entry& entry) const {
+uint64_t EntryEncoder::get_base_distance(EntryIndex base_index) const {
   // If the family was written with no gaps, the base's position needs no search.
-  const size_t guess = entry.base_index - family_.front().index;
+  const size_t guess = base_index - family_.front().index;
   const WrittenEntry& base =
-      guess < family_.size() && family_[guess].index == entry.base_index
+      guess < family_.size() && family_[guess].index == base_index
           ? family_[guess]
-          : *std::ranges::lower_bound(family_, entry.base_index, {}, &WrittenEntry::index);
+          : *std::ranges::lower_bound(family_, base_index, {}, &WrittenEntry::index);
   return output_offset_ - base.output_offset;
 }
 
@@ -221,22 +261,6 @@ void EntryEncoder::write_header(const git::EntryHeader& header) {
 void EntryEncoder::write(ByteView bytes) {
   output_.write(bytes);
   output_offset_ += bytes.size();
-}
-
-ContentPointer expand_entry(const Segment& segment, EntryIndex index) {
-  StorageCaches& caches = segment.get_caches();
-  const uint64_t key = segment.get_cache_key(index);
-  return caches.running_expansions.run(key, [&]() -> ContentPointer {
-    if (ContentPointer cached = caches.expanded_entries.find(key)) {
-      return cached;
-    }
-    auto entry = std::make_shared<Bytes>();
-    git::append_object_entry(*entry, segment.get_table().get_entry(index).type,
-                             *read_entry_content(segment, index), git::kFastCompression);
-    entry->shrink_to_fit();
-    caches.expanded_entries.insert(key, entry, entry->size());
-    return entry;
-  });
 }
 
 void write_joined_chunks(const ObjectReader& reader, const EntryLocation& manifest_location,

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "storage/pack/pack_assembler.h"
+#include "storage/pack/reencoded_entry.h"
 
 namespace weir::storage {
 
 // Writes selections of stored entries as pack entries. Blocks of history that are selected whole
 // are copied as they are. The rest goes in windows of a few MiB: it decides what to do with each
-// entry of a window, expands deltas on all cores, then writes in order.
+// entry of a window, encodes new entries on all cores, then writes in order.
 class EntryEncoder {
  public:
   // The arguments must outlive the encoder.
@@ -17,19 +18,16 @@ class EntryEncoder {
 
  private:
   enum class Action : uint8_t {
-    copy,          // A full entry, or a delta whose base is selected.
-    copy_as_thin,  // A delta whose base the receiver has.
-    expand,        // Any other delta.
+    copy,      // A delta whose base is selected, or a full entry with no thin base.
+    reencode,  // Any other full entry or delta.
     join_chunks,
   };
 
   struct Step {
     EntryIndex index = 0;
     Action action = Action::copy;
-
-    bool reads_stored_entry() const {
-      return action == Action::copy || action == Action::copy_as_thin;
-    }
+    std::optional<EntryLocation> new_base;  // For `reencode`.
+    bool is_new_base_selected = false;
   };
 
   struct WrittenEntry {
@@ -37,13 +35,15 @@ class EntryEncoder {
     uint64_t output_offset = 0;
   };
 
-  Action choose_action(const EntrySelection& selection, EntryIndex index,
-                       EntryIndex first_consecutive_index) const;
+  Step choose_step(const EntrySelection& selection, EntryIndex index,
+                   EntryIndex first_consecutive_index) const;
+  std::optional<EntryLocation> find_thin_base(const EntryLocation& object) const;
   void write_window(const Segment& segment);
-  std::vector<ContentPointer> expand_deltas(const Segment& segment) const;
+  std::vector<ContentPointer> reencode_entries(const Segment& segment) const;
+  void write_reencoded_entry(const Step& step, ByteView bytes);
   static size_t count_block_steps(const Segment& segment, std::span<const Step> steps);
   void copy_block(const Segment& segment, std::span<const Step> steps);
-  uint64_t get_base_distance(const Entry& entry) const;
+  uint64_t get_base_distance(EntryIndex base_index) const;
   void start_entry(const Segment& segment, EntryIndex index);
   void write_header(const git::EntryHeader& header);
   void write(ByteView bytes);
@@ -56,9 +56,6 @@ class EntryEncoder {
   std::vector<WrittenEntry> family_;  // Ascending. It holds the bases that later entries can need.
   Bytes block_buffer_;
 };
-
-// Returns the object of a delta entry as a full pack entry, through the expanded entry cache.
-ContentPointer expand_entry(const Segment& segment, EntryIndex index);
 
 // Writes the chunks of a manifest entry as one zlib stream.
 void write_joined_chunks(const ObjectReader& reader, const EntryLocation& manifest_location,

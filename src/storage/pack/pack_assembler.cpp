@@ -44,15 +44,14 @@ EntrySelection select_run(const ObjectReader& reader, const HistoryRun& run) {
 
 }  // namespace
 
-PackAssembler::PackAssembler(ObjectReader reader, const ObjectSet& objects,
-                             const PackOptions& options)
+PackAssembler::PackAssembler(ObjectReader reader, const ObjectSet& objects, PackOptions options)
     : reader_(std::move(reader)),
-      options_(options),
+      options_(std::move(options)),
       selections_(select_entries(reader_, objects)) {}
 
 PackAssembler::PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs,
-                             const PackOptions& options)
-    : reader_(std::move(reader)), options_(options) {
+                             PackOptions options)
+    : reader_(std::move(reader)), options_(std::move(options)) {
   for (const HistoryRun& run : runs) {
     selections_.push_back(select_run(reader_, run));
   }
@@ -92,7 +91,7 @@ void write_zlib_stream(const ObjectReader& reader, Ordinal ordinal, Sink& output
   }
   const ContentPointer entry =
       kind == EntryKind::delta
-          ? expand_entry(*location.segment, location.index)
+          ? reencode_entry({location})
           : std::make_shared<const Bytes>(location.segment->read_entry(location.index));
   output.write(split_pack_entry(reader.get_algorithm(), *entry).zlib_stream);
 }

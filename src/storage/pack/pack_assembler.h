@@ -1,31 +1,34 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "storage/pack/entry_selection.h"
 #include "storage/pack/history_run.h"
 
 namespace weir::storage {
 
+// Maps an object to a similar one of the same type that the receiver has, and that is not sent.
+using DeltaBases = absl::flat_hash_map<Ordinal, Ordinal>;
+
 struct PackOptions {
   // If false, deltas name their bases by id (REF_DELTA). A base still precedes its deltas.
   bool allow_offset_deltas = true;
-  // Objects that the receiver is known to have. A stored delta against one of them is sent as a
-  // REF_DELTA, which makes the pack thin. Null for a self-contained pack. Must outlive the
-  // assembler.
-  const ObjectSet* thin_bases = nullptr;
+  // An object that would be sent whole is sent as a REF_DELTA against its base if that is smaller,
+  // which makes the pack thin. Empty for a self-contained pack.
+  DeltaBases thin_bases;
 };
 
 // Encodes a set of objects as Git pack entries, each object once, by copying stored entries in
 // storage order. A delta whose base is not sent is expanded, and a chunked blob becomes one zlib
-// stream. Nothing else is compressed and no delta is searched for. Memory does not grow with the
-// size of the objects. Not thread-safe.
+// stream. Nothing else is compressed, except the deltas of a thin pack. Memory does not grow with
+// the size of the objects. Not thread-safe.
 class PackAssembler {
  public:
   // Does no I/O. Throws expired.
-  PackAssembler(ObjectReader reader, const ObjectSet& objects, const PackOptions& options = {});
+  PackAssembler(ObjectReader reader, const ObjectSet& objects, PackOptions options = {});
   // Does no I/O. Throws not_found if a segment is not in the database, and invalid_input if the
   // ranges of a run are not ascending, disjoint and of objects.
-  PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs,
-                const PackOptions& options = {});
+  PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs, PackOptions options = {});
 
   uint32_t get_object_count() const;
 

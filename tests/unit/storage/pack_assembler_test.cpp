@@ -56,17 +56,29 @@ TEST_F(PackAssembly, KeepsStoredDeltasInTheAllowedForm) {
             (Counts{{git::EntryType::blob, 50}, {git::EntryType::ref_delta, 1450}}));
 }
 
-TEST_F(PackAssembly, MakesThinPacksAgainstObjectsOfTheReceiver) {
-  const Contents expected = sample_contents(pack.get_contents(), 1, 40);
-  const ObjectSet selected = repository.find_ordinals(expected);
-  const ObjectSet known = repository.find_ordinals(pack.get_contents()) - selected;
-  const PackAssembler assembler(reader, selected, {.thin_bases = &known});
+TEST_F(PackAssembly, SendsADeltaAgainstAThinBaseOnlyIfItIsSmaller) {
+  const Bytes old_text = generate_text(7, 20 * kKibibyte);
+  TestPack old_pack;
+  const git::ObjectId base_id = old_pack.add_blob(old_text);
+  TestPack new_pack;
+  const git::ObjectId edited_id = new_pack.add_blob(old_text + "1");
+  new_pack.add_blob_delta(old_text + "1", old_text + "12");
+  const git::ObjectId unrelated_id = new_pack.add_blob(generate_incompressible(8, kKibibyte));
+  repository.push(old_pack);
+  repository.push(new_pack);
+  const Ordinal base = reader.get_ordinal(base_id);
+  const PackAssembler assembler(reader, repository.find_ordinals(new_pack.get_contents()),
+                                {.thin_bases = {{reader.get_ordinal(edited_id), base},
+                                                {reader.get_ordinal(unrelated_id), base}}});
   git::ResolveOptions options;
   options.read_external_base = [&](const git::ObjectId& id) {
-    return git::Object{git::ObjectType::blob, pack.get_contents().at(id)};
+    return git::Object{git::ObjectType::blob, old_pack.get_contents().at(id)};
   };
-  EXPECT_TRUE(resolve_contents(assemble_entries(assembler), options) == expected);
-  EXPECT_GT(count_entry_types(assembler)[git::EntryType::ref_delta], 0);
+  EXPECT_TRUE(resolve_contents(assemble_entries(assembler), options) == new_pack.get_contents());
+  using Counts = std::map<git::EntryType, size_t>;
+  EXPECT_EQ(count_entry_types(assembler), (Counts{{git::EntryType::blob, 1},
+                                                  {git::EntryType::offset_delta, 1},
+                                                  {git::EntryType::ref_delta, 1}}));
 }
 
 TEST_F(PackAssembly, JoinsChunksIntoOneZlibStream) {
