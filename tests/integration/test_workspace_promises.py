@@ -207,3 +207,15 @@ def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, t
     idle.run_weir("profile", "add", "-d", "art")
     assert (idle.path / "src/file").read_text() == "my work"
     assert idle.get_json("status")["expiring"] == []
+
+
+def test_hydrate_history_receives_versions_as_deltas(git, origin, tmp_path):
+    text = random.Random(1).randbytes(20_000).hex()
+    source = git.init(tmp_path / "versions")
+    for number in range(20):
+        source.commit_files({"src/large": f"{text}{number}"})
+    source.run("push", "-q", origin.url, "main")  # One pack, in which Git makes deltas.
+    workspace = origin.clone()
+    result = workspace.get_json("hydrate", "--history", "src/large")
+    assert get_totals(result)[0] == 19
+    assert result["transfer"]["received_bytes"] < 3 * len(text)

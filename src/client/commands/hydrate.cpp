@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/fetch/blob_versions.h"
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/promisor_objects.h"
@@ -151,6 +152,27 @@ void measure_blobs(Workspace& workspace, std::optional<uint64_t> max_blob_bytes,
   }
 }
 
+// If a path has several versions, fetches `absent` as deltas and removes what it stored.
+HydrateResult fetch_versions(Workspace& workspace, AbsentBlobs& absent) {
+  const auto paths = absent.blobs | std::views::keys;
+  if (std::ranges::adjacent_find(paths) == paths.end()) {
+    return {};
+  }
+  std::vector<WantedBlob> blobs;
+  for (const git::ObjectId& id : absent.blobs | std::views::values) {
+    blobs.push_back({id});
+  }
+  ObjectStore& objects = workspace.get_objects();
+  HydrateResult result;
+  for (const git::ObjectId& id :
+       fetch_blob_versions(workspace.get_remote(), objects, blobs, workspace.get_progress())) {
+    ++result.blob_count;
+    result.content_bytes += objects.try_read_header(id).value_or(git::ObjectHeader()).size;
+  }
+  std::erase_if(absent.blobs, [&](const auto& blob) { return objects.contains(blob.second); });
+  return result;
+}
+
 }  // namespace
 
 HydrateResult hydrate(Workspace& workspace, const HydrateOptions& options) {
@@ -162,6 +184,7 @@ HydrateResult hydrate(Workspace& workspace, const HydrateOptions& options) {
   if (absent.blobs.empty() || options.is_dry_run) {
     return result;
   }
+  const HydrateResult versions = fetch_versions(workspace, absent);
   BlobRequest request;
   std::vector<std::string_view> paths;
   for (const auto& [path, id] : absent.blobs) {
@@ -169,8 +192,8 @@ HydrateResult hydrate(Workspace& workspace, const HydrateOptions& options) {
     paths.push_back(path);
   }
   const BlobFetchResult fetched = fetch_named_blobs(workspace, request, paths);
-  result.blob_count = fetched.blob_count;
-  result.content_bytes = fetched.content_bytes;
+  result.blob_count = versions.blob_count + fetched.blob_count;
+  result.content_bytes = versions.content_bytes + fetched.content_bytes;
   return result;
 }
 

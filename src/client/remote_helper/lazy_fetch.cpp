@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/fetch/blob_versions.h"
 #include "client/fetch/history_fetch.h"
 #include "client/remote_helper/miss_run.h"
 #include "wire/prefetch.h"
@@ -58,6 +59,19 @@ uint64_t prefetch_blobs(Workspace& workspace, const std::vector<wire::PredictedB
   return cost_bytes;
 }
 
+// A batch may be that of `git backfill`, which asks for all versions of each file.
+void fetch_wanted_blobs(Workspace& workspace, BlobRequest request) {
+  ObjectStore& objects = workspace.get_objects();
+  if (request.blobs.size() > kMaxWantsForPrefetch) {
+    fetch_blob_versions(workspace.get_remote(), objects, request.blobs, workspace.get_progress());
+    std::erase_if(request.blobs, [&](const WantedBlob& blob) { return objects.contains(blob.id); });
+  }
+  BlobConsumer ignore_content;
+  throw_if_missing(fetch_blobs(workspace.get_remote(), objects, request, ignore_content,
+                               workspace.get_progress())
+                       .missing);
+}
+
 }  // namespace
 
 std::vector<git::ObjectId> fetch_missed_objects(Workspace& workspace,
@@ -81,12 +95,9 @@ std::vector<git::ObjectId> fetch_missed_objects(Workspace& workspace,
   }
   workspace.fetch_trees(std::move(trees));
   if (!request.blobs.empty()) {
-    BlobConsumer ignore_content;
-    throw_if_missing(fetch_blobs(workspace.get_remote(), workspace.get_objects(), request,
-                                 ignore_content, workspace.get_progress())
-                         .missing);
-    run.prefetched_bytes += prefetch_blobs(workspace, plan.predicted_blobs);
     run.previous_id = request.blobs.front().id;
+    fetch_wanted_blobs(workspace, std::move(request));
+    run.prefetched_bytes += prefetch_blobs(workspace, plan.predicted_blobs);
     ++run.fetch_count;
     write_miss_run(workspace.get_directory(), run);
   }
