@@ -2,8 +2,8 @@
 """Times every feature through each interface, beside the Git peer, and checks every result.
 
 The sides are `peer` (stock Git on the peer), `git` (stock Git on Weir), `helper` (Git with
-git-remote-weir) and `weir`. Every run gets fresh servers, and the sides take turns in each scenario.
-The table goes to the standard error, and every sample to the standard output as JSON.
+git-remote-weir) and `weir`. Every run gets fresh servers, and the sides take turns in each
+scenario. The table goes to the standard error, and every result to the standard output as JSON.
 """
 
 import argparse
@@ -78,17 +78,18 @@ def run_scenarios(
                     session = Session(side, server, programs, source, path, options.seed)
                     scenario(session)
                 for operation, samples in session.samples.items():
-                    medians = {key: statistics.median(s[key] for s in samples) for key in samples[0]}
-                    results[operation][side].append(medians)
-                    print(f"{operation}, {side}: {format_costs([medians])}", file=sys.stderr)
+                    results[operation][side].append(compute_medians(samples))
+                    print(f"{operation}, {side}: {format_costs(samples)}", file=sys.stderr)
+
+
+def compute_medians(samples: list[Sample]) -> Sample:
+    return {key: statistics.median(sample[key] for sample in samples) for key in samples[0]}
 
 
 def format_costs(samples: list[Sample]) -> str:
-    def get_median(key: str) -> float:
-        return statistics.median(sample[key] for sample in samples)
-
-    values = [get_median(f"{name}_seconds") for name in ("wall", "client_cpu", "server_cpu")]
-    return " | ".join(f"{value:.3g}" for value in [*values, get_median("sent_bytes") / 1e6])
+    medians = compute_medians(samples)
+    values = [medians[f"{name}_seconds"] for name in ("wall", "client_cpu", "server_cpu")]
+    return " | ".join(f"{value:.3g}" for value in [*values, medians["sent_bytes"] / 1e6])
 
 
 def format_table(results: Results) -> str:

@@ -147,7 +147,8 @@ def exchange_commits(session: Session) -> None:
                 session.programs.run(session.programs.weir, "-C", reader, "sync")
             else:
                 session.run_git(*pull)
-        check_equal("HEAD", session.run_git("-C", reader, "rev-parse", "HEAD").decode()[:-1], commit)
+        head = session.run_git("-C", reader, "rev-parse", "HEAD")
+        check_equal("HEAD", head.decode().strip(), commit)
     session.run_git("-C", reader, "diff", "--exit-code", "HEAD")
     session.run_git("push", "--force", "origin", f"{source.tip}:{source.branch}")
 
