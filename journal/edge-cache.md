@@ -78,3 +78,19 @@ The same mechanism, with 10 s and one hour, replaced a thread that had watched e
 In four further leader losses, with 40 clients, pushes through the two edges resumed after 0.67 to 0.94 s, and on the
 voters after 0.66 to 0.83 s. Whole-run maxima at first looked unchanged: a separate stall, when the dead voter
 rejoined, hid the gain until the gaps were listed by time.
+
+## Deltas are filled as records
+
+On one machine, blocks looked sufficient for everything. On separate machines, with each edge's link capped at
+50 Mbit/s, they were not. To compute a delta an edge needs the base and the new blob, and so two scattered 1 MiB
+blocks for a result of a few hundred bytes. With 2 cold edges and 200 light clients, the edges gave their clients
+176 MB in 64 s, of the 800 MB that their links could carry. They spent the time on fills, 95 MB of them from each
+other, and the clients fled to the voters.
+
+The objection to caching slices was that their keys differ by base. It does not apply to their parts: a record is
+keyed by (blob, base blob), and most bases share it. So an edge now asks upstream for the records that it lacks, in
+one `objects` request for each slice. With the clients cut off from the voters, the same edges then sent 984 MB in
+78.7 s, which is their links' capacity, and nothing passed between them.
+
+The owner of a record must be the edge to which clients send its slice, or every record would cross two edge links.
+That is why a request states its affinity, and why peers rank nodes with the clients' function.
