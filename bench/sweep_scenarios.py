@@ -238,6 +238,8 @@ def collect_garbage(session: Session) -> None:
                 session.run_admin("gc", REPOSITORY_NAME)
         else:
             pack_repository(session.programs.git, server.directory / f"{REPOSITORY_NAME}.git")
+    if isinstance(server, WeirCluster):
+        server.restart()  # With so short a retention, it would keep collecting.
     with session.measure("clone --bare after gc"):
         session.run_git("clone", "--bare", server.get_url(), session.clone)
     session.check_objects(old_commit)

@@ -219,3 +219,18 @@ def test_hydrate_history_receives_versions_as_deltas(git, origin, tmp_path):
     result = workspace.get_json("hydrate", "--history", "src/large")
     assert get_totals(result)[0] == 19
     assert result["transfer"]["received_bytes"] < 3 * len(text)
+
+
+def test_hydrate_history_covers_both_sides_of_a_merge(git, origin, tmp_path):
+    source = git.init(tmp_path / "merged")
+    source.commit_files({"file": "first root"})
+    source.run("checkout", "-q", "--orphan", "side")
+    for version in ["second root", "dropped by the merge"]:
+        source.commit_files({"file": version})
+    source.run("checkout", "-q", "main")
+    source.run("merge", "-q", "--strategy=ours", "--allow-unrelated-histories", "side")
+    source.commit_files({"file": "tip"})
+    source.run("push", "-q", origin.url, "main")
+    workspace = origin.clone()
+    assert workspace.get_json("hydrate", "--history")["blobs"] == 3
+    assert list_missing_objects(workspace) == set()

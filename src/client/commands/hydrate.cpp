@@ -52,8 +52,17 @@ class TreePairs {
     }
   }
 
+  // Every parent is covered too, so one of them is base enough for a commit. The difference between
+  // a merge and its other parents is often most of the tree.
   void add_history() {
-    add_commits(find_divergence(workspace_.get_objects(), snapshots_, {}).only_left);
+    for (const git::ObjectId& id :
+         find_divergence(workspace_.get_objects(), snapshots_, {}).only_left) {
+      const Bytes content = FetchingReader(workspace_).read(id, git::ObjectType::commit);
+      const git::Commit commit = git::parse_commit(workspace_.get_algorithm(), content);
+      pairs_.push_back({commit.parents.empty() ? git::ObjectId(workspace_.get_algorithm())
+                                               : read_commit_tree(workspace_, commit.parents[0]),
+                        commit.tree});
+    }
   }
 
   // Fetches the trees if the filter has left them out.
