@@ -36,7 +36,9 @@ std::unique_ptr<Transfer> HttpClient::start_authenticated_transfer(const ClientR
   while (true) {
     const std::string authorization = authenticator->get_authorization();
     ClientRequest authenticated_request = request;
-    authenticated_request.headers.set("Authorization", authorization);
+    if (!authorization.empty()) {
+      authenticated_request.headers.set("Authorization", authorization);
+    }
     auto transfer = std::make_unique<Transfer>(*pool_, options_, std::move(authenticated_request));
     if (transfer->get_status() != get_http_status(ErrorCode::unauthenticated)) {
       authenticator->handle_acceptance();

@@ -188,3 +188,15 @@ def test_node_without_a_quorum_stops_accepting_tokens(start_cluster):
     for node in others:
         node.kill()
     wait_until(lambda: secure.get_status(isolated, token, path="/metrics") == 503, "a refusal")
+
+
+def test_token_may_come_from_an_extra_header(secure, git, tmp_path):
+    url = secure.cluster.get_url("other")
+    token = secure.create_token("--read", "other")
+    config = tmp_path / "gitconfig"
+    config.write_text(f'[http "{url}"]\nextraHeader = Authorization: Bearer {token}\n')
+    env = {"GIT_SSL_CAINFO": secure.ca_file, "GIT_CONFIG_GLOBAL": str(config)}
+    run_weir("clone", url, tmp_path / "workspace", env=env)
+    git.open(tmp_path / "workspace").run("fetch", env=env)
+    config.write_text(config.read_text() + "extraHeader =\n")
+    assert run_weir("fetch", cwd=tmp_path / "workspace", env=env, check=False).returncode == 7

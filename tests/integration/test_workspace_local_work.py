@@ -94,6 +94,7 @@ def test_unrelated_work_is_kept(workspace):
     expected = [" M same", "A  staged/file", "?? new-tree/untracked", "?? untracked"]
     assert workspace.get_git_status() == expected
     changes = workspace.get_json("status")["changes"]
+    assert changes.pop("unmerged") == []
     assert changes == {"staged": ["staged/file"], "modified": ["same"], "deleted": []}
     workspace.run("commit", "-q", "-m", "Staged work")
     assert workspace.get_output("diff", "--name-only", "origin/main", "HEAD") == "staged/file"
@@ -129,7 +130,7 @@ def test_merge_in_progress_is_refused(workspace):
     workspace.commit_files({"changed": "mine"})
     workspace.run_weir("fetch")
     assert workspace.run("merge", "origin/main", check=False).returncode != 0
-    check_refusal(workspace, "a merge is in progress", "origin/main")
+    check_refusal(workspace, "a git merge is in progress", "origin/main")
 
 
 def test_linked_worktree(origin, workspace, tmp_path):

@@ -170,7 +170,7 @@ def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, t
     cluster = start_cluster(retention="10s")
     origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
     first = origin.commit({"src/file": "first", "art/file": "first"})
-    names = ["fetch", "sync", "idle"]
+    names = ["fetch", "sync", "git", "idle"]
     workspaces = {}
     for name in names:
         origin.commit({"art/file": f"only on {name}"}, branch=name, parent=first)
@@ -184,10 +184,11 @@ def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, t
     def renew_and_find_expiry():
         workspaces["fetch"].run_weir("fetch")
         workspaces["sync"].run_weir("sync", "main")
+        workspaces["git"].run("fetch", "-q")
         return workspaces["idle"].get_json("hydrate", "--dry-run", "art")["bytes"] == 0
 
     wait_until(renew_and_find_expiry, "the idle branch expires")
-    for name in ["fetch", "sync"]:
+    for name in ["fetch", "sync", "git"]:
         assert workspaces[name].run_weir("cat", f"{name}:art/file").stdout == f"only on {name}"
 
     idle = workspaces["idle"]

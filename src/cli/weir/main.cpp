@@ -1,8 +1,10 @@
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <csignal>
 
 #include "cli/weir/commands.h"
+#include "util/suggestion.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -47,12 +49,43 @@ void configure(CLI::App& app, Console& console) {
   app.footer("Run 'weir SUBCOMMAND --help' for options and examples.\n\n" + describe_exit_codes());
 }
 
+// Returns them in the reverse order that CLI11 expects. CLI11 ends a subcommand at a "--" that
+// follows a positional argument, as in "hydrate A..B -- PATH", so a needless "--" is dropped.
+std::vector<std::string> list_arguments(int argument_count, char** arguments) {
+  std::vector<std::string> words(arguments + std::min(argument_count, 1),
+                                 arguments + argument_count);
+  const auto separator = std::ranges::find(words, "--");
+  const auto is_option = [](const std::string& word) { return word.starts_with('-'); };
+  if (separator != words.end() && std::none_of(separator + 1, words.end(), is_option)) {
+    words.erase(separator);
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
+std::string describe_parse_error(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command->get_subcommands({})) {
+    names.push_back(subcommand->get_name());
+  }
+  const std::vector<std::string> words = app.remaining(true);
+  if (names.empty() || words.empty() || words.front().starts_with('-')) {
+    return escape_text(error.what());
+  }
+  return fmt::format("there is no subcommand {}{}; the choices are {}", quote_text(words.front()),
+                     suggest_name(words.front(), names), fmt::join(names, ", "));
+}
+
 int run(int argument_count, char** arguments) {
   Console console;
   CLI::App app("Weir: a Git client that fetches only the file contents that you need", "weir");
   try {
     configure(app, console);
-    app.parse(argument_count, arguments);
+    app.parse(list_arguments(argument_count, arguments));
     if (app.get_subcommands().empty()) {
       fmt::print(stderr, "{}", app.help());
       throw Error(ErrorCode::invalid_input, "a subcommand is required");
@@ -65,7 +98,7 @@ int run(int argument_count, char** arguments) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
     return console.report_error(Error(ErrorCode::invalid_input, "{}; run with --help for usage",
-                                      escape_text(error.what())));
+                                      describe_parse_error(app, error)));
   } catch (const Error& error) {
     return console.report_error(error);
   } catch (const std::system_error& error) {

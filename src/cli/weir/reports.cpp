@@ -49,7 +49,10 @@ nlohmann::json to_json(const client::RemoteStatistics& statistics) {
 }
 
 nlohmann::json to_json(const client::LocalChanges& changes) {
-  return {{"staged", changes.staged}, {"modified", changes.modified}, {"deleted", changes.deleted}};
+  return {{"unmerged", changes.unmerged},
+          {"staged", changes.staged},
+          {"modified", changes.modified},
+          {"deleted", changes.deleted}};
 }
 
 std::string describe_head(const client::Head& head) {
@@ -73,8 +76,8 @@ std::string describe_sparse_state(const client::SparseState& sparse) {
 std::string describe_local_changes(const client::LocalChanges& changes) {
   std::vector<std::string> lines;
   for (const auto& [label, paths] :
-       {std::pair("staged:", &changes.staged), std::pair("modified:", &changes.modified),
-        std::pair("deleted:", &changes.deleted)}) {
+       {std::pair("unmerged:", &changes.unmerged), std::pair("staged:", &changes.staged),
+        std::pair("modified:", &changes.modified), std::pair("deleted:", &changes.deleted)}) {
     for (const std::string& path : *paths) {
       lines.push_back(fmt::format("{:<10}{}", label, escape_text(path)));
     }

@@ -1,5 +1,7 @@
 #include "client/auth/http_settings.h"
 
+#include <absl/strings/ascii.h>
+
 #include <map>
 
 #include "client/auth/git_authenticator.h"
@@ -27,9 +29,10 @@ std::optional<size_t> match_scope(std::string_view scope, const net::Url& url) {
   }
 }
 
-std::optional<std::string> find_setting(const Config& config, std::string_view name,
-                                        const net::Url& url) {
-  std::optional<std::string> best_value;
+// As in Git, a value is skipped if an earlier one has a longer scope.
+std::vector<std::string> list_settings(const Config& config, std::string_view name,
+                                       const net::Url& url) {
+  std::vector<std::string> values;
   size_t best_length = 0;
   for (const auto& [key, value] : config.list(kSection)) {
     const size_t name_begin = key.rfind('.') + 1;
@@ -40,10 +43,32 @@ std::optional<std::string> find_setting(const Config& config, std::string_view n
     const std::optional<size_t> length = match_scope(key.substr(kSection.size(), scope_size), url);
     if (length && *length >= best_length) {
       best_length = *length;
-      best_value = value;
+      values.push_back(value);
     }
   }
-  return best_value;
+  return values;
+}
+
+std::optional<std::string> find_setting(const Config& config, std::string_view name,
+                                        const net::Url& url) {
+  const std::vector<std::string> values = list_settings(config, name, url);
+  return values.empty() ? std::nullopt : std::optional(values.back());
+}
+
+net::Headers load_extra_headers(const Config& config, const net::Url& url) {
+  net::Headers headers;
+  for (const std::string& line : list_settings(config, "extraheader", url)) {
+    const size_t colon = line.find(':');
+    if (line.empty()) {
+      headers = {};
+    } else if (colon == std::string::npos || colon == 0) {
+      throw Error(ErrorCode::invalid_input, "a value of http.extraHeader is not NAME: VALUE");
+    } else {
+      headers.set(line.substr(0, colon),
+                  std::string(absl::StripAsciiWhitespace(line.substr(colon + 1))));
+    }
+  }
+  return headers;
 }
 
 // One per URL for the whole process, so that a command asks for credentials at most once.
@@ -65,6 +90,7 @@ net::HttpClientOptions load_http_settings(std::string_view url, const Config& co
   const std::string ca_file = find_environment_variable("GIT_SSL_CAINFO")
                                   .value_or(find_setting(config, "sslcainfo", parsed).value_or(""));
   return {.tls = {.ca_file = expand_home_directory(ca_file)},
+          .headers = load_extra_headers(config, parsed),
           .authenticator = get_authenticator(url),
           .proxy = find_setting(config, "proxy", parsed)};
 }

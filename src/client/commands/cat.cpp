@@ -32,12 +32,17 @@ git::ObjectId resolve_object(Workspace& workspace, std::string_view name,
                              const Path& current_directory) {
   const size_t colon = name.find(':');
   if (colon == std::string_view::npos) {
-    const git::ObjectId id = resolve_revision(workspace, name);
-    workspace.fetch_object(id);
-    return id;
+    const std::optional<git::ObjectId> id = try_resolve_revision(workspace, name);
+    if (!id) {
+      throw Error(ErrorCode::not_found,
+                  "there is no branch, tag or object {}; name a file as REVISION:PATH",
+                  quote_text(name));
+    }
+    workspace.fetch_object(*id);
+    return *id;
   }
   std::string path(name.substr(colon + 1));
-  if (path.starts_with("./") || path.starts_with("../")) {
+  if (is_from_current_directory(path)) {
     path = workspace.get_relative_path(current_directory / path);
   }
   return resolve_path(workspace, name.substr(0, colon), path);

@@ -7,6 +7,7 @@
 #include "client/store/staged_file.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
+#include "client/workspace/remote_url.h"
 #include "client/workspace/workspace_lock.h"
 #include "git/filter.h"
 #include "util/text.h"
@@ -34,12 +35,16 @@ bool omits_blobs(const std::string& filter_spec) {
   return !filter.keeps_blob_size(0) || !filter.keeps_depth(1);
 }
 
+Remote open_remote(const std::string& typed_url) {
+  const Config config = Config::load_global();
+  const std::string url = rewrite_url(config, typed_url);
+  return Remote(url, load_remote_options(url, config));
+}
+
 }  // namespace
 
 CloneBuilder::CloneBuilder(const CloneOptions& options, Progress& progress)
-    : options_(options),
-      progress_(progress),
-      remote_(options.url, load_remote_options(options.url, Config::load_global())) {
+    : options_(options), progress_(progress), remote_(open_remote(options.url)) {
   if (!options_.filter.empty() &&
       !git::ObjectFilter::parse(options_.filter).keeps_type(git::ObjectType::commit)) {
     throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "client/fetch/history_fetch.h"
 #include "client/promises/promisor_objects.h"
 #include "client/store/promise_ledger.h"
 #include "client/workspace/history/tracking.h"
@@ -134,9 +133,7 @@ class Fetch {
     }
     sort_and_deduplicate(request.wants);
     request.haves = prepare_haves();
-    return fetch_history(workspace_.get_remote(), workspace_.get_objects(), request,
-                         workspace_.get_progress())
-        .object_count;
+    return workspace_.fetch_commits(request);
   }
 
   // Offers only what came from the remote, after copying what was pushed to it

@@ -32,6 +32,10 @@ class TreePairs {
       return;
     }
     const git::ObjectId start = resolve_commit(revision.substr(0, separator));
+    if (revision.substr(separator).starts_with("...")) {
+      add_both_sides(start, resolve_commit(revision.substr(separator + 3)));
+      return;
+    }
     const git::ObjectId end = resolve_commit(revision.substr(separator + 2));
     add_snapshot(end);
     add_commits(find_divergence(workspace_.get_objects(), {&end, 1}, {&start, 1}).only_left);
@@ -43,11 +47,7 @@ class TreePairs {
       const auto upstream =
           name.starts_with(kBranchPrefix) ? resolve_upstream(workspace_, name) : std::nullopt;
       if (upstream) {
-        add_snapshot(*upstream);
-        const Divergence divergence =
-            find_divergence(workspace_.get_objects(), {&commit, 1}, {&*upstream, 1});
-        add_commits(divergence.only_left);
-        add_commits(divergence.only_right);
+        add_both_sides(commit, *upstream);
       }
     }
   }
@@ -97,12 +97,27 @@ class TreePairs {
     }
   }
 
+  void add_both_sides(const git::ObjectId& left, const git::ObjectId& right) {
+    add_snapshot(left);
+    add_snapshot(right);
+    const Divergence divergence =
+        find_divergence(workspace_.get_objects(), {&left, 1}, {&right, 1});
+    add_commits(divergence.only_left);
+    add_commits(divergence.only_right);
+  }
+
   void add_commits(const std::vector<git::ObjectId>& ids) {
-    for (const git::ObjectId& id : ids) {
+    const bool is_shallow = workspace_.is_shallow();
+    const auto is_in_history = [&](const git::ObjectId& id) {
+      return !is_shallow || workspace_.get_objects().contains(id);
+    };
+    for (const git::ObjectId& id : ids | std::views::filter(is_in_history)) {
       const Bytes content = FetchingReader(workspace_).read(id, git::ObjectType::commit);
       const git::Commit commit = git::parse_commit(workspace_.get_algorithm(), content);
       for (const git::ObjectId& parent : commit.parents) {
-        pairs_.push_back({read_commit_tree(workspace_, parent), commit.tree});
+        if (is_in_history(parent)) {
+          pairs_.push_back({read_commit_tree(workspace_, parent), commit.tree});
+        }
       }
     }
   }
@@ -136,7 +151,8 @@ AbsentBlobs select_blobs(Workspace& workspace, const HydrateOptions& options) {
   AbsentBlobs absent = find_absent_blobs(workspace.get_objects(), pairs.finish(), scope);
   if (std::vector<std::string>& paths = absent.unmatched_paths; !paths.empty()) {
     std::ranges::transform(paths, paths.begin(), quote_text);
-    throw Error(ErrorCode::not_found, "the selected commits have no file at:{}",
+    throw Error(ErrorCode::not_found,
+                "these are neither revisions nor paths in the selected commits:{}",
                 format_list(paths));
   }
   return absent;

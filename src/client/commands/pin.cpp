@@ -4,6 +4,7 @@
 #include "client/promises/survey.h"
 #include "client/store/promise_ledger.h"
 #include "client/workspace/history/revision.h"
+#include "client/workspace/history/tracking.h"
 #include "client/workspace/paths.h"
 #include "util/algorithm.h"
 
@@ -73,11 +74,11 @@ PinResult pin_commits(Workspace& workspace, const std::vector<git::ObjectId>& co
   return result;
 }
 
-PinResult pin_local_work(Workspace& workspace, bool includes_all_work) {
+PinResult pin_local_work(Workspace& workspace, bool includes_all_work,
+                         const std::vector<git::ObjectId>& remote_tips) {
   std::vector<git::ObjectId> commits;
   std::ranges::transform(
-      find_expiring_bases(workspace, list_local_work(workspace, includes_all_work),
-                          list_remote_tips(workspace)),
+      find_expiring_bases(workspace, list_local_work(workspace, includes_all_work), remote_tips),
       std::back_inserter(commits), &ExpiringBase::commit);
   return pin_commits(workspace, commits);
 }
@@ -118,7 +119,7 @@ PinResult pin(Workspace& workspace, const std::vector<std::string>& revisions) {
     return pin_commits(workspace, resolve_commits(workspace, revisions));
   }
   fetch(workspace);
-  return pin_local_work(workspace, true);
+  return pin_local_work(workspace, true, list_remote_tips(workspace));
 }
 
 std::vector<git::ObjectId> unpin(Workspace& workspace, const std::vector<std::string>& revisions) {
@@ -129,7 +130,7 @@ std::vector<git::ObjectId> unpin(Workspace& workspace, const std::vector<std::st
 }
 
 void renew_branch_pins(Workspace& workspace) {
-  run_renewal(workspace, [&] { pin_local_work(workspace, false); });
+  run_renewal(workspace, [&] { pin_local_work(workspace, false, list_remote_tips(workspace)); });
 }
 
 void renew_branch_pins_if_due(Workspace& workspace, const FetchResult& fetched) {
@@ -142,8 +143,30 @@ void renew_branch_pins_if_due(Workspace& workspace, const FetchResult& fetched) 
         !find_expiring_bases(workspace, list_local_work(workspace, false), fetched.current_tips)
              .empty()) {
       fetch(workspace);
-      pin_local_work(workspace, false);
+      pin_local_work(workspace, false, list_remote_tips(workspace));
     }
+  });
+}
+
+void renew_branch_pins_for_git(Workspace& workspace, std::chrono::seconds retention) {
+  if (!is_renewal_due(workspace, retention)) {
+    return;
+  }
+  run_renewal(workspace, [&] {
+    // Git keeps the tracking refs of deleted branches, so only the server's list tells the tips.
+    const wire::RefList listing =
+        workspace.list_remote_refs({{std::string(kBranchPrefix), std::string(kTagPrefix)}});
+    const std::vector<Refspec> refspecs = read_refspecs(workspace);
+    std::vector<git::ObjectId> tips;
+    for (const wire::Ref& ref : listing.refs) {
+      if (workspace.get_objects().contains(ref.id)) {
+        tips.push_back(ref.id);
+      } else if (const auto tracking_ref = find_tracking_ref(refspecs, ref.name)) {
+        // A branch that Git did not fetch is assumed to have moved forward.
+        tips.push_back(workspace.get_refs().resolve(*tracking_ref).value_or(ref.id));
+      }
+    }
+    pin_local_work(workspace, false, tips);
   });
 }
 

@@ -27,4 +27,8 @@ void renew_branch_pins(Workspace& workspace);
 // retention period, and fetches the other refs only if these do not reach every local branch.
 void renew_branch_pins_if_due(Workspace& workspace, const FetchResult& fetched);
 
+// As renew_branch_pins_if_due(), after a fetch by stock Git. It changes no ref, so it needs no
+// lock.
+void renew_branch_pins_for_git(Workspace& workspace, std::chrono::seconds retention);
+
 }  // namespace weir::client

@@ -4,6 +4,7 @@
 
 #include "client/promises/promisor_objects.h"
 #include "client/promises/survey.h"
+#include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/tracking.h"
 #include "util/algorithm.h"
 
@@ -11,6 +12,18 @@ namespace weir::client {
 namespace {
 
 constexpr std::chrono::seconds kRetryTimeout{2};
+
+std::vector<git::ObjectId> list_present_blobs(const ObjectStore& objects) {
+  std::vector<git::ObjectId> blobs = list_packed_blobs(objects, objects.get_packs());
+  for (const git::ObjectId& id : objects.list_loose_objects()) {
+    const std::optional<git::ObjectHeader> header = objects.try_read_header(id);
+    if (header && header->type == git::ObjectType::blob) {
+      blobs.push_back(id);
+    }
+  }
+  sort_and_deduplicate(blobs);
+  return blobs;
+}
 
 BlobTotals sum_blobs(const ObjectStore& objects, const std::vector<git::ObjectId>& blobs) {
   std::atomic<uint64_t> bytes = 0;
@@ -22,10 +35,7 @@ BlobTotals sum_blobs(const ObjectStore& objects, const std::vector<git::ObjectId
 
 std::optional<BlobTotals> count_promised_blobs(Workspace& workspace,
                                                const std::vector<git::ObjectId>& tips,
-                                               std::vector<git::ObjectId> present) {
-  // What was committed here and then pushed is present too.
-  std::ranges::copy(workspace.get_objects().list_loose_objects(), std::back_inserter(present));
-  sort_and_deduplicate(present);
+                                               const std::vector<git::ObjectId>& present) {
   try {
     const wire::Survey survey = survey_blobs(workspace, tips, present);
     BlobTotals totals{survey.reachable_count, survey.reachable_bytes};
@@ -46,6 +56,7 @@ WorkspaceStatus get_status(Workspace& workspace, bool asks_server) {
   workspace.limit_retry_timeout(kRetryTimeout);
   const ObjectStore& objects = workspace.get_objects();
   WorkspaceStatus status{.head = workspace.read_head(),
+                         .operation = find_operation_in_progress(workspace.get_directory()),
                          .sparse = read_sparse_state(workspace.get_directory())};
   if (status.head.branch && status.head.commit) {
     if (const std::optional<git::ObjectId> upstream =
@@ -62,10 +73,10 @@ WorkspaceStatus get_status(Workspace& workspace, bool asks_server) {
     status.pack_bytes += pack->get_data().size();
   }
   const std::vector<git::ObjectId> tips = list_remote_tips(workspace);
-  std::vector<git::ObjectId> blobs = PromisorObjects(objects).list_blobs();
+  const std::vector<git::ObjectId> blobs = list_present_blobs(objects);
   status.present_blobs = sum_blobs(objects, blobs);
   if (asks_server) {
-    status.promised_blobs = count_promised_blobs(workspace, tips, std::move(blobs));
+    status.promised_blobs = count_promised_blobs(workspace, tips, blobs);
   }
   status.expiring_bases = find_expiring_bases(workspace, list_local_work(workspace, true), tips);
   return status;

@@ -14,12 +14,13 @@ struct BlobTotals {
 
 struct WorkspaceStatus {
   Head head;
-  std::optional<Divergence> upstream;  // HEAD is the left side. Unset with no upstream.
-  std::optional<SparseState> sparse;   // Unset if the patterns are not in cone form.
+  std::optional<std::string> operation;  // The Git command that is in progress.
+  std::optional<Divergence> upstream;    // HEAD is the left side. Unset with no upstream.
+  std::optional<SparseState> sparse;     // Unset if the patterns are not in cone form.
   LocalChanges changes;
   uint64_t object_count = 0;  // An object in two packs counts twice.
   uint64_t pack_bytes = 0;
-  BlobTotals present_blobs;  // Those that came from the remote.
+  BlobTotals present_blobs;
   // Blobs that the fetched refs reach and the workspace lacks. Unset if the server was not reached.
   std::optional<BlobTotals> promised_blobs;
   std::vector<ExpiringBase> expiring_bases;

@@ -4,10 +4,12 @@
 
 #include "client/commands/fetch.h"
 #include "client/commands/pin.h"
+#include "client/promises/promisor_objects.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
 #include "git/commit.h"
+#include "git/object_walk.h"
 #include "git/ref_name.h"
 #include "util/text.h"
 
@@ -31,7 +33,12 @@ std::vector<std::string> list_candidate_refs(const Workspace& workspace, std::st
   for (const Refspec& refspec : read_refspecs(workspace)) {
     for (const std::string& local_name :
          {std::string(name), fmt::format("refs/remotes/{}", name)}) {
-      if (std::optional<std::string> remote_name = refspec.map_to_remote(local_name)) {
+      // origin/HEAD stands for a branch.
+      const std::optional<std::string> target =
+          git::is_valid_ref_name(local_name) && local_name.starts_with("refs/")
+              ? workspace.get_refs().read_symbolic(local_name)
+              : std::nullopt;
+      if (auto remote_name = refspec.map_to_remote(target.value_or(local_name))) {
         refs.push_back(std::move(*remote_name));
       }
     }
@@ -104,6 +111,26 @@ CheckoutTarget find_target(Workspace& workspace, std::string_view revision) {
   return {{std::nullopt, peel_to_commit(workspace, resolve_revision(workspace, revision))}};
 }
 
+void warn_of_abandoned_commits(Workspace& workspace, const CheckoutResult& result) {
+  const ObjectStore& objects = workspace.get_objects();
+  const std::optional<git::ObjectId>& old_commit = result.old_head.commit;
+  if (result.old_head.branch || old_commit == result.new_head.commit ||
+      PromisorObjects(objects).contains(*old_commit)) {
+    return;
+  }
+  std::vector<git::ObjectId> tips = {*result.new_head.commit};
+  for (const LocalRef& ref : workspace.get_refs().list()) {
+    if (objects.contains(ref.id)) {
+      tips.push_back(git::peel_tags(objects, ref.id).id);
+    }
+  }
+  if (!find_divergence(objects, {&*old_commit, 1}, tips).only_left.empty()) {
+    workspace.get_progress().warn(fmt::format(
+        "no branch reaches the commit that HEAD was at; to keep it, run 'git branch NAME {}'",
+        *old_commit));
+  }
+}
+
 }  // namespace
 
 CheckoutResult sync(Workspace& workspace, const SyncOptions& options) {
@@ -129,7 +156,9 @@ CheckoutResult sync(Workspace& workspace, const SyncOptions& options) {
   if (branch && !target.branch_base && find_upstream(workspace, *branch) == branch) {
     set_upstream(workspace, *branch);
   }
-  return check_out(workspace, target, options.selection);
+  CheckoutResult result = check_out(workspace, target, options.selection);
+  warn_of_abandoned_commits(workspace, result);
+  return result;
 }
 
 }  // namespace weir::client

@@ -118,7 +118,7 @@ VerifyResult verify(Workspace& workspace) {
   VerifyResult result{.object_count = verifier.check_hashes()};
   verifier.throw_if_damaged();
   // A shallow clone that stock Git made lacks its older commits on purpose.
-  if (!std::filesystem::exists(workspace.get_directory().common_dir / "shallow")) {
+  if (!workspace.is_shallow()) {
     verifier.check_connectivity(list_tips(workspace), workspace.has_all_trees());
     verifier.throw_if_damaged();
   }

@@ -28,13 +28,13 @@ bool PromisorObjects::contains(const git::ObjectId& id) const {
       packs_, [&](const Pack* pack) { return pack->get_index().find_position(id).has_value(); });
 }
 
-std::vector<git::ObjectId> PromisorObjects::list_blobs() const {
+std::vector<git::ObjectId> list_packed_blobs(const ObjectStore& store,
+                                             const std::vector<const Pack*>& packs) {
   tbb::concurrent_vector<git::ObjectId> blobs;
-  for (const Pack* pack : packs_) {
+  for (const Pack* pack : packs) {
     const git::PackIndex& index = pack->get_index();
     const auto add_if_blob = [&](uint32_t position) {
-      const std::optional<git::ObjectHeader> header =
-          store_.try_read_header(index.get_id(position));
+      const std::optional<git::ObjectHeader> header = store.try_read_header(index.get_id(position));
       if (header && header->type == git::ObjectType::blob) {
         blobs.push_back(index.get_id(position));
       }

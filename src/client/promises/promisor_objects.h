@@ -9,6 +9,10 @@
 
 namespace weir::client {
 
+// Sorted and distinct. A large pack in which a sample finds no blob is skipped.
+std::vector<git::ObjectId> list_packed_blobs(const ObjectStore& store,
+                                             const std::vector<const Pack*>& packs);
+
 // A snapshot of the store's promisor packs. The store must outlive it. Thread-safe.
 class PromisorObjects {
  public:
@@ -16,8 +20,7 @@ class PromisorObjects {
 
   bool contains(const git::ObjectId& id) const;
 
-  // Sorted and distinct. A large pack in which a sample finds no blob is skipped.
-  std::vector<git::ObjectId> list_blobs() const;
+  std::vector<git::ObjectId> list_blobs() const { return list_packed_blobs(store_, packs_); }
 
  private:
   const ObjectStore& store_;

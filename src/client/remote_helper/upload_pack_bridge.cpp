@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/commands/pin.h"
 #include "client/fetch/history_fetch.h"
 #include "client/promises/promisor_objects.h"
 #include "client/promises/survey.h"
@@ -75,6 +76,9 @@ void UploadPackBridge::serve(Source& input) {
     output_.write(kResponseEndPacket);
     output_.flush();
   }
+  if (retention_) {
+    renew_branch_pins_for_git(workspace_, *retention_);
+  }
 }
 
 // Returns nullopt when Git is finished.
@@ -117,6 +121,7 @@ void UploadPackBridge::list_refs(const Request& request) {
     query.prefixes.clear();  // Git accepts more refs than it asked for.
   }
   const wire::RefList listing = workspace_.list_remote_refs(query);
+  retention_ = listing.retention;
   const auto is_selected = [&](std::string_view name) {
     return query.prefixes.empty() || std::ranges::any_of(query.prefixes, [&](const auto& prefix) {
              return name.starts_with(prefix);

@@ -39,6 +39,7 @@ class UploadPackBridge {
   ProgressLine& progress_;
   Sink& output_;
   absl::flat_hash_set<git::ObjectId> listed_ids_;
+  std::optional<std::chrono::seconds> retention_;  // Set once Git has listed refs.
 };
 
 }  // namespace weir::client

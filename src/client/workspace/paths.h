@@ -28,6 +28,12 @@ inline std::string_view get_base_name(std::string_view path) {
   return path.substr(path.rfind('/') + 1);
 }
 
+// Whether a path that the user typed starts with "." or "..", and so is not from the root.
+inline bool is_from_current_directory(std::string_view path) {
+  const std::string_view first_name = path.substr(0, path.find('/'));
+  return first_name == "." || first_name == "..";
+}
+
 // Formats `items` as an indented list for an error message, each on a new line. A long list is
 // shortened, and ends with the number of omitted items.
 std::string format_list(std::span<const std::string> items);

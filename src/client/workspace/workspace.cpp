@@ -9,6 +9,7 @@
 #include "client/store/pack_merge.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/paths.h"
+#include "client/workspace/remote_url.h"
 #include "git/filter.h"
 #include "git/tree.h"
 #include "util/algorithm.h"
@@ -84,7 +85,7 @@ bool Workspace::has_all_trees() const {
 Remote& Workspace::get_remote() {
   if (!remote_) {
     const std::optional<std::string> url =
-        selected_url_ ? selected_url_ : get_remote_setting("url");
+        selected_url_ ? selected_url_ : find_remote_url(config_, remote_name_, UrlUse::fetch);
     if (!url) {
       throw Error(ErrorCode::invalid_input, "the repository at {} has no remote",
                   quote_text(directory_.work_tree.native()));
@@ -133,7 +134,22 @@ void Workspace::fetch_ancestors(const git::ObjectId& id) {
                          std::back_inserter(request.haves), &LocalRef::id);
   sort_and_deduplicate(request.haves);
   copy_pushed_objects(objects_, request.haves);
-  fetch_history(get_remote(), objects_, request, progress_);
+  fetch_commits(request);
+}
+
+uint64_t Workspace::fetch_commits(const wire::HistoryRequest& request) {
+  try {
+    return fetch_history(get_remote(), objects_, request, progress_).object_count;
+  } catch (const Error& error) {
+    // The server takes each of the haves as proof of its whole history.
+    if (error.get_code() == ErrorCode::corruption && is_shallow()) {
+      throw Error(ErrorCode::invalid_input,
+                  "this needs commits that the shallow clone lacks; run 'git fetch --unshallow' "
+                  "once, or use 'git fetch' ({})",
+                  error.what());
+    }
+    throw;
+  }
 }
 
 void Workspace::fetch_trees(std::vector<git::ObjectId> trees) {

@@ -7,6 +7,7 @@
 #include "client/workspace/files/file_times.h"
 #include "client/workspace/progress.h"
 #include "util/error.h"
+#include "wire/history.h"
 
 namespace weir::client {
 
@@ -58,6 +59,8 @@ class Workspace {
   std::string get_filter() const;
   // Whether the filter keeps every tree.
   bool has_all_trees() const;
+  // Whether stock Git has cut off the history, as with `git clone --depth`.
+  bool is_shallow() const { return exists(directory_.common_dir / "shallow"); }
   // Connects on first use. Throws invalid_input if no remote is configured.
   Remote& get_remote();
   // As Remote::list_refs(). Throws invalid_input if the remote has another object format.
@@ -70,6 +73,8 @@ class Workspace {
   // Fetches the object `id` unless it is present: a blob or a tree alone, a commit or a tag with
   // its history. Throws expired or not_found.
   void fetch_object(const git::ObjectId& id);
+  // Fetches the commits of `request` with their history. Returns the number of objects.
+  uint64_t fetch_commits(const wire::HistoryRequest& request);
   // Fetches `trees` with all their subtrees, which a filter such as tree:0 has left out.
   void fetch_trees(std::vector<git::ObjectId> trees);
   // Keeps the number of packs bounded. Call it after a fetch. A failure is only a warning.

@@ -3,6 +3,7 @@
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
 #include "client/workspace/history/revision.h"
+#include "client/workspace/paths.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -25,7 +26,7 @@ struct Arguments {
 };
 
 bool is_revision(client::Workspace& workspace, std::string_view target) {
-  if (target == "." || target == ".." || target.starts_with("./") || target.starts_with("../")) {
+  if (client::is_from_current_directory(target)) {
     return false;
   }
   const std::string_view name = client::get_revision_base(target.substr(0, target.find("..")));

@@ -77,12 +77,17 @@ void show_profiles(const Arguments& arguments, Console& console) {
                            : fmt::format("{}", fmt::join(state.cone.get_directories(), "\n")));
 }
 
-void change_profiles(const Arguments& arguments, bool keeps_current, Console& console) {
+void change_profiles(Arguments& arguments, bool keeps_current, Console& console) {
   if (arguments.names.empty() && arguments.directories.empty() && !arguments.is_full) {
     throw Error(ErrorCode::invalid_input, "name a profile or pass --directory");
   }
   client::Workspace workspace = client::Workspace::discover(console.get_progress());
   const client::WorkspaceLock lock(workspace);
+  for (std::string& directory : arguments.directories) {
+    if (client::is_from_current_directory(directory)) {
+      directory = "./" + workspace.get_relative_path(std::filesystem::current_path() / directory);
+    }
+  }
   client::Selection selection = client::Selection::create_empty();
   if (keeps_current) {
     const std::optional<client::SparseState> current =
@@ -118,7 +123,7 @@ void add_profile_command(CLI::App& app, Console& console) {
   for (CLI::App* subcommand : {add, change}) {
     subcommand
         ->add_option("-d,--directory", arguments->directories,
-                     "A directory from the root; may be repeated")
+                     "A directory from the root, or from here with ./; may be repeated")
         ->allow_extra_args(false);
   }
   change->add_flag("--full", arguments->is_full, "Check out the whole tree")

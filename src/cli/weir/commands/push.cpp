@@ -5,6 +5,7 @@
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
 #include "client/workspace/paths.h"
+#include "client/workspace/remote_url.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -26,8 +27,13 @@ nlohmann::json to_nullable_json(const git::ObjectId& id) {
 
 void run_push(Console& console, client::PushOptions options) {
   client::Workspace workspace = client::Workspace::discover(console.get_progress());
+  const std::string& remote_name = workspace.get_remote_name();
+  if (const auto url =
+          client::find_remote_url(workspace.get_config(), remote_name, client::UrlUse::push)) {
+    workspace.select_remote(remote_name, *url);
+  }
   // Accepts Git's habit of naming the remote first.
-  if (!options.refspecs.empty() && options.refspecs.front() == workspace.get_remote_name()) {
+  if (!options.refspecs.empty() && options.refspecs.front() == remote_name) {
     options.refspecs.erase(options.refspecs.begin());
   }
   const client::PushResult result = client::push(workspace, options);

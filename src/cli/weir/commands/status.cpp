@@ -32,6 +32,7 @@ nlohmann::json to_json(const client::WorkspaceStatus& status, const std::string&
   value.update({
       {"ahead", status.upstream ? nlohmann::json(status.upstream->only_left.size()) : nullptr},
       {"behind", status.upstream ? nlohmann::json(status.upstream->only_right.size()) : nullptr},
+      {"operation", status.operation ? nlohmann::json(*status.operation) : nullptr},
       {"filter", filter},
       {"sparse", status.sparse ? cli::to_json(*status.sparse) : nullptr},
       {"files", status.changes.file_count},
@@ -69,6 +70,9 @@ std::string describe_status(const client::WorkspaceStatus& status, const std::st
     lines.back() +=
         fmt::format(", {} ahead of its upstream and {} behind", status.upstream->only_left.size(),
                     status.upstream->only_right.size());
+  }
+  if (status.operation) {
+    lines.back() += fmt::format(", with a git {} in progress", *status.operation);
   }
   lines.push_back(fmt::format(
       "Profile:   {}, {}",

@@ -3,6 +3,7 @@
 #include <tbb/concurrent_vector.h>
 
 #include "client/workspace/checkout/directory_listing.h"
+#include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/working_tree.h"
 #include "client/workspace/history/revision.h"
@@ -17,6 +18,14 @@ std::vector<std::string> sort_paths(const PathList& paths) {
   std::vector<std::string> sorted(paths.begin(), paths.end());
   sort_and_deduplicate(sorted);
   return sorted;
+}
+
+bool is_staged(const MergedEntry& file) {
+  if (file.index_entries.empty()) {
+    return true;
+  }
+  const IndexEntry& entry = file.index_entries.front();
+  return entry.stage == 0 && file.head != git::PathEntry{entry.mode, entry.id};
 }
 
 // Adds the paths below `prefix` at which the index differs from `directory.head`.
@@ -40,9 +49,7 @@ void find_staged_paths(const git::ObjectReader& objects, const std::string& pref
       find_staged_paths(objects, path + '/', child,
                         cache_tree == nullptr ? nullptr : cache_tree->find_child(child.name),
                         paths);
-    } else if (child.index_entries.empty() || child.index_entries[0].stage != 0 ||
-               child.head !=
-                   git::PathEntry{child.index_entries[0].mode, child.index_entries[0].id}) {
+    } else if (is_staged(child)) {
       paths.push_back(path);
     }
   }
@@ -87,6 +94,7 @@ LocalChanges find_local_changes(Workspace& workspace, const Index& index, FileCh
   };
   for_each_batch(std::span(index.entries), is_checked_out, compare_batch);
   return {.file_count = static_cast<uint64_t>(std::ranges::count_if(index.entries, is_checked_out)),
+          .unmerged = list_unmerged_paths(index),
           .staged = list_staged_paths(workspace, index),
           .modified = sort_paths(modified),
           .deleted = sort_paths(deleted),

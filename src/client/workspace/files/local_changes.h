@@ -9,8 +9,9 @@ namespace weir::client {
 
 // Sorted paths. Untracked files are not looked for.
 struct LocalChanges {
-  uint64_t file_count = 0;          // Entries that are checked out.
-  std::vector<std::string> staged;  // The index differs from HEAD, or has a merge conflict.
+  uint64_t file_count = 0;  // Entries that are checked out.
+  std::vector<std::string> unmerged;
+  std::vector<std::string> staged;  // The index differs from HEAD.
   std::vector<std::string> modified;
   std::vector<std::string> deleted;
   // Files whose content differs although their stat data matches the index, so Git cannot notice.

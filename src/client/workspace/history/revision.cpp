@@ -82,6 +82,13 @@ git::ObjectId resolve_revision(Workspace& workspace, std::string_view revision) 
   if (const std::optional<git::ObjectId> id = try_resolve_revision(workspace, revision)) {
     return *id;
   }
+  if (revision.empty() || revision == "-" ||
+      revision.find_first_of("{:") != std::string_view::npos) {
+    throw Error(ErrorCode::invalid_input,
+                "revision {} is not a branch, tag or commit id with an optional ~N or ^N; "
+                "'git rev-parse' resolves other forms",
+                quote_text(revision));
+  }
   throw Error(ErrorCode::not_found, "there is no branch, tag or commit {}", quote_text(revision));
 }
 

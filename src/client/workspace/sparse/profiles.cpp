@@ -1,49 +1,19 @@
 #include "client/workspace/sparse/profiles.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "client/workspace/paths.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
 #include "util/error.h"
+#include "util/suggestion.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
-
-// The Levenshtein distance, ignoring case.
-size_t compute_edit_distance(std::string_view left, std::string_view right) {
-  std::vector<size_t> row(right.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char character : left) {
-    size_t diagonal = row[0]++;
-    for (size_t column = 1; column < row.size(); ++column) {
-      const bool differs = absl::ascii_tolower(character) != absl::ascii_tolower(right[column - 1]);
-      const size_t distance =
-          std::min({diagonal + (differs ? 1 : 0), row[column] + 1, row[column - 1] + 1});
-      diagonal = std::exchange(row[column], distance);
-    }
-  }
-  return row.back();
-}
-
-// Returns " (did you mean ...?)" for the candidate nearest to `name`, or nothing if none is near.
-std::string suggest_name(std::string_view name, const std::vector<std::string>& candidates) {
-  constexpr size_t kMaxTypingErrors = 2;
-  const auto get_distance = [&](const std::string& other) {
-    return compute_edit_distance(name, other);
-  };
-  const auto nearest = std::ranges::min_element(candidates, {}, get_distance);
-  if (nearest == candidates.end() || get_distance(*nearest) > kMaxTypingErrors) {
-    return "";
-  }
-  return fmt::format(" (did you mean {}?)", quote_text(*nearest));
-}
 
 // Looks up directories and reads each tree once.
 class DirectoryFinder {
