@@ -18,6 +18,23 @@ using AddressList = CPointer<addrinfo, freeaddrinfo>;
 // How long an IP address is tried before the next one is tried beside it (RFC 8305).
 constexpr Milliseconds kConnectionAttemptDelay{200};
 
+// A request with a long stall timeout notices in 25 s that the server's machine is gone. The
+// kernel's defaults take over two hours.
+constexpr int kKeepaliveIdleSeconds = 5;
+constexpr int kKeepaliveIntervalSeconds = 2;
+constexpr int kKeepaliveProbeCount = 10;
+
+void configure_socket(const FileDescriptor& socket) {
+  const auto set_option = [&](int level, int option, int value) {
+    ::setsockopt(socket.get(), level, option, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+}
+
 class TcpStream final : public ByteStream {
  public:
   explicit TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {}
@@ -96,9 +113,7 @@ class Connector {
       error_number_ = errno;
       return;
     }
-    const int enabled = 1;
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
-    ::setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &enabled, sizeof(enabled));
+    configure_socket(socket);
     requests_.push_back({.fd = socket.get(), .events = POLLOUT});
     sockets_.push_back(std::move(socket));
   }
