@@ -1,4 +1,4 @@
-"""`weir` in the states and configurations that a day with stock Git leaves, and mistyped commands."""
+"""`weir` in the states and configurations that stock Git leaves, and mistyped commands."""
 
 import pytest
 
@@ -114,8 +114,11 @@ def test_paths_from_a_subdirectory(origin):
     origin.commit({"src/b/file": "2"}, branch="topic", parent=first)
     origin.commit({"src/b/file": "3"})
     workspace = origin.clone("--sparse-file", origin.write_sparse_file("src/a"))
-    output = run_weir("hydrate", "origin/topic...main", "--", "b", cwd=workspace.path / "src").stdout
-    assert "Fetched 3 blobs" in output
+    result = run_weir("hydrate", "origin/topic...main", "--", "b", cwd=workspace.path / "src")
+    assert "Fetched 3 blobs" in result.stdout
+    link = origin.directory / "link"
+    link.symlink_to(workspace.path)
+    assert workspace.get_json("hydrate", link / "b")["blobs"] == 1
     run_weir("profile", "add", "-d", "./b", cwd=workspace.path / "src")
     origin.check_workspace(workspace, "main", ["src/a", "src/b"])
 
@@ -128,3 +131,5 @@ def test_mistakes_are_explained(origin):
     assert "REVISION:PATH" in get_error(workspace, 4, "cat", "file")
     assert "git rev-parse" in get_error(workspace, 2, "cat", "@{u}:file")
     assert "neither revisions nor paths" in get_error(workspace, 4, "hydrate", "v9")
+    workspace.run("config", "weir.retryTimeout", "5")
+    assert "weir.retryTimeout" in get_error(workspace, 2, "fetch")

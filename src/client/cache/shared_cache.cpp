@@ -90,7 +90,11 @@ std::shared_ptr<SharedCache> SharedCache::open(const Config& config, std::string
                 quote_text(root.native()));
   }
   const Path user_directory = root / fmt::format("v1-{}", ::geteuid());
-  create_private_directory(user_directory);
+  try {
+    create_private_directory(user_directory);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "weir.cacheDirectory: {}", error.what());
+  }
   const net::Url parsed = net::Url::parse(url);
   return std::make_shared<SharedCache>(user_directory, parsed.get_origin() + parsed.path,
                                        max_bytes);

@@ -55,11 +55,17 @@ Head Workspace::read_head() const {
 }
 
 std::string Workspace::get_relative_path(const Path& path) const {
-  const Path relative = path.lexically_normal().lexically_relative(directory_.work_tree);
-  if (relative.empty() || *relative.begin() == "..") {
-    throw Error(ErrorCode::invalid_input, "{} is outside the workspace", quote_text(path.native()));
+  const Path normal_path = path.lexically_normal();
+  // The working tree's path is canonical, but `path` may reach it through a symbolic link.
+  Path root;
+  for (const Path& name : normal_path) {
+    root /= name;
+    if (std::error_code absent; equivalent(root, directory_.work_tree, absent)) {
+      const Path relative = normal_path.lexically_relative(root);
+      return relative == "." ? "" : std::string(strip_trailing_slash(relative.native()));
+    }
   }
-  return relative == "." ? "" : std::string(strip_trailing_slash(relative.native()));
+  throw Error(ErrorCode::invalid_input, "{} is outside the workspace", quote_text(path.native()));
 }
 
 void Workspace::select_remote(std::string name, std::string url) {
@@ -174,7 +180,11 @@ RemoteOptions load_remote_options(std::string_view url, const Config& config) {
                         .http = load_http_settings(url, config),
                         .cache = SharedCache::open(config, url)};
   if (const std::optional<std::string> timeout = config.get_string("weir.retrytimeout")) {
-    options.retry_timeout = parse_duration(*timeout);
+    try {
+      options.retry_timeout = parse_duration(*timeout);
+    } catch (const Error& error) {
+      throw Error(error.get_code(), "weir.retryTimeout: {}", error.what());
+    }
   }
   return options;
 }

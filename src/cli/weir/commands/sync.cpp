@@ -14,7 +14,8 @@ Examples:
   weir sync                   fast-forward the current branch
   weir sync release           switch to a branch and fast-forward it
   weir sync v2.1              detach HEAD at a tag or a commit id
-  weir sync --profile audio   also change what is checked out)";
+  weir sync --profile audio   also change what is checked out
+  weir sync --no-fetch main   offline, after 'weir hydrate')";
 
 struct Arguments {
   client::SyncOptions sync;

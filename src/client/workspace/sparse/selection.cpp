@@ -122,6 +122,8 @@ void write_sparse_state(const GitDirectory& directory, const SparseState& state)
                                        {"core.sparseCheckoutCone", {"true"}}};
   if (allows_sparse_index(Config::load(directory))) {
     changes.push_back({"index.sparse", {"true"}});
+    // Newer Git otherwise blames the user's files whenever a command such as gc expands the index.
+    changes.push_back({"advice.sparseIndexExpanded", {"false"}});
   }
   update_config(directory, changes, ConfigScope::worktree);
 }
