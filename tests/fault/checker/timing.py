@@ -16,7 +16,9 @@ def measure_max_visibility_seconds(record: Record, history: RefHistory) -> Optio
     It is an upper bound: it includes the pause between two polls.
     """
     faults = record.select(Kind.FAULT)
-    reads = sorted(record.select(Kind.READ), key=lambda read: read.end)
+    # The audit begins only once the slowest client has stopped.
+    reads = [read for read in record.select(Kind.READ) if read.client != "audit"]
+    reads.sort(key=lambda read: read.end)
     polled_refs = {ref for read in reads if read.client.startswith("poller") for ref in read.refs}
     reads_by_source = collections.defaultdict(list)
     for read in reads:

@@ -6,7 +6,6 @@ import re
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 from typing import ContextManager, Optional, Sequence
 
 from fault.record import Event, Kind, Outcome, Update
@@ -17,7 +16,7 @@ from support.packs import GitObject
 from support.programs import make_environment
 
 # Longer than the 2 minutes for which `weir` waits for a quorum.
-COMMAND_TIMEOUT_SECONDS = 300.0
+_COMMAND_TIMEOUT_SECONDS = 300.0
 _LARGE_FILE_PROBABILITY = 0.15
 _CORRUPTION = re.compile("did not send all|inflate|corrupt|fsck error|unresolved delta|collision")
 _TRUNCATION = re.compile("early EOF")
@@ -55,15 +54,15 @@ class ProcessClient(Client):
         self._environment = make_environment(variables)
 
     def run_process(
-        self,
-        arguments: Sequence[str],
-        directory: Optional[Path] = None,
-        timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
+        self, arguments: Sequence[str], kill_delay_seconds: Optional[float] = None
     ) -> subprocess.CompletedProcess[bytes]:
-        """After `timeout_seconds`, sends SIGKILL to the process and its children."""
+        """Sends SIGKILL to the process and its children after `kill_delay_seconds`.
+
+        Without that, a command that hangs raises TimeoutError, whatever fault is in force.
+        """
         with subprocess.Popen(
             arguments,
-            cwd=directory or self.directory,
+            cwd=self.directory,
             env=self._environment,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
@@ -71,11 +70,13 @@ class ProcessClient(Client):
             start_new_session=True,
         ) as process:
             try:
-                output = process.communicate(timeout=timeout_seconds)
+                output = process.communicate(timeout=kill_delay_seconds or _COMMAND_TIMEOUT_SECONDS)
             except subprocess.TimeoutExpired:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
                 output = process.communicate()
+                if not kill_delay_seconds:
+                    raise TimeoutError(f"{arguments[:2]} hung: {output[1]!r}") from None
         return subprocess.CompletedProcess(arguments, process.returncode, *output)
 
     def run_git(self, *arguments: str) -> str:

@@ -52,7 +52,7 @@ class WeirClient(ProcessClient):
         self.directory.mkdir(exist_ok=True)
         delay_seconds = self.random.uniform(0, _MAX_KILL_DELAY_SECONDS)
         command = [str(find_program("weir")), *arguments]
-        if self.run_process(command, timeout_seconds=delay_seconds).returncode != -signal.SIGKILL:
+        if self.run_process(command, delay_seconds).returncode != -signal.SIGKILL:
             return False
         with self.record(Kind.FETCH, action=arguments[0], outcome=Outcome.KILLED):
             return True
