@@ -99,6 +99,45 @@ def test_an_edit_costs_only_its_chunks(cluster, repository, author, git, tmp_pat
     assert run_json(author, "push")["pushed_large_files"] == 0
 
 
+def test_pushed_versions_are_not_copied_and_can_be_evicted(
+    cluster, repository, author, git, tmp_path
+):
+    def count_packed_bytes():
+        return sum(path.stat().st_size for path in artist.path.glob(".git/objects/pack/*.pack"))
+
+    artist = clone_with_weir(git, cluster.get_url(repository), tmp_path / "artist")
+    versions = [generate_content(8 * MIB, seed) for seed in range(3)]
+    for content in versions[:2]:
+        commit_file(artist, content)
+    run_weir("push", cwd=artist.path)
+    author.run("pull", "-q")
+    author.commit_files({"README": "edited\n"})
+    run_weir("push", cwd=author.path)
+    run_weir("sync", cwd=artist.path)
+    assert count_packed_bytes() < 17 * MIB
+
+    commit_file(artist, versions[2])
+    assert run_json(artist, "evict")["freed_bytes"] > 16 * MIB
+    artist.run("fsck", "--full")
+    run_weir("push", cwd=artist.path)
+    run_weir("evict", "--checked-out", cwd=artist.path)
+    assert count_packed_bytes() < MIB
+    artist.run("gc", "-q", "--prune=now")
+    artist.run("fsck", "--full")
+    artist.run("checkout", "HEAD~3", "art.bin")
+    assert (artist.path / "art.bin").read_bytes() == versions[0]
+
+
+def test_a_large_loose_blob_survives_its_copy(cluster, repository, author, git, tmp_path):
+    artist = clone_with_weir(git, cluster.get_url(repository), tmp_path / "artist")
+    artist.commit_files({"art.bin": generate_content(5 * MIB) + bytes(5 * MIB)})
+    run_weir("push", cwd=artist.path)
+    run_weir("evict", cwd=artist.path)
+    artist.run("prune-packed")
+    assert artist.get_output("count-objects").startswith("0 objects")
+    artist.run("fsck", "--full")
+
+
 def test_an_edited_old_version_is_not_trusted(cluster, repository, author, git, tmp_path):
     content = generate_content(16 * MIB)
     commit_file(author, content)

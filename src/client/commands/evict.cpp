@@ -61,6 +61,8 @@ EvictResult evict(Workspace& workspace, const EvictOptions& options) {
   const std::vector<git::ObjectId> tips = fetch(workspace).current_tips;
   const ObjectStore& objects = workspace.get_objects();
   objects.refresh();
+  // Git accepts an absent blob only if a tree in a promisor pack names it.
+  copy_pushed_objects(objects, tips);
   const std::vector<const Pack*> packs = list_rewritable_packs(objects);
   const IdSet in_use = list_blobs_in_use(workspace, options.includes_checked_out);
   std::vector<git::ObjectId> candidates = PromisorObjects(objects).list_blobs();

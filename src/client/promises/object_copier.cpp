@@ -1,7 +1,10 @@
 #include "client/promises/object_copier.h"
 
+#include <libdeflate.h>
+
 #include <algorithm>
 
+#include "git/chunking/chunk.h"
 #include "util/error.h"
 
 namespace weir::client {
@@ -30,6 +33,24 @@ void convert_to_ref_delta(git::EntryHeader& header, uint64_t offset,
   header.base_id = base->id;
 }
 
+// zlib takes half a minute for each incompressible GB, and the chunk encoding only copies it.
+void write_as_encoded_chunks(const ObjectStore& store, const git::ObjectId& id, Sink& output) {
+  uint32_t adler32 = 1;
+  Bytes encoded;
+  CallbackSink encoder([&](ByteView content) {
+    for (size_t offset = 0; offset < content.size(); offset += git::kMaxChunkBytes) {
+      const ByteView piece = content.substr(offset, git::kMaxChunkBytes);
+      adler32 = libdeflate_adler32(adler32, piece.data(), piece.size());
+      encoded.clear();
+      git::append_encoded_chunk(encoded, piece);
+      output.write(encoded);
+    }
+  });
+  output.write(git::kZlibStreamHeader);
+  store.read_to_sink(id, encoder);
+  output.write(git::encode_zlib_stream_trailer(adler32));
+}
+
 }  // namespace
 
 git::ObjectType ObjectCopier::copy_object(const git::ObjectId& id) {
@@ -38,9 +59,13 @@ git::ObjectType ObjectCopier::copy_object(const git::ObjectId& id) {
     Bytes entry_header;
     git::append_entry_header(entry_header, {git::to_entry_type(header.type), header.size});
     output.write(entry_header);
-    git::Deflater deflater(output, git::kFastCompression);
-    store_.read_to_sink(id, deflater);
-    deflater.finish();
+    if (header.size > git::kMaxUnchunkedBlobBytes) {
+      write_as_encoded_chunks(store_, id, output);
+    } else {
+      git::Deflater deflater(output, git::kFastCompression);
+      store_.read_to_sink(id, deflater);
+      deflater.finish();
+    }
     return id;
   });
   return header.type;

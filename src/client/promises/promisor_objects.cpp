@@ -16,6 +16,21 @@ namespace {
 // Positions are in the order of hashes, so the first ones are a random sample.
 constexpr uint32_t kSampleSize = 4096;
 
+// Returns false unless `id` is a blob, and the only object of a pack in the store's own directory.
+bool try_mark_blob_pack(const ObjectStore& store, const git::ObjectId& id) {
+  const std::optional<PackedLocation> location = store.find_packed(id);
+  if (!location || location->pack->get_index().get_entry_count() != 1 ||
+      location->pack->get_path().parent_path() != store.get_directory() / "pack") {
+    return false;
+  }
+  const ByteView entry = location->pack->get_data_from(location->offset);
+  if (git::parse_entry_header(store.get_algorithm(), entry).type != git::EntryType::blob) {
+    return false;
+  }
+  location->pack->mark_as_promisor();
+  return true;
+}
+
 }  // namespace
 
 PromisorObjects::PromisorObjects(const ObjectStore& store)
@@ -64,6 +79,9 @@ void copy_pushed_objects(const ObjectStore& store, std::span<const git::ObjectId
   while (!pending.empty()) {
     const git::ObjectId id = pending.back();
     pending.pop_back();
+    if (try_mark_blob_pack(store, id)) {
+      continue;
+    }
     const git::ObjectType type = copier.copy_object(id);
     if (type != git::ObjectType::blob) {
       git::for_each_reference(store.get_algorithm(), type, store.read(id, type),

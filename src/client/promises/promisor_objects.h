@@ -29,6 +29,7 @@ class PromisorObjects {
 
 // Copies the local objects that `pushed_tips` reach into promisor packs. Call it before a fetch
 // that offers these tips as haves, since the fetched objects may then refer to the local ones.
+// A blob that has a pack of its own, as after `weir add`, is not copied: that pack is marked.
 //
 // `git gc` of Git 2.39 treats an object that a promisor object refers to as the remote's. It
 // leaves it out of the pack of local objects, does not add it to the promisor pack, and so deletes

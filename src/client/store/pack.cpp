@@ -32,6 +32,12 @@ Pack::Pack(Path path, git::HashAlgorithm algorithm)
   data_.remove_suffix(checksum.get_bytes().size());
 }
 
+void Pack::mark_as_promisor() const {
+  write_file(Path(path_).replace_extension(".promisor"), "");
+  sync_directory(path_.parent_path());
+  is_promisor_ = true;
+}
+
 ByteView Pack::get_data_from(uint64_t offset) const {
   if (offset < git::kPackHeaderSize || offset >= data_.size()) {
     throw Error(ErrorCode::corruption, "the pack {} has no entry at offset {}",

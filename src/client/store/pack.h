@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "git/pack_format.h"
 #include "git/pack_index.h"
 #include "util/file.h"
@@ -21,6 +23,8 @@ class Pack {
 
   // Whether it has a .promisor file: its objects came from a remote that can send them again.
   bool is_promisor() const { return is_promisor_; }
+  // Creates that file, durably. The remote must have every object of the pack.
+  void mark_as_promisor() const;
 
  private:
   Path path_;
@@ -28,7 +32,7 @@ class Pack {
   MappedFile pack_file_;
   git::PackIndex index_;
   ByteView data_;
-  bool is_promisor_;
+  mutable std::atomic<bool> is_promisor_;
 };
 
 struct PackedLocation {
