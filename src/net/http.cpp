@@ -39,6 +39,18 @@ ErrorCode infer_error_code(int status) {
   }
 }
 
+// Keeps only the line breaks that start an indented list item, which cannot pass for a new message.
+std::string escape_message(std::string_view message) {
+  constexpr std::string_view kItemStart = "\n  ";
+  std::string escaped;
+  for (size_t end = message.find(kItemStart); end != std::string_view::npos;
+       end = message.find(kItemStart)) {
+    escaped.append(escape_text(message.substr(0, end))).append(kItemStart);
+    message.remove_prefix(end + kItemStart.size());
+  }
+  return escaped + escape_text(message);
+}
+
 }  // namespace
 
 Headers::Headers(std::initializer_list<std::pair<std::string_view, std::string_view>> fields) {
@@ -117,7 +129,7 @@ Error make_response_error(int status, const Headers& headers, std::string_view b
       parse_error_code(headers.find(kErrorCodeHeader).value_or(""));
   const std::string_view message = body.substr(0, body.find_last_not_of("\r\n") + 1);
   const Error error =
-      code ? Error(*code, "{}", escape_text(message))
+      code ? Error(*code, "{}", escape_message(message))
            : Error(infer_error_code(status), "HTTP status {}: {}", status, quote_text(message));
   constexpr uint64_t kMaxRetryAfterSeconds = 3600;
   const uint64_t delay = parse_unsigned(headers.find("Retry-After").value_or("")).value_or(0);

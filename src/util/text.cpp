@@ -104,6 +104,13 @@ std::string quote_text(std::string_view text) {
                      text.size() > kMaxQuotedBytes ? "..." : "");
 }
 
+std::string unquote_c_string(std::string_view text) {
+  std::string unquoted;
+  const bool is_quoted = text.size() >= 2 && text.starts_with('"') && text.ends_with('"') &&
+                         absl::CUnescape({text.data() + 1, text.size() - 2}, &unquoted);
+  return is_quoted ? unquoted : std::string(text);
+}
+
 std::optional<uint64_t> parse_unsigned(std::string_view text) {
   uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);

@@ -23,6 +23,10 @@ std::string escape_text(std::string_view text);
 // Returns escape_text(text) in single quotes, shortened if it is very long.
 std::string quote_text(std::string_view text);
 
+// Decodes `text` if it is in double quotes with C escapes, as Git prints a name with unusual bytes.
+// Any other text is returned unchanged.
+std::string unquote_c_string(std::string_view text);
+
 // Accepts decimal digits only, with no sign or space.
 std::optional<uint64_t> parse_unsigned(std::string_view text);
 

@@ -86,6 +86,13 @@ def test_locking_is_exclusive_and_all_or_none(alice, bob, make_user):
     assert bob.list_locks() == {"artwork": "bob"}
 
 
+def test_standard_input_takes_the_quoted_names_that_git_lists(alice):
+    paths = ["levels/héros.psd", 'levels/"final".psd', "levels/plain.psd"]
+    alice.clone.commit_files(dict.fromkeys(paths, "v1"))
+    alice.run_weir("lock", "--stdin", stdin=alice.clone.get_output("ls-files", "levels"))
+    assert alice.list_locks() == dict.fromkeys(paths, "alice")
+
+
 @pytest.mark.parametrize(
     "commits",
     [
@@ -158,7 +165,8 @@ def test_lock_needs_the_latest_edit_from_any_branch(alice, bob):
     alice.switch("art")
     alice.clone.commit_files({HERO: "v2"})
     alice.push()
-    assert "on branch art" in bob.get_weir_error("lock", HERO, "art/tree.psd")
+    error_lines = bob.get_weir_error("lock", HERO, "art/tree.psd").splitlines()
+    assert error_lines[1].startswith(f"  '{HERO}'") and error_lines[1].endswith("on branch art")
     assert bob.list_locks() == {}
 
     # A squash has the same version, and an edit after it is newer than the branch's.

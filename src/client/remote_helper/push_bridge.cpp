@@ -1,7 +1,5 @@
 #include "client/remote_helper/push_bridge.h"
 
-#include <absl/strings/escaping.h>
-
 #include "client/commands/push.h"
 #include "client/remote_helper/messages.h"
 #include "git/object_walk.h"
@@ -10,15 +8,6 @@
 
 namespace weir::client {
 namespace {
-
-std::string unquote_value(std::string_view value) {
-  std::string text;
-  if (value.size() >= 2 && value.starts_with('"') &&
-      absl::CUnescape(std::string(value.substr(1, value.size() - 2)), &text)) {
-    return text;
-  }
-  return std::string(value);
-}
 
 // The reasons are those that Git knows, so it prints its usual advice.
 std::optional<std::string> find_rejection(const ObjectStore& objects, const RefPush& update) {
@@ -50,9 +39,9 @@ bool PushBridge::set_option(std::string_view name, std::string_view value) {
   } else if (name == "atomic") {
     options_.is_atomic = value == "true";
   } else if (name == "push-option") {
-    options_.server_options.push_back(unquote_value(value));
+    options_.server_options.push_back(unquote_c_string(value));
   } else if (name == "cas") {
-    leased_refs_.emplace(split_word(unquote_value(value), ':').first);
+    leased_refs_.emplace(split_word(unquote_c_string(value), ':').first);
   } else if (name == "object-format") {
     lists_object_format_ = true;
   } else {

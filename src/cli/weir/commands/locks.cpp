@@ -37,7 +37,7 @@ std::vector<std::string> collect_paths(const client::Workspace& workspace,
     const std::string text(std::istreambuf_iterator<char>(std::cin), {});
     for (const std::string_view line : split_trimmed_lines(text)) {
       if (!line.empty()) {
-        paths.emplace_back(line);
+        paths.push_back(unquote_c_string(line));
       }
     }
   }
