@@ -38,6 +38,7 @@ if(WEIR_BUILD_TESTS)
   endforeach()
   add_library(fault_injection MODULE tests/support/fault_injection/fault_injection.cpp)
   set_target_properties(fault_injection PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  include(cmake/fuzzing.cmake)
 endif()
 
 include(cmake/packaging.cmake)

@@ -18,11 +18,16 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wnon-
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports false positives for these inside std::string and std::optional at -O2.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-stringop-overflow)
+else()
+  # Clang reports std::get_temporary_buffer inside std::stable_sort of libstdc++ 12.
+  add_compile_options(-Wno-deprecated-declarations)
 endif()
 add_compile_definitions(WEIR_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold LINKER:--as-needed)
 
 if(WEIR_SANITIZE)
-  add_compile_options(-fsanitize=${WEIR_SANITIZE} -fno-sanitize-recover=all)
+  add_compile_options(-O1 -fsanitize=${WEIR_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${WEIR_SANITIZE})
+  # Bounds checks in std::span, std::string_view, std::vector and std::optional.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()

@@ -23,6 +23,11 @@ def find_program(name: str) -> Path:
     return path
 
 
+def is_sanitized() -> bool:
+    """Returns whether scripts/sanitizer-test runs the tests."""
+    return "WEIR_SANITIZER" in os.environ
+
+
 def make_environment(overrides: Optional[Mapping[str, str]] = None) -> dict[str, str]:
     """Returns an environment with no user or system Git config, no proxy and a fixed identity."""
     environment = {

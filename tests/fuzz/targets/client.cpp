@@ -1,0 +1,110 @@
+// The files of a workspace.
+
+#include <fcntl.h>
+
+#include "client/store/config_syntax.h"
+#include "client/store/loose_objects.h"
+#include "client/store/packed_refs.h"
+#include "client/store/promise_ledger.h"
+#include "client/workspace/attributes/attribute_file.h"
+#include "client/workspace/checkout/intent.h"
+#include "client/workspace/index/index.h"
+#include "fuzz_target.h"
+#include "git/compression.h"
+#include "git/hasher.h"
+
+namespace weir::fuzz {
+namespace {
+
+using namespace client;
+using namespace std::string_literals;
+
+// Setting a key in a valid file must leave a valid file that has the value.
+void run_config(ByteView input) {
+  const auto [text, value] = split_arguments(input);
+  parse_config(text);
+  if (value.find('\0') != ByteView::npos) {
+    return;
+  }
+  const std::string changed = replace_config_values(Bytes(text), "a.b.c", {Bytes(value)});
+  std::vector<ConfigEntry> entries;
+  try {
+    entries = parse_config(changed);
+  } catch (const Error&) {
+    check_property(false);
+  }
+  std::erase_if(entries, [](const ConfigEntry& entry) { return entry.key != "a.b.c"; });
+  check_property(entries.size() == 1 && entries.front().value == value);
+}
+
+// The input lacks the trailing hash.
+void run_index(ByteView input) {
+  const Bytes file = Bytes(input) + Bytes(git::hash_bytes(kAlgorithm, input).get_bytes());
+  Index::decode(file, kAlgorithm).encode(kAlgorithm);
+}
+
+Bytes make_index_input() {
+  const git::ObjectId id = get_sample_id();
+  const Index index{
+      .entries = {{"a/b", id},
+                  {.path = "c/", .id = id, .mode = git::kModeTree, .skips_worktree = true}},
+      .cache_tree = {"", id, 2, {{"a", id, 1}}}};
+  const Bytes file = index.encode(kAlgorithm);
+  return file.substr(0, file.size() - git::get_hash_size(kAlgorithm));
+}
+
+void run_packed_refs(ByteView input) {
+  const PackedRefs refs({.common_dir = write_temporary_file("packed-refs", input).parent_path()});
+  refs.find("refs/heads/b");
+  refs.for_each("refs/", [](std::string_view /*name*/, const git::ObjectId& /*id*/) {});
+  refs.apply({{"refs/heads/b", get_sample_id()}});
+}
+
+// The input is inflated.
+void run_loose_object(ByteView input) {
+  Bytes file;
+  git::append_deflated(file, input, git::kNoCompression);
+  LooseObject(File::open(write_temporary_file("object", file), O_RDONLY)).read_object();
+}
+
+void run_promises(ByteView input) {
+  const Path path = write_temporary_file("weir/promises", input);
+  read_promises({.common_dir = path.parent_path().parent_path()});
+}
+
+// A selection must survive its storage in info/sparse-checkout.
+void run_profile(ByteView input) {
+  const Selection selection = Selection::parse(input, "profile");
+  const SparseState state{selection, selection.directories};
+  check_property(SparseState::parse_sparse_checkout(state.to_sparse_checkout()) == state);
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_client_targets() {
+  const git::ObjectId id = get_sample_id();
+  const Selection selection = Selection::parse("%include art\na/b\n", "profile");
+  const SparseState sparse{selection, selection.directories};
+  return {
+      {"git-config", run_config, {"[a \"b\"]\n\tc = \"x\\n\" y\\\nz ; note\n[d.e] f\n\0 v#"s}},
+      {"git-config-parameters", parse_config_parameters, {"'a.b'='c'\\''d' 'e.f=g'"}},
+      {"git-index", run_index, {make_index_input()}},
+      {"packed-refs",
+       run_packed_refs,
+       {fmt::format("# pack-refs with: peeled sorted \n{0} refs/heads/a\n{0} refs/tags/b\n^{0}\n",
+                    id)}},
+      {"loose-object", run_loose_object, {"blob 2\0ab"s}},
+      {"promises", run_promises, {fmt::format("weir-promises 1\no\trefs/a\t{}\t1\ttree:0\n", id)}},
+      {"attributes", AttributeFile::parse, {"[attr]m a -b\n\"a\\040b\" text eol=crlf !c m\n"}},
+      {"profile",
+       run_profile,
+       {"# note\r\n%include art\r\na\\b\r\n",
+        "\xff\xfe"
+        "a\0\n\0"s}},
+      {"sparse-checkout", SparseState::parse_sparse_checkout, {sparse.to_sparse_checkout()}},
+      make_codec_target("checkout-intent",
+                        CheckoutIntent{.new_head = {"refs/heads/a", id}, .sparse = sparse}),
+  };
+}
+
+}  // namespace weir::fuzz

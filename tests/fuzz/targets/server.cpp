@@ -1,0 +1,166 @@
+// What a node reads from clients, from its configuration file and from the replicated log.
+
+#include <sys/socket.h>
+
+#include "fuzz_target.h"
+#include "net/server/connection.h"
+#include "replication/etcd/protobuf.h"
+#include "replication/model/locks.h"
+#include "replication/model/pins.h"
+#include "replication/model/repository_image.h"
+#include "replication/model/update_refs.h"
+#include "replication/state/command.h"
+#include "replication/state/snapshot.h"
+#include "replication/state/state_machine.h"
+#include "server/http/credentials.h"
+#include "server/native/checkout/slice_key.h"
+#include "server/native/history_plan.h"
+#include "server/native/tree_deltas.h"
+#include "server/node/config.h"
+#include "server/push/receive_pack_request.h"
+#include "server/upload_pack/fetch_request.h"
+#include "util/text.h"
+
+namespace weir::fuzz {
+namespace {
+
+using namespace replication;
+using namespace server;
+using namespace std::string_literals;
+
+constexpr std::string_view kConfig = R"(name = "a"
+url = "http://127.0.0.1:7400"
+data_directory = "data"
+no_auth = true
+retention = "14d"
+etcd.client_port = 7401
+cache.objects = "1GiB"
+[[voters]]
+name = "a"
+url = "http://127.0.0.1:7400/"
+etcd_peer_url = "http://127.0.0.1:7402"
+)";
+
+// Serves `input` as the bytes of one connection. The responses stay in the socket's buffer.
+void run_http_connection(ByteView input) {
+  std::array<int, 2> descriptors{};
+  check_property(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
+  File client{FileDescriptor(descriptors[0]), "client socket"};
+  net::TrafficCounters counters;
+  net::Connection connection({FileDescriptor(descriptors[1]), nullptr, counters});
+  client.write(input);
+  ::shutdown(client.get_descriptor(), SHUT_WR);
+  const net::Handler handler = [](net::Request& request, net::Response& response) {
+    parse_credentials(request.headers);
+    response.send(net::kTextContentType, std::to_string(request.read_body(kMebibyte).size()));
+  };
+  while (connection.serve_request({.stall_timeout = Milliseconds(1)}, handler)) {
+  }
+}
+
+void run_fetch_request(ByteView input) {
+  upload_pack::FetchRequest request;
+  for (const std::string_view line : split_trimmed_lines(input)) {
+    if (!request.try_parse_line(kAlgorithm, line)) {
+      request.try_parse_flag(line);
+    }
+  }
+}
+
+void run_push_request(ByteView input) {
+  MemorySource source(input);
+  git::PacketReader reader(source);
+  read_receive_pack_request(reader, kAlgorithm);
+}
+
+void run_text(ByteView input) {
+  const std::string escaped = escape_text(input);
+  check_property(std::ranges::none_of(escaped, [](char c) { return c >= 0 && c < ' '; }));
+  check_property(escape_text(escaped) == escaped);
+  check_property(net::decode_url_component(net::encode_url_component(input)) == input);
+  const auto [size, duration] = split_arguments(input);
+  format_byte_count(parse_byte_count(size));
+  check_property(parse_duration(format_duration(parse_duration(duration))) ==
+                 parse_duration(duration));
+}
+
+State make_state() {
+  State state;
+  const RepositoryId id = CreateRepository{"game"}.apply(state).id;
+  CreateRepository{"empty"}.apply(state);
+  UpdateRefs{.repository_id = id,
+             .updates = {{"refs/heads/a", git::ObjectId(), get_sample_id()}},
+             .segments = {{"segment"}}}
+      .apply(state);
+  return state;
+}
+
+// An exception that is not an Error would stop every node at the same log entry.
+void run_command(ByteView input) {
+  static const State initial_state = make_state();
+  State state = initial_state;
+  try {
+    apply_command(state, input);
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).find("unknown command") == std::string_view::npos) {
+      throw;
+    }
+  }
+}
+
+std::vector<Bytes> make_commands() {
+  const State state = make_state();
+  const RepositoryId id = get_repository(state, "game").id;
+  return {encode_command(
+              UpdateRefs{.repository_id = id, .updates = {{"refs/heads/a", get_sample_id(), {}}}}),
+          encode_command(RestoreRepository{get_repository(state, "empty").id,
+                                           make_repository_image(state, id)})};
+}
+
+Bytes make_push_request() {
+  Bytes request;
+  git::append_packet(
+      request, fmt::format("{0} {0} refs/heads/a{1}atomic push-options", get_sample_id(), '\0'));
+  return request + "0000000aunlock0000";
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_server_targets() {
+  const git::ObjectId id = get_sample_id();
+  const TreePair trees{id, id};
+  return {
+      {"http-connection",
+       run_http_connection,
+       {"POST /a.git/b?c=d%20e HTTP/1.1\r\nAuthorization: Basic YTpi\r\nExpect: 100-continue\r\n"
+        "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"
+        "PUT / HTTP/1.0\r\nContent-Encoding: gzip\r\nContent-Length: 20\r\n\r\n"
+        "\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0"s}},
+      {"url", net::Url::parse, {"https://a%40b:c@[::1]:7443/game.git/"}},
+      {"text",
+       run_text,
+       {"64MiB\0"
+        "14d"s}},
+      {"fetch-request",
+       run_fetch_request,
+       {fmt::format("want {0}\nshallow {0}\ndeepen 2\nfilter blob:none\ndone\n", id),
+        "deepen-since 1\ndeepen-not a"}},
+      {"push-request", run_push_request, {make_push_request()}},
+      {"checkout-key",
+       std::bind_front(SliceKey::decode, kAlgorithm),
+       {SliceKey{.parts = {{trees, 0, 1}}}.encode()}},
+      {"tree-delta-key",
+       std::bind_front(TreeDeltaKey::decode, kAlgorithm),
+       {TreeDeltaKey{trees}.encode()}},
+      {"history-key", decode_history_key, {Bytes(storage::SegmentId::kSize, 'a') + "\1\2\3"}},
+      {"node-config", std::bind_front(parse_node_config, "node.toml"), {Bytes(kConfig)}},
+      {"log-entry", decode_entry, {encode_entry(1, split_request({}, "command"))}},
+      {"log-command", run_command, make_commands()},
+      {"state-snapshot", decode_snapshot, {encode_snapshot(make_state())}},
+      {"protobuf",
+       [](ByteView input) { ProtobufMessage(input).get_message(3).get_integer(2); },
+       {"\x08\x02\x1a\x02\x10\x01"}},
+  };
+}
+
+}  // namespace weir::fuzz

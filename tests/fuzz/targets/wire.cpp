@@ -1,0 +1,90 @@
+// The messages of the native protocol, and the backup stream.
+
+#include "fuzz_target.h"
+#include "wire/backup_stream.h"
+#include "wire/checkout.h"
+#include "wire/large_files.h"
+#include "wire/locks.h"
+#include "wire/prefetch.h"
+#include "wire/promises.h"
+#include "wire/records.h"
+#include "wire/refs.h"
+
+namespace weir::fuzz {
+namespace {
+
+using namespace wire;
+
+void run_records(ByteView input) {
+  RecordReader reader(input);
+  while (reader.read_next()) {
+  }
+}
+
+void run_chunk_stream(ByteView input) {
+  MemorySource source(input);
+  ChunkStreamReader reader(source);
+  for (Bytes encoded; reader.read_chunk(encoded);) {
+  }
+}
+
+void run_backup_stream(ByteView input) {
+  MemorySource source(input);
+  BackupStreamReader reader(source);
+  CallbackSink sink([](ByteView /*content*/) {});
+  const Path name = reader.read_file_name();
+  check_property(name == name.filename() && name != "." && name != "..");
+  reader.read_file_content(sink);
+}
+
+Bytes make_records() {
+  Bytes message = encode_records_header(kAlgorithm);
+  append_record(message, {RecordKind::entry, get_sample_id(), "entry"});
+  append_record(message, {RecordKind::large_blob, get_sample_id(), {}, kGibibyte});
+  return message;
+}
+
+Bytes make_backup_stream() {
+  Bytes stream;
+  MemorySink sink(stream);
+  BackupStreamWriter(sink).write_file("a.state", [](Sink& output) { output.write("content"); });
+  return stream;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> list_wire_targets() {
+  const git::ObjectId id = get_sample_id();
+  return {
+      make_codec_target("refs-request", RefsRequest{.prefixes = {"refs/heads/"}}),
+      make_codec_target(
+          "ref-list",
+          RefList{.version = 1, .head_target = "refs/heads/a", .refs = {{"refs/heads/a", id, id}}}),
+      make_codec_target("node-list", NodeList{{"https://a:1"}}),
+      make_codec_target("history-request", HistoryRequest{.wants = {id}, .haves = {id}}),
+      make_codec_target("history-plan", HistoryPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
+      make_codec_target("checkout-request", CheckoutRequest{id, id, {{"a/b"}}}),
+      make_codec_target("checkout-plan", CheckoutPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
+      make_codec_target("objects-request", ObjectsRequest{.objects = {{id, id}}}),
+      make_codec_target("id-list", IdList{.ids = {id}}),
+      make_codec_target("blob-list", BlobList{.blobs = {{id, {{{id, 100}}}}}}),
+      make_codec_target("acquire-locks", AcquireLocksRequest{.paths = {"a"}, .bases = {id}}),
+      make_codec_target("release-locks", ReleaseLocksRequest{.paths = {"a"}}),
+      make_codec_target("list-locks", ListLocksRequest{.path = "a"}),
+      make_codec_target("lock-list", LockList{"ada", {{"a", "ada"}}}),
+      make_codec_target("prefetch-request", PrefetchRequest{.wants = {id}, .previous_id = id}),
+      make_codec_target("prefetch-plan", PrefetchPlan{.want_types = {git::ObjectType::blob},
+                                                      .predicted_blobs = {{id}}}),
+      make_codec_target("survey-request", SurveyRequest{.tips = {id}, .blobs = {id}}),
+      make_codec_target("survey", Survey{.blobs = {{100, true}}}),
+      make_codec_target("pin-request", PinRequest{.ids = {id}}),
+      make_codec_target("pin-response", PinResponse{.expired_ids = {id}}),
+      {"records", run_records, {make_records()}},
+      {"chunk-stream",
+       run_chunk_stream,
+       {fmt::format("{}{}data", kChunkStreamHeader, ChunkHeader{4, 4}.encode())}},
+      {"backup-stream", run_backup_stream, {make_backup_stream()}},
+  };
+}
+
+}  // namespace weir::fuzz
