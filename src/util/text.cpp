@@ -59,6 +59,25 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
   return std::nullopt;
 }
 
+// Returns the size in UTF-8 of the control character that starts `text`, or 0 if there is none.
+size_t measure_control_character(std::string_view text) {
+  // The C1 controls; the line separators and direction overrides; the direction isolates.
+  constexpr auto kRanges = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"\xc2\x80", "\xc2\x9f"},
+       {"\xe2\x80\xa8", "\xe2\x80\xae"},
+       {"\xe2\x81\xa6", "\xe2\x81\xa9"}});
+  if (absl::ascii_isascii(text.front())) {
+    return absl::ascii_iscntrl(text.front()) ? 1 : 0;
+  }
+  for (const auto& [first, last] : kRanges) {
+    if (const std::string_view start = text.substr(0, first.size());
+        first <= start && start <= last) {
+      return first.size();
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::string encode_hex(ByteView bytes) {
@@ -88,14 +107,26 @@ std::optional<Bytes> decode_base64(std::string_view text) {
 
 std::string escape_text(std::string_view text) {
   std::string escaped;
-  for (const char character : text) {
-    if (absl::ascii_iscntrl(character)) {
-      escaped += fmt::format("\\x{:02x}", static_cast<unsigned>(character));
-    } else {
-      escaped += character;
+  while (!text.empty()) {
+    const size_t control_size = measure_control_character(text);
+    if (control_size == 0) {
+      escaped += text.front();
     }
+    for (const char byte : text.substr(0, control_size)) {
+      escaped += fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
+    }
+    text.remove_prefix(std::max<size_t>(control_size, 1));
   }
   return escaped;
+}
+
+std::string escape_lines(std::string_view text) {
+  std::string escaped;
+  for (size_t end = 0; (end = text.find_first_of("\n\t")) != std::string_view::npos;) {
+    escaped += escape_text(text.substr(0, end)) + text[end];
+    text.remove_prefix(end + 1);
+  }
+  return escaped + escape_text(text);
 }
 
 std::string quote_text(std::string_view text) {

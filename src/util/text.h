@@ -20,6 +20,8 @@ std::optional<Bytes> decode_base64(std::string_view text);
 // Escapes control characters, so that a user's text cannot forge a log line, a header or a
 // terminal sequence.
 std::string escape_text(std::string_view text);
+// As escape_text(), but keeps line feeds and tabs.
+std::string escape_lines(std::string_view text);
 // Returns escape_text(text) in single quotes, shortened if it is very long.
 std::string quote_text(std::string_view text);
 

@@ -2,9 +2,11 @@
 
 import http.client
 import json
+import random
 import re
 import ssl
 import tomllib
+from urllib.parse import quote
 
 import pytest
 from support import Cluster, run_command, run_weir, send_request, wait_until
@@ -54,6 +56,22 @@ def secure(tmp_path_factory):
         yield SecureCluster(cluster)
 
 
+# Every route below /NAME.git/. A new route fails the test until its scope is stated here.
+REPOSITORY_ROUTES = {
+    "read": """
+        GET:info/refs?git-upload-pack POST:git-upload-pack GET:info/lfs/locks
+        POST:refs GET:nodes POST:history-plan GET:history-slice/{key} GET:tree-deltas/{key}
+        POST:checkout-plan GET:checkout-slice/{key} POST:objects POST:prefetch-plan
+        POST:survey POST:pins GET:manifest/{id} POST:chunks POST:list-locks
+    """,
+    "write": """
+        GET:info/refs?git-receive-pack POST:git-receive-pack POST:info/lfs/locks
+        POST:info/lfs/locks/verify POST:info/lfs/locks/{id}/unlock
+        POST:missing POST:upload-chunks POST:upload-blobs POST:acquire-locks POST:release-locks
+    """,
+}
+
+
 def get_required_access(route):
     """States the policy independently of the level that the server declares for the route."""
     pattern = route["pattern"]
@@ -63,8 +81,11 @@ def get_required_access(route):
         return "user"
     if pattern.startswith(("/peer/", "/admin/")):
         return pattern.split("/")[1]
-    assert pattern.startswith("/{repository}.git/") and route["access"] in ("read", "write"), route
-    return "write" if "receive-pack" in pattern + route["service"] else route["access"]
+    endpoint = pattern.removeprefix("/{repository}.git/").removeprefix("weir/v1/")
+    name = f"{route['method']}:{endpoint}?{route['service']}".removesuffix("?")
+    scopes = [scope for scope, names in REPOSITORY_ROUTES.items() if name in names.split()]
+    assert scopes, f"REPOSITORY_ROUTES lacks {name}"
+    return scopes[0]
 
 
 def test_every_endpoint_refuses_a_caller_without_the_scope(secure):
@@ -78,6 +99,9 @@ def test_every_endpoint_refuses_a_caller_without_the_scope(secure):
         "write": [foreign, secure.create_token("--read", "*")],
         "admin": [foreign, secure.create_token("--write", "*")],
         "peer": [secure.admin_token.strip()],
+    }
+    sufficient_tokens = {
+        scope: secure.create_token(f"--{scope}", "game") for scope in REPOSITORY_ROUTES
     }
     checked_count = 0
     for node in (secure.cluster.voters[1], secure.cluster.edges[0]):
@@ -93,6 +117,9 @@ def test_every_endpoint_refuses_a_caller_without_the_scope(secure):
                 assert secure.get_status(node, token, *request) == expected, route
             for token in insufficient_tokens[access]:
                 assert secure.get_status(node, token, *request) == 403, route
+            if access in sufficient_tokens:
+                status = secure.get_status(node, sufficient_tokens[access], *request)
+                assert status not in (401, 403), route
             checked_count += 1
     assert checked_count > 50
 
@@ -171,6 +198,84 @@ def test_clients_work_through_an_edge_and_leave_no_secret_behind(secure, git, tm
     assert run_command(search, check=False).stdout == ""
 
 
+def test_ids_of_another_repository_are_answered_like_unknown_ids(secure, git, tmp_path):
+    secure.run_admin("repo", "create", "private")
+    token = secure.admin_token.strip()
+    environment = secure.make_environment(token)
+    source = git.init(tmp_path / "source")
+    source.commit_files({"small": "plans", "large": random.Random(1).randbytes(9 << 20)})
+    source.run("push", secure.get_url("private", token), "main", env=environment)
+    # This fills the node's caches.
+    run_weir("clone", secure.cluster.get_url("private"), tmp_path / "clone", env=environment)
+
+    def send_requests(repository, object_id):
+        header, raw_id, node = b"\1\1", bytes.fromhex(object_id), secure.cluster.nodes[0]
+        slice_key = b"\0\1" + bytes(20) + raw_id + b"\0\1"
+        requests = [
+            ("GET", f"manifest/{object_id}", None),
+            ("GET", f"checkout-slice/{slice_key.hex()}", None),
+            ("GET", f"tree-deltas/{object_id}{object_id}00", None),
+            ("POST", "objects", header + b"\1" + raw_id + b"\0"),
+            ("POST", "chunks", header + b"\1" + raw_id),
+            ("POST", "missing", header + b"\1" + raw_id),
+            ("POST", "checkout-plan", header + raw_id + b"\0\0\1"),
+            ("POST", "survey", header + b"\0\1" + raw_id),
+        ]
+        responses = [
+            node.send_request(method, f"/{repository}.git/weir/v1/{endpoint}", body=body)
+            for method, endpoint, body in requests
+        ]
+        return [
+            (item.status, item.body.replace(raw_id, b"").replace(object_id.encode(), b""))
+            for item in responses
+        ]
+
+    manifest_path = f"/private.git/weir/v1/manifest/{source.resolve_revision('HEAD:large')}"
+    manifest = secure.cluster.nodes[0].send_request("GET", manifest_path).body
+    object_ids = [source.resolve_revision(f"HEAD:{path}") for path in ("", "small", "large")]
+    unknown = send_requests("other", "12" * 20)
+    assert all(status in (200, 404) for status, _ in unknown), unknown
+    # The id of the first chunk; docs/large-files.md has the format.
+    chunk_id = manifest[31:51].hex()
+    for object_id in [*object_ids, chunk_id]:
+        assert send_requests("private", object_id) != unknown
+        assert send_requests("other", object_id) == unknown
+
+
+def test_control_characters_reach_neither_terminals_nor_logs(secure, git, tmp_path):
+    secure.run_admin("repo", "create", "hostile")
+    name = "a\x1b[2J\u009b\r\nforged"
+    unsafe_text = re.compile("[\x1b\u009b\r]|^forged", re.MULTILINE)
+    token = secure.create_token("--write", "hostile")
+    environment = secure.make_environment(token)
+    source = git.init(tmp_path / "source")
+    source.commit_files({name: "", f".weir/profiles/{name}": "a"}, message=name)
+    source.run("push", secure.get_url("hostile", token), "main", env=environment)
+    workspace = tmp_path / "workspace"
+    run_weir("clone", secure.cluster.get_url("hostile"), workspace, env=environment)
+    (workspace / name).write_text("edited")
+    commands = [
+        *([command] for command in ("status", "verify", "locks", "sync")),
+        *([command, name] for command in ("lock", "unlock", "cat", "sync", "push", "pin", "add")),
+        ["locks", "--json"],
+        ["profile", "list"],
+        ["profile", "set", name],
+        ["admin", "--url", secure.cluster.nodes[0].url, "repo", "create", name],
+        ["admin", "--url", secure.cluster.nodes[0].url, "token", "create", name],
+        [name],
+    ]
+    for environment in (environment, secure.make_environment(secure.admin_token)):
+        for command in commands:
+            result = run_weir(*command, cwd=workspace, env=environment, check=False)
+            assert not unsafe_text.search(result.stdout + result.stderr), command
+
+    node = secure.cluster.nodes[0]
+    response = node.send_request("GET", f"/{quote(name)}.git/info/refs?service=git-upload-pack")
+    assert response.status == 404 and "forged" not in str(response.headers)
+    assert "forged" in node.log.read_text()
+    assert not unsafe_text.search(node.log.read_text())
+
+
 def test_etcd_refuses_a_caller_without_a_certificate(secure):
     etcd = tomllib.loads(secure.cluster.nodes[0].config.read_text())["etcd"]
     for url in (f"https://127.0.0.1:{etcd['client_port']}", etcd["peer_url"]):
@@ -188,6 +293,9 @@ def test_node_without_a_quorum_stops_accepting_tokens(start_cluster):
     for node in others:
         node.kill()
     wait_until(lambda: secure.get_status(isolated, token, path="/metrics") == 503, "a refusal")
+    # With a node's certificate, as in docs/monitoring.md.
+    states = [node["state"] for node in isolated.call_admin("GET", "status")["nodes"]]
+    assert sorted(states) == ["not_ready", "unreachable", "unreachable"]
 
 
 def test_token_may_come_from_an_extra_header(secure, git, tmp_path):

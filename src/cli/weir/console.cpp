@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "util/text.h"
+
 namespace weir::cli {
 namespace {
 
@@ -39,7 +41,8 @@ int get_exit_code(ErrorCode code) {
 
 // Git paths are bytes. Those that are not UTF-8 are printed with U+FFFD.
 void print_json(const nlohmann::json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  fmt::print("{}\n",
+             value.dump(2, ' ', /*ensure_ascii=*/true, nlohmann::json::error_handler_t::replace));
 }
 
 }  // namespace
@@ -56,13 +59,13 @@ void Console::print_result(const nlohmann::json& value, std::string_view text) {
   if (prints_json) {
     print_json(value);
   } else if (!is_quiet && !text.empty()) {
-    fmt::print("{}\n", text);
+    fmt::print("{}\n", escape_lines(text));
   }
 }
 
 int Console::report_error(const Error& error) {
   finish_progress();
-  fmt::print(stderr, "weir: error: {}\n", error.what());
+  fmt::print(stderr, "weir: error: {}\n", escape_lines(error.what()));
   if (prints_json) {
     print_json({{"error", {{"code", to_string(error.get_code())}, {"message", error.what()}}}});
   }

@@ -18,6 +18,8 @@ TEST(TextTest, ParsesQuantities) {
 
 TEST(TextTest, EscapesControlCharacters) {
   EXPECT_EQ(quote_text("a\n\x1b[0mé"), "'a\\x0a\\x1b[0mé'");
+  EXPECT_EQ(escape_text("\u009b2J \u2028 \u20ac"), "\\xc2\\x9b2J \\xe2\\x80\\xa8 \u20ac");
+  EXPECT_EQ(escape_lines("a\r\n\tb\x1b"), "a\\x0d\n\tb\\x1b");
 }
 
 TEST(TextTest, SplitsLinesAsSavedOnAnySystem) {
