@@ -9,8 +9,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      # Without a quorum no node can check the scraper's token, so the series ends.
       - alert: WeirNoLeader
-        expr: max(weir_log_leader) == 0
+        expr: absent(weir_log_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:

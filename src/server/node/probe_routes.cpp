@@ -4,6 +4,8 @@ namespace weir::server {
 namespace {
 
 constexpr std::chrono::seconds kBarrierTimeout{2};
+// A node stores the commits and trees of each push, also below storage.reserved_space.
+constexpr uint64_t kMinAvailableBytes = kMebibyte;
 constexpr std::string_view kMetricsContentType = "text/plain; version=0.0.4; charset=utf-8";
 
 void send_health(net::Request& /*request*/, net::Response& response) {
@@ -36,6 +38,9 @@ std::optional<std::string> find_readiness_problem(Services& services) {
   }
   if (!services.repositories.is_loaded()) {
     return "the node is loading its repositories";
+  }
+  if (services.disk.get_available_bytes() < kMinAvailableBytes) {
+    return "the disk is full, so the node cannot serve new commits";
   }
   return std::nullopt;
 }
