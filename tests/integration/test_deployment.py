@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import socket
 
 import pytest
@@ -38,9 +39,22 @@ def install_from_packages(root):
     return root / "usr"
 
 
+def check_manual_pages(prefix):
+    pages = prefix / "share" / "man"
+    assert list(pages.glob("man1/git-remote-weir.1*"))
+    for program, page in (("weir", "man1/weir.1"), ("weir-server", "man8/weir-server.8")):
+        usage = run_command([find_program(program), "--help"]).stdout
+        listed = re.findall(r"^  ([a-z][a-z-]+)  ", usage.partition("Subcommands:")[2], re.M)
+        section = (pages / page).read_text().partition(".SH SUBCOMMANDS")[2].partition(".SH")[0]
+        documented = re.findall(r"[a-z-]+", " ".join(re.findall(r"\.TP\n(.*)", section)))
+        assert listed and set(listed) <= set(documented)
+
+
 @pytest.mark.parametrize("install", [install_with_cmake, install_from_packages])
 def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch, request):
-    monkeypatch.setenv("WEIR_BIN_DIR", str(install(tmp_path / "root") / "bin"))
+    prefix = install(tmp_path / "root")
+    monkeypatch.setenv("WEIR_BIN_DIR", str(prefix / "bin"))
+    check_manual_pages(prefix)
     server, weir = find_program("weir-server"), find_program("weir")
     directory = tmp_path / "cluster"
     first_port = find_free_ports(4 * PORTS_PER_NODE)
@@ -76,6 +90,13 @@ def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch
     source.run("push", push_url, "main", env=environment)
     run_command([weir, "sync"], cwd=workspace, env=environment)
     assert (workspace / "file").read_text() == "new"
+    # Stock Git finds the installed git-remote-weir, and fetches through it.
+    assert git.open(workspace).get_output("config", "remote.origin.vcs") == "weir"
+    git.open(workspace).run("config", "--unset", "alias.remote-weir")
+    newest = source.commit_files({"file": "newest"})
+    source.run("push", push_url, "main", env=environment)
+    git.open(workspace).run("pull", "--ff-only", env=environment)
+    assert git.open(workspace).resolve_revision() == newest
 
 
 @pytest.mark.parametrize(
