@@ -5,6 +5,7 @@
 
 #include "git/hasher.h"
 #include "util/error.h"
+#include "util/text.h"
 
 namespace weir::git {
 namespace {
@@ -48,6 +49,20 @@ uint8_t get_sort_byte(const TreeEntry& entry, size_t index) {
 }
 
 }  // namespace
+
+void check_tree_depth(size_t depth) {
+  if (depth > kMaxTreeDepth) {
+    throw Error(ErrorCode::limit_exceeded, "the tree is more than {} directories deep",
+                kMaxTreeDepth);
+  }
+}
+
+void check_directory_path(std::string_view path) {
+  if (path.size() > kMaxDirectoryPathBytes) {
+    throw Error(ErrorCode::limit_exceeded, "the path of directory {} is longer than {} bytes",
+                quote_text(path), kMaxDirectoryPathBytes);
+  }
+}
 
 TreeEntry take_tree_entry(HashAlgorithm algorithm, ByteView& remaining) {
   const uint32_t mode = take_mode(remaining);

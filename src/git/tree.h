@@ -17,6 +17,12 @@ inline constexpr uint32_t kModeGitlink = 0160000;
 
 // The deepest directory nesting that any walk follows. It is Git's default core.maxTreeDepth.
 inline constexpr size_t kMaxTreeDepth = 2048;
+// The longest directory path that any walk builds. It is twice Linux's PATH_MAX.
+inline constexpr size_t kMaxDirectoryPathBytes = 8192;
+
+// These throw limit_exceeded past the two limits above. The root directory has depth 0.
+void check_tree_depth(size_t depth);
+void check_directory_path(std::string_view path);
 
 struct TreeEntry {
   uint32_t mode = 0;  // One of the five constants: a parsed 0100664 becomes kModeFile, as in Git.

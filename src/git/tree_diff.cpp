@@ -1,6 +1,6 @@
 #include "git/tree_diff.h"
 
-#include "util/error.h"
+#include "git/repetition_guard.h"
 
 namespace weir::git {
 namespace {
@@ -34,13 +34,12 @@ size_t measure_equal_entries(size_t hash_size, ByteView old_content, ByteView ne
 
 class TreeDiffer {
  public:
-  TreeDiffer(const ObjectReader& reader, TreeChangeVisitor visit)
-      : reader_(reader), visit_(visit) {}
+  TreeDiffer(const ObjectReader& reader, RepetitionGuard& guard, TreeChangeVisitor visit)
+      : reader_(reader), guard_(guard), visit_(visit) {}
 
   void diff(const ObjectId& old_tree, const ObjectId& new_tree, size_t depth) {
-    if (depth > kMaxTreeDepth) {
-      throw Error(ErrorCode::limit_exceeded, "trees nest deeper than {} levels", kMaxTreeDepth);
-    }
+    check_tree_depth(depth);
+    check_directory_path(path_);
     const size_t directory_size = path_.size();
     const auto visit_entry = [&](const TreeEntry* old_entry, const TreeEntry* new_entry) {
       path_.resize(directory_size);
@@ -61,10 +60,16 @@ class TreeDiffer {
   }
 
   Bytes read_tree(const ObjectId& id) const {
-    return id.is_zero() ? Bytes() : reader_.read(id, ObjectType::tree);
+    if (id.is_zero()) {
+      return {};
+    }
+    Bytes content = reader_.read(id, ObjectType::tree);
+    guard_.record_visit(id, content.size());
+    return content;
   }
 
   const ObjectReader& reader_;
+  RepetitionGuard& guard_;
   TreeChangeVisitor visit_;
   std::string path_;
 };
@@ -103,7 +108,8 @@ void diff_tree_entries(HashAlgorithm algorithm, ByteView old_content, ByteView n
 void diff_trees(const ObjectReader& reader, const ObjectId& old_tree, const ObjectId& new_tree,
                 TreeChangeVisitor visit) {
   if (old_tree != new_tree) {
-    TreeDiffer(reader, visit).diff(old_tree, new_tree, 0);
+    RepetitionGuard guard(reader, {old_tree, new_tree});
+    TreeDiffer(reader, guard, visit).diff(old_tree, new_tree, 0);
   }
 }
 

@@ -56,7 +56,7 @@ class HttpServer::Implementation {
     std::unique_lock lock(mutex_);
     is_stopping_ = true;
     ::shutdown(listener_.get(), SHUT_RDWR);
-    close_connections_idle_since(Clock::now());
+    close_idle_connections(Milliseconds(0), Milliseconds(0));
     state_changed_.wait_until(lock, deadline, [&] { return slots_.empty(); });
     for (Slot& slot : slots_) {
       slot.connection.get_socket().shut_down();
@@ -83,6 +83,7 @@ class HttpServer::Implementation {
     Connection connection;
     std::list<Slot>::iterator position;
     std::optional<Clock::time_point> idle_since;  // Unset while a worker serves the connection.
+    bool is_excess = false;  // Accepted past `max_connection_count`. It serves one request.
   };
 
   void arm(int operation, int descriptor, void* key, uint32_t flags) const {
@@ -127,7 +128,8 @@ class HttpServer::Implementation {
   // Requires mutex_. At a limit the listener stays disarmed until the next sweep().
   void accept_connection() {
     is_listener_armed_ = false;
-    if (is_stopping_ || slots_.size() >= options_.max_connection_count) {
+    if (is_stopping_ ||
+        slots_.size() >= options_.max_connection_count + options_.max_excess_connection_count) {
       return;
     }
     FileDescriptor descriptor(
@@ -136,6 +138,7 @@ class HttpServer::Implementation {
       Socket socket(std::move(descriptor), tls_context_.get(), traffic_);
       const auto slot = slots_.insert(slots_.end(), Slot{Connection(std::move(socket))});
       slot->position = slot;
+      slot->is_excess = slots_.size() > options_.max_connection_count;
       park_connection(*slot, EPOLL_CTL_ADD);
     } else if (errno == EMFILE || errno == ENFILE) {
       return;
@@ -163,7 +166,9 @@ class HttpServer::Implementation {
     lock.unlock();
     bool is_reusable = false;
     do {
-      is_reusable = slot.connection.serve_request(options_, counting_handler_);
+      is_reusable = slot.connection.serve_request(
+                        options_, slot.is_excess ? refusing_handler_ : counting_handler_) &&
+                    !slot.is_excess;
     } while (is_reusable && slot.connection.has_buffered_input());
     lock.lock();
     ++idle_worker_count_;
@@ -176,9 +181,11 @@ class HttpServer::Implementation {
   }
 
   // Requires mutex_. The shutdown raises an event, and the worker that takes it erases the slot.
-  void close_connections_idle_since(Clock::time_point limit) {
+  void close_idle_connections(Milliseconds regular_timeout, Milliseconds excess_timeout) {
+    const Clock::time_point now = Clock::now();
     for (Slot& slot : slots_) {
-      if (slot.idle_since && *slot.idle_since <= limit) {
+      const Milliseconds timeout = slot.is_excess ? excess_timeout : regular_timeout;
+      if (slot.idle_since && *slot.idle_since <= now - timeout) {
         slot.connection.get_socket().shut_down();
       }
     }
@@ -186,7 +193,7 @@ class HttpServer::Implementation {
 
   void sweep() {
     const std::scoped_lock lock(mutex_);
-    close_connections_idle_since(Clock::now() - options_.idle_timeout);
+    close_idle_connections(options_.idle_timeout, options_.header_timeout);
     if (!is_listener_armed_) {
       arm_listener();
     }
@@ -197,6 +204,15 @@ class HttpServer::Implementation {
   const Handler counting_handler_ = [this](Request& request, Response& response) {
     ++request_count_;
     handler_(request, response);
+  };
+  const Handler refusing_handler_ = [this](Request& request, Response& response) {
+    if (!request.has_trusted_certificate) {
+      throw Error(ErrorCode::overloaded, "the server is at its limit of {} connections",
+                  options_.max_connection_count)
+          .with_retry_after(std::chrono::seconds(1));
+    }
+    response.headers.set("Connection", "close");
+    counting_handler_(request, response);
   };
   const TlsContext tls_context_;
   FileDescriptor listener_;

@@ -17,8 +17,10 @@ namespace weir::net {
 struct HttpServerOptions {
   Address address;     // Port 0 selects a free port.
   TlsCredentials tls;  // Plain HTTP unless it has a certificate.
-  // Further connections wait in the kernel's listen queue.
+  // A request on a further connection is refused with `overloaded`, unless the client has a trusted
+  // certificate. Past another `max_excess_connection_count`, connections wait in the listen queue.
   size_t max_connection_count = 50'000;
+  size_t max_excess_connection_count = 1'000;
   // Further requests wait, unread, until a thread is free.
   size_t max_thread_count = 8'192;
   // For the TLS handshake and the request header together.

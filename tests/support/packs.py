@@ -11,7 +11,8 @@ from urllib.parse import urlsplit
 from support.http import Response, send_request
 
 ZERO_ID = "0" * 40
-_TYPE_NUMBERS = {"commit": 1, "tree": 2, "blob": 3, "tag": 4}
+_TYPE_NUMBERS = {"commit": 1, "tree": 2, "blob": 3, "tag": 4, "ref_delta": 7}
+_MODES = {"blob": "100644", "tree": "40000"}
 
 
 @dataclass(frozen=True)
@@ -27,9 +28,12 @@ class GitObject:
         return hashlib.sha1(header + self.content).hexdigest()
 
 
-def make_tree(files: Mapping[str, GitObject]) -> GitObject:
-    names = sorted(files)
-    entries = (f"100644 {name}\0".encode() + bytes.fromhex(files[name].id) for name in names)
+def make_tree(children: Mapping[str, GitObject]) -> GitObject:
+    """The names of subtrees must sort alike with and without a trailing slash."""
+    entries = (
+        f"{_MODES[child.type]} {name}\0".encode() + bytes.fromhex(child.id)
+        for name, child in sorted(children.items())
+    )
     return GitObject("tree", b"".join(entries))
 
 
@@ -47,18 +51,27 @@ def make_change(content: bytes, parent_id: Optional[str] = None) -> list[GitObje
     return [make_commit(tree, parent_id), tree, blob]
 
 
+def encode_varint(value: int) -> bytes:
+    if value < 0x80:
+        return bytes([value])
+    return bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+
+
+def encode_entry(
+    entry_type: str, data: bytes, base_id: str = "", stated_size: Optional[int] = None
+) -> bytes:
+    size = len(data) if stated_size is None else stated_size
+    header = encode_varint(size >> 4 << 7 | _TYPE_NUMBERS[entry_type] << 4 | size & 0xF)
+    return header + bytes.fromhex(base_id) + zlib.compress(data, 1)
+
+
+def frame_pack(entries: Sequence[bytes]) -> bytes:
+    pack = b"PACK" + struct.pack(">II", 2, len(entries)) + b"".join(entries)
+    return pack + hashlib.sha1(pack).digest()
+
+
 def encode_pack(objects: Sequence[GitObject]) -> bytes:
-    pack = bytearray(b"PACK" + struct.pack(">II", 2, len(objects)))
-    for item in objects:
-        size = len(item.content)
-        pack.append(_TYPE_NUMBERS[item.type] << 4 | size & 0xF)
-        size >>= 4
-        while size:
-            pack[-1] |= 0x80
-            pack.append(size & 0x7F)
-            size >>= 7
-        pack += zlib.compress(item.content, 1)
-    return bytes(pack) + hashlib.sha1(pack).digest()
+    return frame_pack([encode_entry(item.type, item.content) for item in objects])
 
 
 def encode_packet(payload: bytes) -> bytes:

@@ -144,10 +144,7 @@ class OutgoingWalk {
     if (!add_changed(id, old_trees)) {
       return;
     }
-    if (depth > git::kMaxTreeDepth) {
-      throw Error(ErrorCode::limit_exceeded, "tree {} is nested deeper than {} directories", id,
-                  git::kMaxTreeDepth);
-    }
+    git::check_tree_depth(depth);
     absl::flat_hash_map<std::pair<std::string, bool>, std::vector<ObjectId>> old_versions;
     for (const ObjectId& old_tree : old_trees) {
       const Bytes content = read_tree_if_present(old_tree);

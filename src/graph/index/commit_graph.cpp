@@ -20,6 +20,7 @@ std::span<const Element> copy_to_arena(std::span<const Element> elements,
 }  // namespace
 
 CommitPosition CommitGraph::append(CommitRecord record) {
+  visited_path_count_ += std::ssize(record.changes);
   record.parents = copy_to_arena(record.parents, parent_arena_);
   record.changes = copy_to_arena(record.changes, change_arena_);
   records_.push_back(record);

@@ -49,11 +49,17 @@ class CommitGraph {
   const CommitRecord& get_record(CommitPosition position) const { return records_[position]; }
   CommitPosition get_count() const { return count_; }
 
+  // The changes of all records, and the paths that were visited in vain for records without any.
+  // Only the thread that may call append() may call these.
+  int64_t get_visited_path_count() const { return visited_path_count_; }
+  void set_visited_path_count(int64_t count) { visited_path_count_ = count; }
+
  private:
   std::pmr::monotonic_buffer_resource parent_arena_;
   std::pmr::monotonic_buffer_resource change_arena_;
   tbb::concurrent_vector<CommitRecord> records_;
   std::atomic<CommitPosition> count_ = 0;  // The records below it are complete.
+  int64_t visited_path_count_ = 0;
   mutable std::shared_mutex positions_mutex_;
   absl::flat_hash_map<Ordinal, CommitPosition> positions_;
 };

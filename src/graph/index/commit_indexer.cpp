@@ -16,6 +16,8 @@ namespace {
 
 // One thread compares this many consecutive commits, which share most of their trees.
 constexpr size_t kCommitsPerBatch = 128;
+// A real history has 1 to 2 changes for each object.
+constexpr int64_t kIndexedPathsPerObject = 8;
 
 struct NewCommit {
   Ordinal commit;
@@ -27,7 +29,10 @@ struct NewCommit {
 class CommitIndexer {
  public:
   CommitIndexer(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph)
-      : reader_(reader), paths_(paths), graph_(graph) {}
+      : reader_(reader), paths_(paths), graph_(graph), budget_(reader, kIndexedPathsPerObject) {
+    budget_.spend(graph.get_visited_path_count());
+  }
+  ~CommitIndexer() { graph_.set_visited_path_count(budget_.get_spent_count()); }
 
   // Parses `wave` in parallel, then its unknown parents, and so on.
   void read_commits(std::vector<Ordinal> wave) {
@@ -133,7 +138,7 @@ class CommitIndexer {
     return order;
   }
 
-  std::optional<TreeChanges> compare_with_parents(const NewCommit& commit) const {
+  std::optional<TreeChanges> compare_with_parents(const NewCommit& commit) {
     absl::InlinedVector<Ordinal, 2> parent_trees;
     for (const Ordinal parent : commit.parents) {
       const auto found = indexes_.find(parent);
@@ -141,7 +146,9 @@ class CommitIndexer {
                                  ? commits_[found->second].tree
                                  : graph_.get_record(*graph_.find_position(parent)).tree);
     }
-    return compute_tree_changes(reader_, commit.tree, parent_trees);
+    std::ranges::sort(parent_trees);
+    parent_trees.erase(std::ranges::unique(parent_trees).begin(), parent_trees.end());
+    return compute_tree_changes(reader_, commit.tree, parent_trees, budget_);
   }
 
   void append_commit(const NewCommit& commit, const std::optional<TreeChanges>& tree_changes) {
@@ -175,6 +182,7 @@ class CommitIndexer {
   const storage::ObjectReader& reader_;
   PathTable& paths_;
   CommitGraph& graph_;
+  PathBudget budget_;
   std::vector<NewCommit> commits_;
   absl::flat_hash_map<Ordinal, uint32_t> indexes_;  // Into `commits_`.
 };

@@ -13,6 +13,11 @@ namespace {
 using storage::Ordinal;
 
 constexpr size_t kMaxNameBytes = 256 * kMebibyte;
+// Threads share the budget, so each takes this many paths at a time.
+constexpr int64_t kPathsPerReservation = 64;
+// A directory of this size costs more to read than one path, which matters if it repeats.
+constexpr size_t kMinWideDirectoryBytes = 4 * kKibibyte;
+constexpr size_t kTypicalEntryBytes = 32;
 
 using OrdinalList = absl::InlinedVector<Ordinal, 2>;
 
@@ -24,12 +29,13 @@ struct BaseCursor {
 
 class ChangeFinder {
  public:
-  explicit ChangeFinder(const storage::ObjectReader& reader)
-      : reader_(reader), algorithm_(reader.get_algorithm()) {}
+  ChangeFinder(const storage::ObjectReader& reader, PathBudget& budget)
+      : reader_(reader), algorithm_(reader.get_algorithm()), budget_(budget) {}
+  ~ChangeFinder() { budget_.spend(-reserved_path_count_); }
 
   std::optional<TreeChanges> find_changes(Ordinal tree, std::span<const Ordinal> base_trees) {
     changes_.items.push_back({.object = tree, .is_tree = true});
-    if (!compare_directory(0, base_trees)) {
+    if (!compare_directory(0, base_trees, 0)) {
       return std::nullopt;
     }
     mark_moved_items();
@@ -38,9 +44,9 @@ class ChangeFinder {
 
  private:
   // Appends the changes below the item at `index`. Returns false past a limit.
-  bool compare_directory(uint32_t index, std::span<const Ordinal> base_trees) {
+  bool compare_directory(uint32_t index, std::span<const Ordinal> base_trees, size_t path_size) {
     const TreeChanges::Item directory = changes_.items[index];
-    if (directory.depth >= git::kMaxTreeDepth) {
+    if (directory.depth >= git::kMaxTreeDepth || path_size > git::kMaxDirectoryPathBytes) {
       return false;
     }
     absl::InlinedVector<BaseCursor, 2> cursors;
@@ -49,6 +55,11 @@ class ChangeFinder {
       cursors.push_back({content, *content});
     }
     const storage::ContentPointer content = reader_.read_content(directory.object);
+    if (content->size() >= kMinWideDirectoryBytes &&
+        !wide_directories_.insert(directory.object).second &&
+        !try_spend(content->size() / kTypicalEntryBytes)) {
+      return false;
+    }
     for (ByteView remaining = *content; !remaining.empty();) {
       const ByteView start = remaining;
       const git::TreeEntry entry = git::take_tree_entry(algorithm_, remaining);
@@ -58,7 +69,7 @@ class ChangeFinder {
       for (BaseCursor& cursor : cursors) {
         is_inherited |= advance_past(cursor, entry, encoded_entry, old_objects);
       }
-      if (!is_inherited && !add_entry(index, entry, old_objects)) {
+      if (!is_inherited && !add_entry(index, entry, old_objects, path_size)) {
         return false;
       }
     }
@@ -98,10 +109,10 @@ class ChangeFinder {
     return false;
   }
 
-  bool add_entry(uint32_t parent_index, const git::TreeEntry& entry,
-                 const OrdinalList& old_objects) {
+  bool add_entry(uint32_t parent_index, const git::TreeEntry& entry, const OrdinalList& old_objects,
+                 size_t parent_path_size) {
     const auto index = static_cast<uint32_t>(changes_.items.size());
-    if (index == kMaxTreeChangeCount || changes_.names.size() > kMaxNameBytes) {
+    if (index == kMaxTreeChangeCount || changes_.names.size() > kMaxNameBytes || !try_spend(1)) {
       return false;
     }
     changes_.items.push_back({
@@ -114,7 +125,20 @@ class ChangeFinder {
     });
     changes_.names += entry.name;
     has_new_path_ |= old_objects.empty();
-    return !entry.is_tree() || compare_directory(index, old_objects);
+    return !entry.is_tree() ||
+           compare_directory(index, old_objects, parent_path_size + entry.name.size() + 1);
+  }
+
+  bool try_spend(int64_t path_count) {
+    if (reserved_path_count_ < path_count) {
+      const int64_t count = std::max(path_count, kPathsPerReservation);
+      if (!budget_.try_spend(count)) {
+        return false;
+      }
+      reserved_path_count_ += count;
+    }
+    reserved_path_count_ -= path_count;
+    return true;
   }
 
   void record_removal(const git::TreeEntry& entry) {
@@ -146,6 +170,9 @@ class ChangeFinder {
 
   const storage::ObjectReader& reader_;
   const git::HashAlgorithm algorithm_;
+  PathBudget& budget_;
+  int64_t reserved_path_count_ = 0;  // Taken from `budget_` and not yet used.
+  absl::flat_hash_set<Ordinal> wide_directories_;
   TreeChanges changes_;
   std::vector<std::pair<Ordinal, bool>> removed_entries_;  // The object, and whether it is a tree.
   bool has_new_path_ = false;
@@ -162,11 +189,12 @@ std::string TreeChanges::get_path(const Item& item) const {
 }
 
 std::optional<TreeChanges> compute_tree_changes(const storage::ObjectReader& reader, Ordinal tree,
-                                                std::span<const Ordinal> base_trees) {
+                                                std::span<const Ordinal> base_trees,
+                                                PathBudget& budget) {
   if (std::ranges::find(base_trees, tree) != base_trees.end()) {
     return TreeChanges();
   }
-  return ChangeFinder(reader).find_changes(tree, base_trees);
+  return ChangeFinder(reader, budget).find_changes(tree, base_trees);
 }
 
 }  // namespace weir::graph

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/object_reader.h"
+#include "graph/index/path_budget.h"
 
 namespace weir::graph {
 
@@ -35,10 +35,12 @@ struct TreeChanges {
   std::string names;
 };
 
-// Reads only the directories that differ from every base. Returns nullopt past kMaxTreeChangeCount
-// or git::kMaxTreeDepth.
+// Reads only the directories that differ from every base. Returns nullopt past kMaxTreeChangeCount,
+// git::kMaxTreeDepth or git::kMaxDirectoryPathBytes, or if `budget` runs out. The paths that it
+// visited stay spent either way.
 std::optional<TreeChanges> compute_tree_changes(const storage::ObjectReader& reader,
                                                 storage::Ordinal tree,
-                                                std::span<const storage::Ordinal> base_trees);
+                                                std::span<const storage::Ordinal> base_trees,
+                                                PathBudget& budget);
 
 }  // namespace weir::graph

@@ -17,7 +17,9 @@ ContentCollector::ContentCollector(const storage::ObjectReader& reader, const Pa
       keeps_trees_(filter.keeps_type(git::ObjectType::tree)),
       keeps_blobs_(filter.keeps_type(git::ObjectType::blob) && filter.keeps_blob_size(0)),
       trees_(reader.get_ordinal_limit()),
-      blobs_(reader.get_ordinal_limit()) {}
+      blobs_(reader.get_ordinal_limit()),
+      difference_budget_(reader, kQueriedPathsPerObject),
+      sparse_budget_(reader, kQueriedPathsPerObject) {}
 
 void ContentCollector::add_changes(std::span<const Change> changes) {
   for (const Change& change : changes) {
@@ -38,7 +40,8 @@ void ContentCollector::add_changes(std::span<const Change> changes) {
 }
 
 bool ContentCollector::try_add_difference(Ordinal tree, std::span<const Ordinal> base_trees) {
-  const std::optional<TreeChanges> changes = compute_tree_changes(reader_, tree, base_trees);
+  const std::optional<TreeChanges> changes =
+      compute_tree_changes(reader_, tree, base_trees, difference_budget_);
   if (!changes) {
     return false;
   }
@@ -98,6 +101,7 @@ void ContentCollector::add_entries(const Directory& directory,
     bool is_selected = true;
     if (rule_.sparse && keeps_blobs_) {
       path = directory.prefix + std::string(entry.name);
+      charge_sparse_path(path, entry.is_tree());
       is_selected =
           rule_.sparse->get_patterns().match(path, entry.is_tree()).value_or(directory.is_selected);
     }
@@ -106,10 +110,6 @@ void ContentCollector::add_entries(const Directory& directory,
         blob_ids.push_back(entry.id);
       }
       continue;
-    }
-    if (!path.empty() && ++sparse_visit_count_ > kMaxSparseDirectoryVisits) {
-      throw Error(ErrorCode::limit_exceeded, "a sparse:oid filter may visit at most {} directories",
-                  kMaxSparseDirectoryVisits);
     }
     const Ordinal tree = reader_.get_ordinal(entry.id);
     subdirectories.push_back({tree, path.empty() ? path : path + '/', is_selected});
@@ -121,6 +121,19 @@ void ContentCollector::add_entries(const Directory& directory,
   for (size_t index = 0; index < blobs.size(); ++index) {
     // A miss breaks the closure invariant; get_ordinal() then throws the error that names the blob.
     blobs_.add(blobs[index] ? *blobs[index] : reader_.get_ordinal(blob_ids[index]));
+  }
+}
+
+// A directory stays in memory with its path, so a long one counts as several.
+void ContentCollector::charge_sparse_path(std::string_view path, bool is_directory) {
+  constexpr int64_t kTypicalPathBytes = 64;
+  if (is_directory) {
+    git::check_directory_path(path);
+  }
+  if (!sparse_budget_.try_spend(1 + (is_directory ? std::ssize(path) / kTypicalPathBytes : 0))) {
+    throw Error(ErrorCode::limit_exceeded,
+                "a sparse:oid filter may visit at most {} paths of this repository",
+                sparse_budget_.get_total_count());
   }
 }
 

@@ -2,13 +2,14 @@
 
 #include "git/filter.h"
 #include "graph/index/commit_graph.h"
+#include "graph/index/path_budget.h"
 #include "graph/index/sparse_matcher.h"
 #include "graph/query/ordinal_collector.h"
 
 namespace weir::graph {
 
-// The most directories that one request may match against sparse patterns outside the index.
-inline constexpr size_t kMaxSparseDirectoryVisits = size_t{1} << 22;
+// The PathBudget of one request, for the trees that it reads because the index does not cover them.
+inline constexpr int64_t kQueriedPathsPerObject = 64;
 
 // A part of a filter whose result depends on an object's path. At most one field is set.
 struct PathRule {
@@ -34,7 +35,7 @@ class ContentCollector {
   bool try_add_difference(Ordinal tree, std::span<const Ordinal> base_trees);
 
   // Reads whole trees. As in Git, the entries of a wanted tree have depth 0 and those of a commit's
-  // root tree have depth 1. Throws limit_exceeded past kMaxSparseDirectoryVisits.
+  // root tree have depth 1. With a sparse rule it throws limit_exceeded past the PathBudget.
   void add_trees(std::span<const Ordinal> wanted_trees, std::span<const Ordinal> root_trees);
 
   // Call it once.
@@ -53,6 +54,7 @@ class ContentCollector {
   bool keeps_kind(bool is_tree) const { return is_tree ? keeps_trees_ : keeps_blobs_; }
   void add_object(Ordinal object, bool is_tree) { (is_tree ? trees_ : blobs_).add(object); }
   void add_entries(const Directory& directory, std::vector<Directory>& subdirectories);
+  void charge_sparse_path(std::string_view path, bool is_directory);
 
   const storage::ObjectReader& reader_;
   const PathTable& paths_;
@@ -62,7 +64,8 @@ class ContentCollector {
   const bool keeps_blobs_;
   OrdinalCollector trees_;
   OrdinalCollector blobs_;
-  size_t sparse_visit_count_ = 0;
+  PathBudget difference_budget_;
+  PathBudget sparse_budget_;
 };
 
 }  // namespace weir::graph

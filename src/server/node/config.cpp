@@ -132,6 +132,7 @@ void read_storage(ConfigTable& table, NodeConfig& config) {
 }
 
 void read_limits(ConfigTable& table, NodeConfig& config) {
+  table.read_count("max_connections", config.max_connection_count);
   table.read_count("push.max_objects", config.push_limits.max_object_count);
   table.read_byte_count("push.max_pack_size", config.push_limits.max_pack_bytes);
   table.read_byte_count("push.max_blob_size", config.push_limits.max_blob_bytes);

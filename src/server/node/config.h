@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "net/http_server.h"
 #include "replication/replica_options.h"
 #include "server/http/admission.h"
 #include "server/node/logging.h"
@@ -28,6 +29,7 @@ struct NodeConfig {
   // How long requests in progress may run after SIGTERM.
   Milliseconds drain_timeout = std::chrono::seconds(30);
 
+  size_t max_connection_count = net::HttpServerOptions().max_connection_count;
   LogOptions log;
   StorageConfig storage;
   storage::CacheOptions caches;

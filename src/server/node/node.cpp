@@ -85,9 +85,10 @@ Node::Node(NodeConfig config)
   }
   register_routes();
   observe_node(services_, *caches_);
-  server_.emplace(
-      net::HttpServerOptions{.address = config_.listen_address, .tls = config_.replica.tls},
-      std::bind_front(&Node::handle_request, this));
+  server_.emplace(net::HttpServerOptions{.address = config_.listen_address,
+                                         .tls = config_.replica.tls,
+                                         .max_connection_count = config_.max_connection_count},
+                  std::bind_front(&Node::handle_request, this));
   observe_http_server(metrics_, *server_);
   spdlog::info("weir {} serves as {} on {}", WEIR_VERSION, to_string(config_.replica.self.role),
                config_.listen_address.to_string());

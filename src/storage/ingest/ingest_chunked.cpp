@@ -4,6 +4,25 @@
 #include "util/error.h"
 
 namespace weir::storage {
+namespace {
+
+// Manifests may repeat a chunk, so their own size does not bound the bytes to hash.
+void check_blob_sizes(std::span<const git::ChunkedBlob> blobs, const IngestOptions& options) {
+  const uint64_t limit = options.limits.max_blob_bytes + options.limits.inflation_allowance_bytes;
+  uint64_t total_bytes = 0;
+  for (const git::ChunkedBlob& blob : blobs) {
+    const uint64_t size = blob.manifest.compute_blob_size();
+    check_chunked_blob_size(blob.id, size, options);
+    total_bytes += size;
+  }
+  if (total_bytes > limit) {
+    throw Error(ErrorCode::limit_exceeded,
+                "the blobs of one request have {} bytes, above the limit of {}", total_bytes,
+                limit);
+  }
+}
+
+}  // namespace
 
 void check_chunked_blob_size(const git::ObjectId& id, uint64_t size, const IngestOptions& options) {
   if (size > options.limits.max_blob_bytes) {
@@ -30,6 +49,7 @@ IngestedPack ingest_chunks(SegmentStore& store, const ObjectReader& reader,
 IngestedPack ingest_manifests(SegmentStore& store, const ObjectReader& reader,
                               BlobVerifier& verifier, std::span<const git::ChunkedBlob> blobs,
                               const IngestOptions& options) {
+  check_blob_sizes(blobs, options);
   PushOutput output(store, reader, options);
   ObjectSet dependencies;
   absl::flat_hash_set<git::ObjectId> ids;
@@ -37,7 +57,6 @@ IngestedPack ingest_manifests(SegmentStore& store, const ObjectReader& reader,
     if (!ids.insert(blob.id).second) {
       throw Error(ErrorCode::invalid_input, "blob {} is listed twice", blob.id);
     }
-    check_chunked_blob_size(blob.id, blob.manifest.compute_blob_size(), options);
     dependencies |= verifier.verify_blob(reader, blob);
     if (const std::optional<Ordinal> existing = reader.find(blob.id)) {
       if (!has_same_content(reader, *existing, blob.manifest)) {

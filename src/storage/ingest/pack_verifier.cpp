@@ -3,6 +3,7 @@
 #include "git/delta_resolver.h"
 #include "git/object_check.h"
 #include "storage/ingest/closure_check.h"
+#include "storage/ingest/memory_reservation.h"
 #include "util/codec.h"
 
 namespace weir::storage {
@@ -78,18 +79,18 @@ class PackVerifier {
   void add_object(const git::ResolvedObject& resolved) {
     const uint64_t size = resolved.content.size();
     const bool is_blob = resolved.type == git::ObjectType::blob;
+    const uint64_t max_size =
+        is_blob ? options_.limits.max_blob_bytes : options_.limits.max_history_object_bytes;
+    if (size > max_size) {
+      throw Error(ErrorCode::limit_exceeded, "{} {} has {} bytes, above the limit of {}",
+                  git::to_string(resolved.type), resolved.id, size, max_size);
+    }
     if (is_blob && size > options_.max_unchunked_blob_bytes) {
       git::BlobChunker chunker = output_.make_chunker(size);
       chunker.write(resolved.content);
       add_chunked_blob(resolved.index, chunker.finish());
       return;
     }
-    if (!is_blob && size > options_.limits.max_history_object_bytes) {
-      throw Error(ErrorCode::limit_exceeded, "{} {} has {} bytes, above the limit of {}",
-                  git::to_string(resolved.type), resolved.id, size,
-                  options_.limits.max_history_object_bytes);
-    }
-
     PushedObject& object = result_.objects[resolved.index];
     object = {.id = resolved.id,
               .type = resolved.type,
@@ -182,6 +183,11 @@ class PackVerifier {
 
 VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
                          PushOutput& output) {
+  std::optional<MemoryReservation> reservation;
+  if (pack.max_delta_object_bytes > kMaxParallelDeltaObjectBytes) {
+    // A base, a delta and its result.
+    reservation.emplace(3 * pack.max_delta_object_bytes);
+  }
   return PackVerifier(pack, options, spool, output).run();
 }
 

@@ -71,10 +71,8 @@ std::span<const IndexEntry> take_entries(std::span<const IndexEntry>& entries,
 std::vector<MergedEntry> merge_listings(git::HashAlgorithm algorithm, std::string_view prefix,
                                         std::span<const IndexEntry> index_entries,
                                         ByteView head_tree, ByteView target_tree) {
-  if (static_cast<size_t>(std::ranges::count(prefix, '/')) > git::kMaxTreeDepth) {
-    reject_entry(prefix, "",
-                 fmt::format("it is more than {} directories deep", git::kMaxTreeDepth));
-  }
+  git::check_tree_depth(std::ranges::count(prefix, '/'));
+  git::check_directory_path(prefix);
   const std::vector<git::TreeEntry> head_entries = list_tree(algorithm, prefix, head_tree);
   const std::vector<git::TreeEntry> target_entries = list_tree(algorithm, prefix, target_tree);
   std::span head(head_entries);

@@ -9,6 +9,7 @@
 #include "client/workspace/checkout/chunked_list.h"
 #include "client/workspace/checkout/directory_listing.h"
 #include "client/workspace/paths.h"
+#include "git/repetition_guard.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -86,10 +87,15 @@ void collapse_directory(const std::string& prefix, const Version& tree, Director
   }
 }
 
+// A nested parallel_for takes several times the stack of a call, and a worker thread has 4 MiB.
+constexpr ptrdiff_t kMaxParallelDepth = 32;
+
 class Planner {
  public:
   Planner(const git::ObjectReader& objects, const PlanOptions& options)
-      : objects_(objects), options_(options) {}
+      : objects_(objects),
+        options_(options),
+        guard_(objects, {options.target_tree, options.head_tree.value_or(git::ObjectId())}) {}
 
   CheckoutPlan plan(const Index& index) {
     MergedEntry root{.is_directory = true, .index_entries = index.entries};
@@ -146,7 +152,7 @@ class Planner {
       }
     }
     std::vector<DirectoryPlan> subplans(subdirectories.size());
-    plan_subdirectories(subdirectories.size(), [&](size_t position) {
+    plan_subdirectories(prefix, subdirectories.size(), [&](size_t position) {
       const MergedEntry& child = *subdirectories[position];
       subplans[position] =
           plan_directory(fmt::format("{}{}/", prefix, child.name), child,
@@ -181,10 +187,11 @@ class Planner {
     return plan;
   }
 
-  void plan_subdirectories(size_t count, absl::FunctionRef<void(size_t)> plan_at) {
+  void plan_subdirectories(std::string_view prefix, size_t count, absl::FunctionRef<void(size_t)> plan_at) {
     ++merged_directory_count_;
+    const bool is_deep = std::ranges::count(prefix, '/') > kMaxParallelDepth;
     size_t position = 0;
-    for (; position < count && merged_directory_count_ < kMinDirectoryCountForWorkers; ++position) {
+    for (; position < count && (is_deep || merged_directory_count_ < kMinDirectoryCountForWorkers); ++position) {
       plan_at(position);
     }
     if (position < count) {
@@ -246,11 +253,13 @@ class Planner {
     if (tree->type != git::ObjectType::tree) {
       throw Error(ErrorCode::invalid_input, "object {} is not a tree", version->id);
     }
+    guard_.record_visit(version->id, tree->data.size());
     return std::move(tree->data);
   }
 
   const git::ObjectReader& objects_;
   const PlanOptions& options_;
+  git::RepetitionGuard guard_;
   std::atomic<size_t> merged_directory_count_ = 0;
   tbb::concurrent_vector<Conflict> conflicts_;
   tbb::concurrent_vector<git::ObjectId> missing_trees_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "git/sparse_profile.h"
+#include "git/tree.h"
 #include "server/native/checkout/slice_key.h"
 #include "wire/protocol.h"
 
@@ -86,6 +87,7 @@ class CheckoutPlanner {
 
   // Adds the selected items of a directory one by one.
   void add_directory(const TreePair& trees, const std::string& path, size_t depth) {
+    git::check_directory_path(path);
     const auto diff = differ_.get_diff(trees, depth);
     const Route route = find_route(path);
     uint64_t item = 0;

@@ -1,5 +1,7 @@
 #include "server/native/checkout/storm_preparer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "git/commit.h"
@@ -49,8 +51,12 @@ void StormPreparer::follow_branches(const std::stop_token& stop_token) {
     if (old_tip == tip->value) {
       continue;
     }
-    if (!old_tip.is_zero()) {
-      prepare(*services_.repositories.get_repository(record.id), old_tip, tip->value, stop_token);
+    try {
+      if (!old_tip.is_zero()) {
+        prepare(*services_.repositories.get_repository(record.id), old_tip, tip->value, stop_token);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("cannot prepare the slices of {}: {}", record.name, error.what());
     }
     move_count_.Increment();
   }

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kMaxVisitedDirectories = 10'000'000;
 constexpr uint64_t kMaxChangedBlobs = 50'000'000;
+// A plan lists each of these.
+constexpr uint64_t kMaxChangedLargeBlobs = 1'000'000;
 
 uint64_t estimate_bytes(const DirectoryDiff& diff) {
   uint64_t bytes = diff.blobs.capacity() * sizeof(ChangedBlob) +
@@ -32,18 +34,22 @@ ChangeTotals& ChangeTotals::operator+=(const ChangeTotals& other) {
   blob_count += other.blob_count;
   content_bytes += other.content_bytes;
   large_blob_count += other.large_blob_count;
-  if (blob_count + large_blob_count > kMaxChangedBlobs) {
-    throw Error(ErrorCode::limit_exceeded, "the checkout exceeds the limit of {} changed files",
-                kMaxChangedBlobs);
+  directory_count += other.directory_count;
+  if (blob_count > kMaxChangedBlobs || large_blob_count > kMaxChangedLargeBlobs ||
+      directory_count > kMaxVisitedDirectories) {
+    throw Error(ErrorCode::limit_exceeded,
+                "the checkout exceeds the limit of {} changed files, {} large files or {} "
+                "directories",
+                kMaxChangedBlobs, kMaxChangedLargeBlobs, kMaxVisitedDirectories);
   }
   return *this;
 }
 
 std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees, size_t depth) {
-  if (depth > git::kMaxTreeDepth || ++visited_count_ > kMaxVisitedDirectories) {
-    throw Error(ErrorCode::limit_exceeded,
-                "the checkout exceeds the limit of {} directories or of {} levels",
-                kMaxVisitedDirectories, git::kMaxTreeDepth);
+  git::check_tree_depth(depth);
+  if (++visited_count_ > kMaxVisitedDirectories) {
+    throw Error(ErrorCode::limit_exceeded, "the checkout exceeds the limit of {} directories",
+                kMaxVisitedDirectories);
   }
   std::shared_ptr<const DirectoryDiff> diff = cache_.diffs.find({repository_, trees});
   if (!diff) {
@@ -58,7 +64,7 @@ ChangeTotals TreeDiffer::get_totals(const TreePair& trees, size_t depth) {
     return *cached;
   }
   const std::shared_ptr<const DirectoryDiff> diff = get_diff(trees, depth);
-  ChangeTotals totals;
+  ChangeTotals totals{.directory_count = 1};
   for (const ChangedBlob& blob : diff->blobs) {
     totals += ChangeTotals::for_blob(blob);
   }

@@ -30,6 +30,7 @@ struct ChangeTotals {
   uint64_t blob_count = 0;  // Of blobs below wire::kLargeBlobBytes.
   uint64_t content_bytes = 0;
   uint64_t large_blob_count = 0;
+  uint64_t directory_count = 0;
 
   static ChangeTotals for_blob(const ChangedBlob& blob);
   ChangeTotals& operator+=(const ChangeTotals& other);

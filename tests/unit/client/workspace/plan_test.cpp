@@ -137,7 +137,7 @@ TEST_F(PlanTest, PlansTheDeepestTreeAndRejectsADeeperOne) {
   }
   EXPECT_EQ(plan_first_checkout(root).changes.size(), 1);
   EXPECT_THAT([&] { plan_first_checkout(reader.add_tree({{git::kModeTree, "d", root}})); },
-              ThrowsError(ErrorCode::invalid_input, "directories deep"));
+              ThrowsError(ErrorCode::limit_exceeded, "directories deep"));
 }
 
 }  // namespace

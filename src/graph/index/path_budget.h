@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "storage/object_reader.h"
+
+namespace weir::graph {
+
+// A number of paths that tree walks may still visit. A commit of 200 bytes can name an existing
+// directory of a million files anew, so a limit for each commit does not bound a history. A budget
+// that follows the repository's object count does (journal/limits.md). Thread-safe.
+class PathBudget {
+ public:
+  // Allows a fixed minimum, and `paths_per_object` for each object of `reader`.
+  PathBudget(const storage::ObjectReader& reader, int64_t paths_per_object)
+      : total_count_(kMinPathCount + (paths_per_object * reader.get_ordinal_limit())) {}
+
+  // Takes `count` paths, or returns false and takes none.
+  bool try_spend(int64_t count) {
+    if (spent_count_.fetch_add(count, std::memory_order_relaxed) + count <= total_count_) {
+      return true;
+    }
+    spend(-count);
+    return false;
+  }
+  // Takes `count` paths whether or not they remain. A negative count returns paths.
+  void spend(int64_t count) { spent_count_.fetch_add(count, std::memory_order_relaxed); }
+
+  int64_t get_total_count() const { return total_count_; }
+  int64_t get_spent_count() const { return spent_count_; }
+
+ private:
+  static constexpr int64_t kMinPathCount = 1'000'000;
+
+  const int64_t total_count_;
+  std::atomic<int64_t> spent_count_ = 0;
+};
+
+}  // namespace weir::graph
