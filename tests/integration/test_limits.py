@@ -110,7 +110,7 @@ def test_packs_past_a_limit_are_refused(url):
         "delta's base or result": frame_pack([blob, encode_repeating_delta(GIB // (64 * KIB) + 1)]),
         "inflated size": frame_pack([blob] + [encode_repeating_delta(GIB // (64 * KIB))] * 17),
         "delta chain is longer than 10000": frame_pack(encode_delta_chain(10_001)),
-        "does not hold the declared": frame_pack([encode_entry("blob", bytes(GIB // 8), stated_size=1)]),
+        "declared 1 bytes": frame_pack([encode_entry("blob", bytes(GIB // 8), stated_size=1)]),
     }
     for cause, pack in packs.items():
         assert cause in send_pack(url, pack)
