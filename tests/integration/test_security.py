@@ -1,5 +1,6 @@
 """TLS, tokens and their scopes, on a cluster with authentication."""
 
+import ctypes
 import http.client
 import json
 import random
@@ -67,7 +68,8 @@ REPOSITORY_ROUTES = {
     "write": """
         GET:info/refs?git-receive-pack POST:git-receive-pack POST:info/lfs/locks
         POST:info/lfs/locks/verify POST:info/lfs/locks/{id}/unlock
-        POST:missing POST:upload-chunks POST:upload-blobs POST:acquire-locks POST:release-locks
+        POST:missing POST:upload-chunks POST:hash-prefix POST:upload-blobs
+        POST:acquire-locks POST:release-locks
     """,
 }
 
@@ -198,6 +200,12 @@ def test_clients_work_through_an_edge_and_leave_no_secret_behind(secure, git, tm
     assert run_command(search, check=False).stdout == ""
 
 
+def append_checksum(message):
+    compute_checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    compute_checksum.restype = ctypes.c_uint64
+    return message + compute_checksum(message, ctypes.c_size_t(len(message))).to_bytes(8, "big")
+
+
 def test_ids_of_another_repository_are_answered_like_unknown_ids(secure, git, tmp_path):
     secure.run_admin("repo", "create", "private")
     token = secure.admin_token.strip()
@@ -211,24 +219,24 @@ def test_ids_of_another_repository_are_answered_like_unknown_ids(secure, git, tm
     def send_requests(repository, object_id):
         header, raw_id, node = b"\1\1", bytes.fromhex(object_id), secure.cluster.nodes[0]
         slice_key = b"\0\1" + bytes(20) + raw_id + b"\0\1"
+        id_list = append_checksum(header + b"\1" + raw_id)
         requests = [
             ("GET", f"manifest/{object_id}", None),
             ("GET", f"checkout-slice/{slice_key.hex()}", None),
             ("GET", f"tree-deltas/{object_id}{object_id}00", None),
-            ("POST", "objects", header + b"\1" + raw_id + b"\0"),
-            ("POST", "chunks", header + b"\1" + raw_id),
-            ("POST", "missing", header + b"\1" + raw_id),
+            ("POST", "chunks", id_list),
+            ("POST", "missing", id_list),
             ("POST", "checkout-plan", header + raw_id + b"\0\0\1"),
             ("POST", "survey", header + b"\0\1" + raw_id),
+            ("POST", "objects", header + b"\1" + raw_id + b"\0"),
         ]
         responses = [
             node.send_request(method, f"/{repository}.git/weir/v1/{endpoint}", body=body)
             for method, endpoint, body in requests
         ]
-        return [
-            (item.status, item.body.replace(raw_id, b"").replace(object_id.encode(), b""))
-            for item in responses
-        ]
+        responses[-1].body = responses[-1].body[:-8]  # The record's checksum covers its id.
+        echoes = re.compile(b"|".join(map(re.escape, [id_list, raw_id, object_id.encode()])))
+        return [(response.status, echoes.sub(b"", response.body)) for response in responses]
 
     manifest_path = f"/private.git/weir/v1/manifest/{source.resolve_revision('HEAD:large')}"
     manifest = secure.cluster.nodes[0].send_request("GET", manifest_path).body

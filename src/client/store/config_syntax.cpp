@@ -256,6 +256,10 @@ std::string replace_config_values(std::string text, std::string_view key,
   if (!text.empty() && !text.ends_with('\n')) {
     text += '\n';
   }
+  // A value that continues past the last line would take the next line in.
+  if (text.ends_with("\\\n") || text.ends_with("\\\r\n")) {
+    text += '\n';
+  }
   std::string lines;
   for (const std::string& value : values) {
     lines += format_entry(key.substr(key.rfind('.') + 1), value);

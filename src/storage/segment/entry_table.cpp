@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "git/chunking/chunk.h"
 #include "util/codec.h"
 
 namespace weir::storage {
@@ -59,6 +60,12 @@ SegmentInfo decode_footer_fields(Decoder& decoder) {
   return info;
 }
 
+bool has_valid_fields(const Entry& entry) {
+  return entry.kind <= EntryKind::tombstone && entry.type >= git::ObjectType::commit &&
+         entry.type <= git::ObjectType::tag &&
+         (entry.kind != EntryKind::chunk || entry.content_size <= git::kMaxChunkBytes);
+}
+
 // Checks what readers rely on to stay inside the table and the file.
 bool is_well_formed(const EntryTable& table) {
   const SegmentInfo& info = table.get_info();
@@ -69,7 +76,7 @@ bool is_well_formed(const EntryTable& table) {
   EntryIndex family_begin = 0;
   for (EntryIndex index = 0; index < info.entry_count; ++index) {
     const Entry& entry = table.get_entry(index);
-    if (entry.offset > table.get_offset(index + 1) || entry.kind > EntryKind::tombstone) {
+    if (entry.offset > table.get_offset(index + 1) || !has_valid_fields(entry)) {
       return false;
     }
     if (entry.kind != EntryKind::delta) {

@@ -79,6 +79,7 @@ std::vector<FuzzTarget> list_wire_targets() {
       make_codec_target("survey", Survey{.blobs = {{100, true}}}),
       make_codec_target("pin-request", PinRequest{.ids = {id}}),
       make_codec_target("pin-response", PinResponse{.expired_ids = {id}}),
+      {"blob-prefix", decode_blob_prefix, {encode_blob_prefix({id, 100, {{id, 100}}})}},
       {"records", run_records, {make_records()}},
       {"chunk-stream",
        run_chunk_stream,

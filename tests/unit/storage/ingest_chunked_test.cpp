@@ -121,6 +121,18 @@ TEST_F(ChunkedIngest, AHashedPrefixDoesNotExcuseAWrongManifest) {
   EXPECT_THAT([&] { upload_blob(wrong_blob); }, ThrowsError(ErrorCode::invalid_input));
 }
 
+TEST_F(ChunkedIngest, RefusesTooManyBytesOfBlobsBeforeItReadsAChunk) {
+  const std::vector blobs(2, blob);
+  const IngestOptions options{
+      .limits = {.max_blob_bytes = content.size(), .inflation_allowance_bytes = 0}};
+  EXPECT_THAT(
+      [&] {
+        ingest_manifests(repository.store, repository.database.open_reader(), verifier, blobs,
+                         options);
+      },
+      ThrowsError(ErrorCode::limit_exceeded, "one request"));
+}
+
 TEST_F(ChunkedIngest, RecognisesAnExistingBlobThatIsNotChunked) {
   TestPack pack;
   pack.add_blob(content);

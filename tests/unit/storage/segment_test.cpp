@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "git/tree.h"
+#include "storage/segment/segment_writer.h"
 #include "test_repository.h"
 #include "util/threads.h"
 
@@ -101,6 +102,16 @@ TEST_F(SegmentReplica, InstallRejectsEveryFlippedByteAndEveryTruncation) {
                 ThrowsError(ErrorCode::corruption));
   }
   EXPECT_EQ(replica->count_files(), 0);
+}
+
+TEST_F(SegmentReplica, InstallRejectsAnOversizedChunkWithAValidChecksum) {
+  SegmentWriter writer(origin.store, {});
+  writer.add_entry({blob_id, git::ObjectType::blob, git::kMaxChunkBytes + 1}, EntryKind::chunk, "");
+  const SegmentPointer invalid = writer.flush().front();
+  const Bytes bytes = serialize_part(*invalid, SegmentPart::whole);
+  MemorySource source(bytes);
+  EXPECT_THAT([&] { replica->store.install(invalid->get_id(), SegmentPart::whole, source); },
+              ThrowsError(ErrorCode::corruption, "inconsistent"));
 }
 
 TEST_F(SegmentReplica, ReadRepairsDamageFromThePeer) {

@@ -187,11 +187,13 @@ class Planner {
     return plan;
   }
 
-  void plan_subdirectories(std::string_view prefix, size_t count, absl::FunctionRef<void(size_t)> plan_at) {
+  void plan_subdirectories(std::string_view prefix, size_t count,
+                           absl::FunctionRef<void(size_t)> plan_at) {
     ++merged_directory_count_;
     const bool is_deep = std::ranges::count(prefix, '/') > kMaxParallelDepth;
     size_t position = 0;
-    for (; position < count && (is_deep || merged_directory_count_ < kMinDirectoryCountForWorkers); ++position) {
+    for (; position < count && (is_deep || merged_directory_count_ < kMinDirectoryCountForWorkers);
+         ++position) {
       plan_at(position);
     }
     if (position < count) {

@@ -1,5 +1,6 @@
 #include "client/store/config.h"
 
+#include "client/store/config_syntax.h"
 #include "client/store/local_repository.h"
 #include "client/store/promise_ledger.h"
 
@@ -65,6 +66,13 @@ TEST(ConfigTest, UpdatesKeepTheRestOfTheFile) {
   EXPECT_THAT(read_file(path), testing::HasSubstr("# kept"));
   EXPECT_THAT([&] { update_config(repository.directory, {{"a.b\n.c", {"1"}}}); },
               ThrowsError(ErrorCode::invalid_input));
+}
+
+TEST(ConfigTest, UpdatesAFileThatEndsWithAContinuedLine) {
+  const auto entries = parse_config(replace_config_values("[a]\nb = c\\\n", "d.e", {"f"}));
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].value, "c");
+  EXPECT_EQ(entries[1].value, "f");
 }
 
 TEST(GitDirectoryTest, DiscoversALinkedWorktreeWithItsOwnConfig) {
