@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <climits>
@@ -16,6 +18,15 @@ namespace weir::client {
 namespace {
 
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+
+// Opening each component by itself takes seconds for a deep tree. This fails for a symbolic link, a
+// path above PATH_MAX and a kernel without openat2(), so the caller must still be able to do that.
+FileDescriptor try_open_in_one_call(int parent, std::string_view prefix) {
+  const open_how how{.flags = kDirectoryFlags, .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_BENEATH};
+  const std::string path(prefix);
+  return FileDescriptor(
+      static_cast<int>(::syscall(SYS_openat2, parent, path.c_str(), &how, sizeof(how))));
+}
 
 }  // namespace
 
@@ -36,7 +47,10 @@ std::optional<Directory> Directory::create_below(std::string_view prefix) const 
 }
 
 std::optional<Directory> Directory::descend(std::string_view prefix, bool creates_missing) const {
-  FileDescriptor current;
+  FileDescriptor current = try_open_in_one_call(get_descriptor(), prefix);
+  if (current.is_open()) {
+    return Directory(std::move(current), std::string(prefix_).append(prefix));
+  }
   std::string_view remaining = prefix.empty() ? "./" : prefix;
   while (!remaining.empty()) {
     const int parent = current.is_open() ? current.get() : get_descriptor();
