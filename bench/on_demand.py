@@ -160,6 +160,8 @@ def main() -> None:
     parser.add_argument("--git", help="default: the result of scripts/install-newest-git")
     parser.add_argument("--work-dir", type=Path, help="for the servers and the clones")
     parser.add_argument("--runs", type=int, default=3)
+    names = [*COMMANDS, "one blob"]
+    parser.add_argument("--commands", nargs="+", choices=names, default=names)
     options = parser.parse_args()
     options.git = options.git or subprocess.check_output([INSTALL_GIT], text=True).strip()
     with tempfile.TemporaryDirectory(dir=options.work_dir) as directory:
@@ -167,7 +169,7 @@ def main() -> None:
         benchmark.create_source()
         print("| Command | Side | ms | Fetches | kB stored | Peer / side |\n" + "|---" * 6 + "|")
         with benchmark.run_servers():
-            for name in [*COMMANDS, "one blob"]:
+            for name in options.commands:
                 samples: dict[str, list[dict[str, float]]] = {side: [] for side in SIDES}
                 for side in SIDES * options.runs:
                     samples[side].append(

@@ -201,7 +201,7 @@ def test_pins_outlast_retention_and_expiry_names_the_paths(git, start_cluster, t
         assert result.returncode == 5
         assert "\n  art/file (" in result.stderr and "git rebase --onto" in result.stderr
     result = idle.run("show", "HEAD:art/file", check=False)
-    assert "has expired" in result.stderr and "git rebase --onto" in result.stderr
+    assert "\n  art/file (" in result.stderr and "git rebase --onto" in result.stderr
     assert idle.run_weir("pin", check=False).returncode == 5
     assert "can expire at any time" in idle.run_weir("status").stdout
     idle.run("rebase", "-q", "--onto", "origin/main", "HEAD~1")

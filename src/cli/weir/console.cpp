@@ -66,6 +66,9 @@ void Console::print_result(const nlohmann::json& value, std::string_view text) {
 int Console::report_error(const Error& error) {
   finish_progress();
   fmt::print(stderr, "weir: error: {}\n", escape_lines(error.what()));
+  if (error.get_code() == ErrorCode::unauthenticated) {
+    fmt::print(stderr, "Set WEIR_TOKEN, or store a token with a Git credential helper.\n");
+  }
   if (prints_json) {
     print_json({{"error", {{"code", to_string(error.get_code())}, {"message", error.what()}}}});
   }

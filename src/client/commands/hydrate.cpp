@@ -56,12 +56,11 @@ class TreePairs {
   // a merge and its other parents is often most of the tree.
   void add_history() {
     for (const git::ObjectId& id :
-         find_divergence(workspace_.get_objects(), snapshots_, {}).only_left) {
-      const Bytes content = FetchingReader(workspace_).read(id, git::ObjectType::commit);
-      const git::Commit commit = git::parse_commit(workspace_.get_algorithm(), content);
-      pairs_.push_back({commit.parents.empty() ? git::ObjectId(workspace_.get_algorithm())
-                                               : read_commit_tree(workspace_, commit.parents[0]),
-                        commit.tree});
+         drop_cut_commits(find_divergence(workspace_.get_objects(), snapshots_, {}).only_left)) {
+      const auto [tree, parents] = read_commit(id);
+      pairs_.push_back({parents.empty() ? git::ObjectId(workspace_.get_algorithm())
+                                        : read_commit_tree(workspace_, parents.front()),
+                        tree});
     }
   }
 
@@ -107,22 +106,31 @@ class TreePairs {
   }
 
   void add_commits(const std::vector<git::ObjectId>& ids) {
-    const bool is_shallow = workspace_.is_shallow();
-    const auto is_in_history = [&](const git::ObjectId& id) {
-      return !is_shallow || workspace_.get_objects().contains(id);
-    };
-    for (const git::ObjectId& id : ids | std::views::filter(is_in_history)) {
-      const Bytes content = FetchingReader(workspace_).read(id, git::ObjectType::commit);
-      const git::Commit commit = git::parse_commit(workspace_.get_algorithm(), content);
-      for (const git::ObjectId& parent : commit.parents) {
-        if (is_in_history(parent)) {
-          pairs_.push_back({read_commit_tree(workspace_, parent), commit.tree});
-        }
+    for (const git::ObjectId& id : drop_cut_commits(ids)) {
+      const auto [tree, parents] = read_commit(id);
+      for (const git::ObjectId& parent : parents) {
+        pairs_.push_back({read_commit_tree(workspace_, parent), tree});
       }
     }
   }
 
+  // Returns the tree and the parents.
+  std::pair<git::ObjectId, std::vector<git::ObjectId>> read_commit(const git::ObjectId& id) {
+    const Bytes content = FetchingReader(workspace_).read(id, git::ObjectType::commit);
+    const git::Commit commit = git::parse_commit(workspace_.get_algorithm(), content);
+    return {commit.tree, drop_cut_commits({commit.parents.begin(), commit.parents.end()})};
+  }
+
+  // Removes the commits beyond the boundary of a shallow clone.
+  std::vector<git::ObjectId> drop_cut_commits(std::vector<git::ObjectId> ids) {
+    std::erase_if(ids, [&](const git::ObjectId& id) {
+      return is_shallow_ && !workspace_.get_objects().contains(id);
+    });
+    return ids;
+  }
+
   Workspace& workspace_;
+  const bool is_shallow_ = workspace_.is_shallow();
   std::vector<git::ObjectId> snapshots_;
   std::vector<TreePair> pairs_;
 };

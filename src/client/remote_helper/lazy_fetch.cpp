@@ -1,10 +1,17 @@
 #include "client/remote_helper/lazy_fetch.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "client/fetch/blob_versions.h"
 #include "client/fetch/history_fetch.h"
+#include "client/promises/absent_blobs.h"
+#include "client/promises/expiring_bases.h"
 #include "client/remote_helper/miss_run.h"
+#include "client/workspace/history/revision.h"
+#include "client/workspace/paths.h"
+#include "util/text.h"
 #include "wire/prefetch.h"
 
 namespace weir::client {
@@ -59,6 +66,37 @@ uint64_t prefetch_blobs(Workspace& workspace, const std::vector<wire::PredictedB
   return cost_bytes;
 }
 
+// Git does not say where it found an id, so the paths are sought in the commits of local work.
+void throw_if_local_work_expired(Workspace& workspace, const std::vector<MissingObject>& missing) {
+  absl::flat_hash_set<git::ObjectId> expired_ids;
+  for (const MissingObject& object : missing) {
+    if (object.is_expired) {
+      expired_ids.insert(object.id);
+    }
+  }
+  if (expired_ids.empty() || !workspace.has_all_trees()) {
+    return;
+  }
+  std::vector<TreePair> pairs;
+  for (const LocalRef& ref : list_local_work(workspace, true)) {
+    // Differences suffice after the first commit, since the pairs form a chain.
+    pairs.push_back(
+        {pairs.empty() ? git::ObjectId(workspace.get_algorithm()) : pairs.back().new_tree,
+         read_commit_tree(workspace, ref.id)});
+  }
+  std::vector<std::string> lines;
+  for (const auto& [path, id] : find_absent_blobs(workspace.get_objects(), pairs, {}).blobs) {
+    if (expired_ids.contains(id)) {
+      lines.push_back(fmt::format("{} ({})", escape_text(path), id));
+    }
+  }
+  if (!lines.empty()) {
+    throw Error(ErrorCode::expired,
+                "the server's retention period has expired for the content of:{}",
+                format_list(lines));
+  }
+}
+
 // A batch may be that of `git backfill`, which asks for all versions of each file.
 void fetch_wanted_blobs(Workspace& workspace, BlobRequest request) {
   ObjectStore& objects = workspace.get_objects();
@@ -67,9 +105,10 @@ void fetch_wanted_blobs(Workspace& workspace, BlobRequest request) {
     std::erase_if(request.blobs, [&](const WantedBlob& blob) { return objects.contains(blob.id); });
   }
   BlobConsumer ignore_content;
-  throw_if_missing(fetch_blobs(workspace.get_remote(), objects, request, ignore_content,
-                               workspace.get_progress())
-                       .missing);
+  const BlobFetchResult result = fetch_blobs(workspace.get_remote(), objects, request,
+                                             ignore_content, workspace.get_progress());
+  throw_if_local_work_expired(workspace, result.missing);
+  throw_if_missing(result.missing);
 }
 
 }  // namespace
