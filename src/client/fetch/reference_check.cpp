@@ -1,17 +1,20 @@
 #include "client/fetch/reference_check.h"
 
+#include <absl/numeric/int128.h>
+
 #include <algorithm>
 
 #include "git/filter.h"
 #include "git/object_walk.h"
 #include "git/tree_diff.h"
+#include "util/huge_pages.h"
 #include "util/threads.h"
 
 namespace weir::client {
 namespace {
 
 constexpr uint64_t kMaxObjectCount = uint64_t{1} << 32;
-constexpr size_t kPrefetchDistance = 8;
+constexpr size_t kPrefetchDistance = 16;
 constexpr size_t kObjectsPerThread = 8192;
 
 // The table is at most three quarters full, so every probe sequence ends.
@@ -68,22 +71,37 @@ ReferenceCheck::ReferenceCheck(git::HashAlgorithm algorithm, uint64_t max_object
   if (!slots_) {
     throw std::bad_alloc();
   }
+  advise_huge_pages(slots_.get(), slot_count_ * sizeof(uint64_t));
+}
+
+template <typename GetId, typename Visit>
+void ReferenceCheck::visit_fingerprints(size_t count, GetId get_id, Visit visit) const {
+  std::array<uint64_t, kPrefetchDistance> fingerprints{};
+  for (size_t index = 0; index < count + kPrefetchDistance; ++index) {
+    uint64_t& fingerprint = fingerprints[index % kPrefetchDistance];
+    if (index >= kPrefetchDistance) {
+      visit(index - kPrefetchDistance, fingerprint);
+    }
+    if (index < count) {
+      fingerprint = std::max<uint64_t>(compute_checksum(get_id(index), seed_), 1);
+      __builtin_prefetch(slots_.get() + get_first_slot(fingerprint));
+    }
+  }
 }
 
 void ReferenceCheck::add_objects(std::span<const git::PackIndexEntry> objects,
                                  ByteView references) {
-  for (size_t index = 0; index < objects.size(); ++index) {
-    if (index + kPrefetchDistance < objects.size()) {
-      prefetch_slot(objects[index + kPrefetchDistance].id.get_bytes());
-    }
-    const uint64_t fingerprint = compute_fingerprint(objects[index].id.get_bytes());
-    size_t slot = get_first_slot(fingerprint);
-    for (uint64_t found = 0;
-         !get_slot(slot).compare_exchange_strong(found, fingerprint) && found != fingerprint;
-         found = 0) {
-      slot = slot + 1 == slot_count_ ? 0 : slot + 1;
-    }
-  }
+  visit_fingerprints(
+      objects.size(), [&](size_t index) { return objects[index].id.get_bytes(); },
+      [&](size_t, uint64_t fingerprint) {
+        // The exchange fails if another thread has taken the slot since the search.
+        for (uint64_t found = 0; found != fingerprint;) {
+          found = 0;
+          if (find_slot(fingerprint).compare_exchange_strong(found, fingerprint)) {
+            break;
+          }
+        }
+      });
   Bytes unmatched;
   visit_unmatched(references, [&](ByteView id) { unmatched.append(id); });
   unmatched.shrink_to_fit();
@@ -108,34 +126,28 @@ std::optional<git::ObjectId> ReferenceCheck::find_absent(const ObjectStore& stor
   return absent_id;
 }
 
-uint64_t ReferenceCheck::compute_fingerprint(ByteView id) const {
-  return std::max<uint64_t>(compute_checksum(id, seed_), 1);
-}
-
 size_t ReferenceCheck::get_first_slot(uint64_t fingerprint) const {
-  return fingerprint % slot_count_;
+  return absl::Uint128High64(absl::uint128(fingerprint) * slot_count_);
 }
 
-void ReferenceCheck::prefetch_slot(ByteView id) const {
-  __builtin_prefetch(slots_.get() + get_first_slot(compute_fingerprint(id)));
+std::atomic_ref<uint64_t> ReferenceCheck::find_slot(uint64_t fingerprint) const {
+  for (size_t index = get_first_slot(fingerprint);;
+       index = index + 1 == slot_count_ ? 0 : index + 1) {
+    const std::atomic_ref slot(slots_.get()[index]);
+    if (const uint64_t found = slot.load(); found == fingerprint || found == 0) {
+      return slot;
+    }
+  }
 }
 
 void ReferenceCheck::visit_unmatched(ByteView ids, absl::FunctionRef<void(ByteView)> visit) const {
   const size_t id_size = git::get_hash_size(algorithm_);
-  for (; !ids.empty(); ids.remove_prefix(id_size)) {
-    if (ids.size() > kPrefetchDistance * id_size) {
-      prefetch_slot(ids.substr(kPrefetchDistance * id_size, id_size));
+  const auto get_id = [&](size_t index) { return ids.substr(index * id_size, id_size); };
+  visit_fingerprints(ids.size() / id_size, get_id, [&](size_t index, uint64_t fingerprint) {
+    if (find_slot(fingerprint).load() != fingerprint) {
+      visit(get_id(index));
     }
-    const uint64_t fingerprint = compute_fingerprint(ids.substr(0, id_size));
-    size_t slot = get_first_slot(fingerprint);
-    uint64_t found = 0;
-    while ((found = get_slot(slot).load()) != fingerprint && found != 0) {
-      slot = slot + 1 == slot_count_ ? 0 : slot + 1;
-    }
-    if (found == 0) {
-      visit(ids.substr(0, id_size));
-    }
-  }
+  });
 }
 
 }  // namespace weir::client

@@ -42,12 +42,12 @@ class ReferenceCheck {
   std::optional<git::ObjectId> find_absent(const ObjectStore& store) const;
 
  private:
-  uint64_t compute_fingerprint(ByteView id) const;
+  // Calls visit(index, fingerprint of get_id(index)) for each index, with its slot prefetched.
+  template <typename GetId, typename Visit>
+  void visit_fingerprints(size_t count, GetId get_id, Visit visit) const;
   size_t get_first_slot(uint64_t fingerprint) const;
-  std::atomic_ref<uint64_t> get_slot(size_t slot) const {
-    return std::atomic_ref(slots_.get()[slot]);
-  }
-  void prefetch_slot(ByteView id) const;
+  // Returns the slot that holds `fingerprint`, or else the empty one that ends its probe sequence.
+  std::atomic_ref<uint64_t> find_slot(uint64_t fingerprint) const;
   // Calls `visit` for each of the raw `ids` that has not been added.
   void visit_unmatched(ByteView ids, absl::FunctionRef<void(ByteView)> visit) const;
 
