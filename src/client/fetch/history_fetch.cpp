@@ -9,7 +9,7 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kMinThreadCount = 8;
-constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kMaxThreadCount = 32;  // Each holds about 20 MB for its slice.
 // A plan is replaced if compaction removes a segment that it names, or if it proves incomplete.
 constexpr int kMaxPlanCount = 4;
 

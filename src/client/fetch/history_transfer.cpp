@@ -13,10 +13,13 @@ constexpr size_t kLargeBlobThreadCount = 8;
 // twice, and unused capacity costs only address space.
 constexpr size_t kTreeRunReservedBytes = 8 * kMebibyte;
 
-uint64_t count_objects(const wire::HistoryPlan& plan) {
+// Counts the objects in the slices of `kind`, or in all slices.
+uint64_t count_objects(const wire::HistoryPlan& plan, std::optional<wire::SliceKind> kind = {}) {
   uint64_t count = 0;
   for (const wire::HistorySlice& slice : plan.slices) {
-    count += std::min<uint64_t>(slice.object_count, UINT32_MAX);
+    if (slice.kind == kind.value_or(slice.kind)) {
+      count += std::min<uint64_t>(slice.object_count, UINT32_MAX);
+    }
   }
   return count;
 }
@@ -37,7 +40,8 @@ HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
   if (request.haves.empty() &&
       !std::filesystem::exists(store.get_directory() / "info" / "commit-graph")) {
     commit_graph_.emplace(store.get_algorithm());
-    if (std::ranges::count(plan.slices, wire::SliceKind::commits, &wire::HistorySlice::kind) > 0) {
+    if (const uint64_t commit_count = count_objects(plan, wire::SliceKind::commits)) {
+      commit_graph_->reserve(commit_count);
       commit_slice_kind_ = wire::SliceKind::commits;
     }
     pending_commit_slice_count_ =

@@ -6,9 +6,12 @@
 #include <tbb/parallel_sort.h>
 
 #include <atomic>
+#include <bit>
+#include <numeric>
 
 #include "git/checksummed_writer.h"
 #include "git/commit.h"
+#include "util/huge_pages.h"
 
 namespace weir::client {
 namespace {
@@ -16,6 +19,7 @@ namespace {
 constexpr uint32_t kNoParent = 0x70000000;
 constexpr uint32_t kHighBit = 0x80000000;  // Marks an index into an overflow chunk, or a last edge.
 constexpr uint32_t kMaxLevel = (1U << 30) - 1;
+constexpr uint64_t kMaxReservedCommitCount = 16'000'000;  // The count may come from a server.
 constexpr uint64_t kCommitTimeMask = (uint64_t{1} << 34) - 1;
 
 struct Chunk {
@@ -64,6 +68,13 @@ uint32_t encode_time_offset(uint64_t offset, Bytes& large_offsets) {
 
 }  // namespace
 
+void CommitGraphWriter::reserve(uint64_t commit_count) {
+  commit_count = std::min(commit_count, kMaxReservedCommitCount);
+  commits_.reserve(commit_count);
+  advise_huge_pages(commits_.data(), commit_count * sizeof(CommitRecord));
+  parent_ids_.reserve(2 * commit_count);
+}
+
 void CommitGraphWriter::add_commits(std::span<const std::pair<git::ObjectId, Bytes>> commits) {
   std::vector<CommitRecord> records;
   std::vector<git::ObjectId> parent_ids;
@@ -104,12 +115,25 @@ void CommitGraphWriter::publish() {
 }
 
 bool CommitGraphWriter::resolve_parents() {
+  // Ids are uniform, so a table of their leading bits narrows a search to about two records.
+  const int prefix_bits = std::bit_width(commits_.size());
+  const auto get_prefix = [&](const git::ObjectId& id) {
+    return load_big_endian<uint64_t>(id.get_bytes().data()) >> (64 - prefix_bits);
+  };
+  std::vector<uint32_t> prefix_starts((size_t{1} << prefix_bits) + 1);
+  for (const CommitRecord& commit : commits_) {
+    ++prefix_starts[get_prefix(commit.id) + 1];
+  }
+  std::partial_sum(prefix_starts.begin(), prefix_starts.end(), prefix_starts.begin());
+
   parent_positions_.resize(parent_ids_.size());
   std::atomic<bool> is_complete = true;
   tbb::parallel_for(size_t{0}, parent_ids_.size(), [&](size_t index) {
-    const auto parent =
-        std::ranges::lower_bound(commits_, parent_ids_[index], {}, &CommitRecord::id);
-    if (parent == commits_.end() || parent->id != parent_ids_[index]) {
+    const git::ObjectId& id = parent_ids_[index];
+    const auto begin = commits_.begin() + prefix_starts[get_prefix(id)];
+    const auto end = commits_.begin() + prefix_starts[get_prefix(id) + 1];
+    const auto parent = std::ranges::lower_bound(begin, end, id, {}, &CommitRecord::id);
+    if (parent == end || parent->id != id) {
       is_complete = false;
     }
     parent_positions_[index] = parent - commits_.begin();

@@ -14,6 +14,9 @@ class CommitGraphWriter {
  public:
   explicit CommitGraphWriter(git::HashAlgorithm algorithm) : algorithm_(algorithm) {}
 
+  // An optional hint, which saves copying the records as they grow. Call it first.
+  void reserve(uint64_t commit_count);
+
   // Takes ids with their content, in any order; a repeated commit is ignored. Thread-safe.
   void add_commits(std::span<const std::pair<git::ObjectId, Bytes>> commits);
 
