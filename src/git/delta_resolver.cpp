@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "git/delta.h"
-#include "git/hasher.h"
+#include "git/hash_checkpoints.h"
 #include "util/error.h"
 
 namespace weir::git {
@@ -167,8 +167,8 @@ class FamilyWalker {
       push_base(index, *known_id, 0, std::nullopt);
     } else {
       Bytes content = forest_.inflate(root);
-      visit_object(root, content);
-      push_base(index, root.id, 0, std::move(content));
+      HashCheckpoints checkpoints = visit_object(root, content, {});
+      push_base(index, root.id, 0, std::move(content), std::move(checkpoints));
     }
     resolve_pending();
   }
@@ -186,16 +186,24 @@ class FamilyWalker {
     uint32_t depth = 0;
     size_t pending_start = 0;  // Its unresolved deltas are in `pending_` from here on.
     std::optional<Bytes> content;
+    HashCheckpoints checkpoints;  // Of a tree, until its content is dropped.
   };
 
-  void visit_object(ResolvedObject& object, ByteView content) const {
+  HashCheckpoints visit_object(ResolvedObject& object, ByteView content,
+                               const HashCheckpoints& base_checkpoints) const {
+    HashCheckpoints checkpoints;
     object.type = type_;
     object.content = content;
-    object.id = hash_object(options_.algorithm, type_, content);
+    object.id = type_ == ObjectType::tree
+                    ? checkpoints.hash_tree(options_.algorithm, content, base_checkpoints,
+                                            object.base_content)
+                    : hash_object(options_.algorithm, type_, content);
     visit_(object);
+    return checkpoints;
   }
 
-  void push_base(uint32_t index, const ObjectId& id, uint32_t depth, std::optional<Bytes> content) {
+  void push_base(uint32_t index, const ObjectId& id, uint32_t depth, std::optional<Bytes> content,
+                 HashCheckpoints checkpoints = {}) {
     const size_t pending_start = pending_.size();
     forest_.claim_deltas(index, id, pending_);
     if (pending_.size() == pending_start) {
@@ -209,11 +217,13 @@ class FamilyWalker {
       set_content(*base, std::nullopt);
     }
     set_content(bases_.emplace_back(Base{index, depth, pending_start}), std::move(content));
+    bases_.back().checkpoints = std::move(checkpoints);
   }
 
   void set_content(Base& base, std::optional<Bytes> content) {
     retained_bytes_ -= base.content ? base.content->size() : 0;
     base.content = std::move(content);
+    base.checkpoints = {};
     retained_bytes_ += base.content ? base.content->size() : 0;
   }
 
@@ -228,12 +238,12 @@ class FamilyWalker {
       object.depth = base.depth + 1;
       object.base_content = base.content ? *base.content : external_content_;
       Bytes content = apply_delta(object.base_content, forest_.inflate(object));
-      visit_object(object, content);
+      HashCheckpoints checkpoints = visit_object(object, content, base.checkpoints);
       if (pending_.size() == base.pending_start) {
         set_content(base, std::nullopt);
         bases_.pop_back();
       }
-      push_base(object.index, object.id, object.depth, std::move(content));
+      push_base(object.index, object.id, object.depth, std::move(content), std::move(checkpoints));
     }
   }
 
