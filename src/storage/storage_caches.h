@@ -33,6 +33,9 @@ struct StorageCaches {
   LruCache<ExpansionKey, Bytes> expanded_entries;
   SingleFlight<ExpansionKey, std::shared_ptr<const Bytes>> running_expansions;
   LruCache<uint64_t, File> open_files;
+  // The checksums of whole ranges of entries that were found intact, by the cache key of the first
+  // entry and the end of the range. It covers about 50 GB of blocks.
+  LruCache<std::pair<uint64_t, uint32_t>, uint64_t> block_checksums{16 * kMebibyte};
 
   // Local reads that failed or did not match their checksum.
   std::atomic<uint64_t> damaged_read_count = 0;

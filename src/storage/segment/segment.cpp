@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "util/codec.h"
 #include "util/error.h"
 
 namespace weir::storage {
 namespace {
+
+constexpr uint32_t kMinBlockChecksumEntryCount = 256;
 
 uint32_t allocate_segment_number() {
   static std::atomic<uint32_t> next_number = 0;
@@ -50,7 +53,7 @@ void Segment::read_entries(EntryRange range, MutableByteView buffer) const {
     return;
   }
   const ByteView bytes(buffer.data(), buffer.size());
-  if (try_read_local(offset, buffer) && table_.is_intact(range, bytes)) {
+  if (try_read_local(offset, buffer) && is_intact(range, bytes)) {
     return;
   }
   ++get_caches().damaged_read_count;
@@ -184,6 +187,24 @@ Segment::LocalFile Segment::open_local_file() const {
   return {std::move(file), get_info().get_start_offset(static_cast<SegmentPart>(key & 1))};
 }
 
+// Every clone reads the same blocks of small entries. One checksum of a block that has passed the
+// entries' own checks proves the same, in a sixth of the time (journal/cold-clone.md).
+bool Segment::is_intact(EntryRange range, ByteView stored_bytes) const {
+  if (range.get_count() < kMinBlockChecksumEntryCount) {
+    return table_.is_intact(range, stored_bytes);
+  }
+  const std::pair key(get_cache_key(range.begin), range.end);
+  const uint64_t checksum = compute_checksum(stored_bytes);
+  if (const auto known = get_caches().block_checksums.find(key); known && *known == checksum) {
+    return true;
+  }
+  if (!table_.is_intact(range, stored_bytes)) {
+    return false;
+  }
+  get_caches().block_checksums.insert(key, std::make_shared<uint64_t>(checksum), 0);
+  return true;
+}
+
 bool Segment::try_read_local(uint64_t offset, MutableByteView buffer) const {
   try {
     read_local_range(offset, buffer);
@@ -204,9 +225,9 @@ void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
   bool has_damaged_copy = false;
   try {
     environment_->remote_reader->read_range(get_id(), offset, buffer, [&] {
-      const bool is_intact = table_.is_intact(range, {buffer.data(), buffer.size()});
-      has_damaged_copy |= !is_intact;
-      return is_intact;
+      const bool is_copy_intact = is_intact(range, {buffer.data(), buffer.size()});
+      has_damaged_copy |= !is_copy_intact;
+      return is_copy_intact;
     });
   } catch (const Error&) {
     if (!has_damaged_copy || range.get_count() == 1) {

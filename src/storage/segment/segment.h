@@ -85,6 +85,7 @@ class Segment {
   void set_removed(bool is_removed) { is_removed_ = is_removed; }
 
   LocalFile open_local_file() const;
+  bool is_intact(EntryRange range, ByteView stored_bytes) const;
   bool try_read_local(uint64_t offset, MutableByteView buffer) const;
   void read_remote(EntryRange range, MutableByteView buffer) const;
   void repair_range(uint64_t offset, ByteView intact_bytes) const;

@@ -153,6 +153,20 @@ TEST_F(SegmentReplica, ScrubRestoresEntriesTableAndDeletedFile) {
   EXPECT_EQ(read_file(path), intact);
 }
 
+TEST(Segment, DetectsDamageInABlockThatWasIntactBefore) {
+  TestRepository repository;
+  TestPack pack;
+  for (int number = 0; number < 1000; ++number) {
+    pack.add_blob(std::to_string(number));
+  }
+  const SegmentPointer segment = repository.push(pack).front();
+  const Bytes intact = serialize_part(*segment, SegmentPart::whole);
+  EXPECT_EQ(serialize_part(*segment, SegmentPart::whole), intact);
+  flip_bit(get_segment_path(repository, segment->get_id()), segment->get_table().get_offset(500));
+  EXPECT_THAT([&] { serialize_part(*segment, SegmentPart::whole); },
+              ThrowsError(ErrorCode::corruption));
+}
+
 TEST(SegmentStore, RemovesAFileOnlyAfterItsLastReader) {
   TestRepository repository;
   TestPack pack;
