@@ -10,6 +10,8 @@ namespace weir::graph {
 namespace {
 
 constexpr uint64_t kSparseMatcherCacheBytes = 256 * kMebibyte;
+// At 2 million commits a checkpoint has up to 4 MB.
+constexpr uint64_t kCheckpointCacheBytes = 128 * kMebibyte;
 
 // A restart indexes fewer unsaved commits than this again, which takes a fraction of a second.
 constexpr CommitPosition kMinUnsavedCommitCount = 256;
@@ -28,7 +30,9 @@ std::unique_lock<std::mutex> lock_for_request(std::mutex& mutex) {
 }  // namespace
 
 HistoryIndex::HistoryIndex(Path file_path)
-    : sparse_matchers_(kSparseMatcherCacheBytes, 1), file_(std::move(file_path)) {}
+    : sparse_matchers_(kSparseMatcherCacheBytes, 1),
+      checkpoints_(kCheckpointCacheBytes, 1),
+      file_(std::move(file_path)) {}
 
 void HistoryIndex::load(const storage::ObjectReader& reader) {
   const std::scoped_lock lock(write_mutex_);

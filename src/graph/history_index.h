@@ -7,6 +7,7 @@
 #include "graph/index/sparse_matcher.h"
 #include "graph/index/tag_index.h"
 #include "graph/query/commit_walk.h"
+#include "graph/query/selection_checkpoint.h"
 
 namespace weir::graph {
 
@@ -51,6 +52,7 @@ class HistoryIndex {
     return blob_origins_;
   }
 
+  SelectionCheckpoints& get_checkpoints() { return checkpoints_; }
   TagIndex& get_tags() { return tags_; }
   const CommitGraph& get_graph() const { return graph_; }
   const PathTable& get_paths() const { return paths_; }
@@ -63,6 +65,7 @@ class HistoryIndex {
   TagIndex tags_;
   BlobOrigins blob_origins_;
   LruCache<Ordinal, SparseMatcher> sparse_matchers_;
+  SelectionCheckpoints checkpoints_;
 
   std::mutex write_mutex_;  // Serialises changes of `paths_` and `graph_`; guards the fields below.
   IndexFile file_;

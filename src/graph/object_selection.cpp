@@ -19,6 +19,12 @@ using storage::ObjectSet;
 // A shallow commit is compared with this many of the newest commits that the receiver has.
 constexpr size_t kMaxHaveBaseCount = 4;
 
+// A checkpoint is this many first parents below the newest want. It is then on a long-lived branch
+// even if the want is on a topic branch, and survives most force-pushes.
+constexpr size_t kCheckpointDistance = 512;
+// A checkpoint is replaced once the history has grown by this fraction of it.
+constexpr CommitPosition kMaxCheckpointLagDivisor = 32;
+
 // Objects with their tags peeled, by type.
 struct PeeledObjects {
   ObjectSet all;  // With the tags.
@@ -59,17 +65,19 @@ class Selector {
         haves_(peel_objects(reader, index, request.haves)) {
     const CommitList shallow = index.get_positions(reader, request.shallow_commits);
     range_ = {wants_.commits, haves_.commits, {shallow.begin(), shallow.end()}};
-    commits_ = list_commits(graph_, range_);
   }
 
-  ObjectSet select() {
-    ObjectSet objects = select_content();
+  ObjectSet select() const {
+    const auto [checkpoint, commits] = list_commits_after_checkpoint();
+    ObjectSet objects = select_content(commits, wants_.trees);
+    if (checkpoint) {
+      objects |= checkpoint->content;
+    }
     if (request_.filter.keeps_type(git::ObjectType::commit)) {
-      OrdinalCollector commits(reader_.get_ordinal_limit());
-      for (const CommitPosition position : commits_) {
-        commits.add(graph_.get_record(position).commit);
+      objects |= collect_commits(commits);
+      if (checkpoint) {
+        objects |= checkpoint->commits;
       }
-      objects |= commits.finish();
     }
     objects -= haves_.all;
     objects |= wants_.all;
@@ -77,6 +85,69 @@ class Selector {
   }
 
  private:
+  using CheckpointPointer = SelectionCheckpoints::ValuePointer;
+
+  // Returns a checkpoint that the wants reach, or null, and the commits of the range outside it.
+  std::pair<CheckpointPointer, CommitList> list_commits_after_checkpoint() const {
+    const std::optional<CommitPosition> position = choose_checkpoint_position();
+    if (!position) {
+      return {nullptr, list_commits(graph_, range_)};
+    }
+    const auto list_after = [&](const SelectionCheckpoint& checkpoint) {
+      return list_commits(graph_,
+                          {.included = wants_.commits, .known_commits = &checkpoint.commits});
+    };
+    const std::pair key(request_.filter.to_spec(), request_.sparse_blobs);
+    CheckpointPointer checkpoint = index_.get_checkpoints().find(key);
+    if (checkpoint &&
+        *position <= checkpoint->position + checkpoint->position / kMaxCheckpointLagDivisor) {
+      CommitList commits = list_after(*checkpoint);
+      if (is_reached(checkpoint->position, commits)) {
+        return {checkpoint, std::move(commits)};
+      }
+    }
+    const CommitList commits = list_commits(graph_, {.included = {*position}});
+    checkpoint = std::make_shared<SelectionCheckpoint>(
+        SelectionCheckpoint{*position, collect_commits(commits), select_content(commits, {})});
+    index_.get_checkpoints().insert(
+        key, checkpoint,
+        checkpoint->commits.getSizeInBytes() + checkpoint->content.getSizeInBytes());
+    return {checkpoint, list_after(*checkpoint)};
+  }
+
+  // Only a whole history under one rule is the union of its parts.
+  std::optional<CommitPosition> choose_checkpoint_position() const {
+    if (!request_.haves.empty() || !range_.shallow.empty() || wants_.commits.empty() ||
+        make_rules().size() > 1) {
+      return std::nullopt;
+    }
+    CommitPosition position = std::ranges::max(wants_.commits);
+    for (size_t step = 0; step < kCheckpointDistance; ++step) {
+      const auto& parents = graph_.get_record(position).parents;
+      if (parents.empty()) {
+        return std::nullopt;
+      }
+      position = parents.front();
+    }
+    return position;
+  }
+
+  // Whether `position` is a want or a parent of one of `commits`.
+  bool is_reached(CommitPosition position, const CommitList& commits) const {
+    return std::ranges::count(wants_.commits, position) > 0 ||
+           std::ranges::any_of(commits, [&](CommitPosition child) {
+             return std::ranges::count(graph_.get_record(child).parents, position) > 0;
+           });
+  }
+
+  ObjectSet collect_commits(const CommitList& commits) const {
+    OrdinalCollector collector(reader_.get_ordinal_limit());
+    for (const CommitPosition position : commits) {
+      collector.add(graph_.get_record(position).commit);
+    }
+    return collector.finish();
+  }
+
   // Git keeps an object that each part of a filter keeps, even if at different paths. Each part
   // that depends on the path therefore has its own pass.
   std::vector<PathRule> make_rules() const {
@@ -91,12 +162,12 @@ class Selector {
     return rules;
   }
 
-  // The trees and blobs.
-  ObjectSet select_content() const {
+  // The trees and blobs of `commits`, which descend, and those below `trees`.
+  ObjectSet select_content(const CommitList& commits, std::span<const Ordinal> trees) const {
     const std::vector<PathRule> rules = make_rules();
-    ObjectSet objects = collect_content(rules.front());
+    ObjectSet objects = collect_content(commits, trees, rules.front());
     for (const PathRule& rule : rules | std::views::drop(1)) {
-      objects &= collect_content(rule);
+      objects &= collect_content(commits, trees, rule);
     }
     if (!haves_.trees.empty() && rules.front().is_path_independent()) {
       ContentCollector collector(reader_, index_.get_paths(), request_.filter, {});
@@ -106,7 +177,8 @@ class Selector {
     return objects;
   }
 
-  ObjectSet collect_content(const PathRule& rule) const {
+  ObjectSet collect_content(const CommitList& commits, std::span<const Ordinal> trees,
+                            const PathRule& rule) const {
     ContentCollector collector(reader_, index_.get_paths(), request_.filter, rule);
     if (collector.keeps_nothing()) {
       return {};
@@ -114,7 +186,7 @@ class Selector {
     std::vector<Ordinal> whole_trees;
     std::vector<Ordinal> base_trees = list_have_trees();
     const size_t have_base_count = base_trees.size();
-    for (const CommitPosition position : std::views::reverse(commits_)) {
+    for (const CommitPosition position : std::views::reverse(commits)) {
       const CommitRecord& record = graph_.get_record(position);
       if (record.has_changes && (record.parents.empty() || !range_.shallow.contains(position))) {
         collector.add_changes(record.changes);
@@ -127,7 +199,7 @@ class Selector {
       base_trees.resize(have_base_count);
       base_trees.push_back(record.tree);
     }
-    collector.add_trees(wants_.trees, whole_trees);
+    collector.add_trees(trees, whole_trees);
     return collector.finish();
   }
 
@@ -148,7 +220,6 @@ class Selector {
   const PeeledObjects wants_;
   const PeeledObjects haves_;
   CommitRange range_;
-  CommitList commits_;  // Of `range_`.
 };
 
 }  // namespace

@@ -57,6 +57,9 @@ CommitList list_commits(const CommitGraph& graph, const CommitRange& range) {
   while (frontier.has_included()) {
     const auto [position, is_excluded] = frontier.pop();
     const CommitRecord& record = graph.get_record(position);
+    if (range.known_commits != nullptr && range.known_commits->contains(record.commit)) {
+      continue;
+    }
     if (!is_excluded) {
       if (range.min_commit_time && record.commit_time < *range.min_commit_time) {
         continue;

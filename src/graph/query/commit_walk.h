@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "graph/index/commit_graph.h"
+#include "storage/object_set.h"
 
 namespace weir::graph {
 
@@ -22,6 +23,8 @@ struct CommitRange {
   CommitPosition min_position = 0;  // Commits below it are left out.
   // An included commit that is older than this is left out and counts as having no parents.
   std::optional<int64_t> min_commit_time;
+  // If set, these commits are left out and not walked. The set has the parents of its members.
+  const storage::ObjectSet* known_commits = nullptr;
 };
 
 // Returns the commits of `range` in descending position, so children come before parents.

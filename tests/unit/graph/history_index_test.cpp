@@ -129,6 +129,24 @@ TEST_F(HistoryIndexTest, ConcurrentQueriesIndexEachCommitOnce) {
   EXPECT_EQ(index.get_graph().get_count(), commits.size());
 }
 
+TEST_F(HistoryIndexTest, ACheckpointNeverChangesTheSelection) {
+  const std::vector<ObjectId> main = add_chain(700);
+  const std::vector<ObjectId> rewritten = add_chain(600, "rewritten");
+  const ObjectId fork = objects.add_commit(objects.add_tree({{"d0/f0", "fork"}}), {main[100]});
+  const ObjectId merge =
+      objects.add_commit(objects.add_tree({{"d1/f0", "merge"}}), {main[695], fork});
+  for (const std::string patterns : {"", "/d0/\n", "/d1/\n"}) {
+    // The wants reach the last checkpoint, lie below it, or are unrelated to it.
+    for (const ObjectId& want : {main[690], main[699], merge, main[520], main[699], main[600],
+                                 rewritten.back(), main[699], fork}) {
+      // A request with a have uses no checkpoint, and an unrelated blob excludes nothing.
+      EXPECT_EQ(select(index, want, {}, patterns),
+                select(index, want, objects.add_blob("unrelated"), patterns));
+    }
+  }
+  EXPECT_NE(index.get_checkpoints().find({}), nullptr);
+}
+
 TEST_F(HistoryIndexTest, VersionsAreListedByPathNewestFirst) {
   const ObjectId first = objects.add_commit(objects.add_tree({{"a", "a1"}, {"b", "b1"}}));
   objects.add_commit(objects.add_tree({{"a", "a2"}, {"b", "b1"}}), {first});
