@@ -84,15 +84,20 @@ void HistoryTransfer::open_packs() {
     IncomingPack& pack = packs_.emplace_back(group, incoming_.get_objects_directory(group.name),
                                              store_.get_algorithm());
     // An interrupted publish() has moved the .promisor file first.
-    pack.is_resumed = std::ranges::any_of(pack.store.get_packs(), &Pack::is_promisor);
-    if (pack.is_resumed) {
-      resumed_names.push_back(group.name);
+    if (const auto files = pack.store.get_packs(); !files.empty() && files.front()->is_promisor()) {
+      if (auto ranges = read_slice_ranges(pack.store.get_directory(), pack.ranges.size(),
+                                          files.front()->get_data().size())) {
+        pack.ranges = std::move(*ranges);
+        pack.is_resumed = true;
+        resumed_names.push_back(group.name);
+      }
     }
     progress_.add_expected(TransferPhase::history, group.object_count);
   }
   incoming_.keep_only(resumed_names);
   for (IncomingPack& pack : packs_) {
     if (!pack.is_resumed) {
+      pack.store.refresh();  // It may have listed a pack that is now removed.
       pack.writer = std::make_unique<PackWriter>(
           pack.store, PackWriterOptions{.expected_entry_count = pack.slices.object_count});
     }
@@ -106,14 +111,13 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
     IncomingPack& pack = *std::ranges::upper_bound(
         packs_, index, {}, [](const IncomingPack& candidate) { return candidate.slices.end; });
     if (pack.is_resumed) {
-      if (index == pack.slices.begin) {
-        reread_pack(pack);
-      }
+      reread_slice(index, pack);
       return;
     }
     download_history_slice(remote_, plan_.slices[index], end - begin > 1, buffer,
                            [&](ByteView data) { receive_slice(index, pack, data); });
     if (--pack.pending_count == 0) {
+      write_slice_ranges(pack.store.get_directory(), pack.ranges);
       pack.writer->commit();
       pack.writer.reset();
     }
@@ -143,28 +147,27 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
           run.entries.push_back({object.id, git::compute_entry_crc(object.entry), object.offset});
         }
       });
-  pack.writer->append_run(is_encoded_again ? run.data : data, run.entries);
-  record_summary(summary, index, 1, data.size());
+  const ByteView entries = is_encoded_again ? run.data : data;
+  pack.ranges[index - pack.slices.begin] = {pack.writer->append_run(entries, run.entries),
+                                            entries.size()};
+  record_summary(summary, index, data.size());
 }
 
 // The references and commits of a resumed pack were not saved, so they are derived again.
-void HistoryTransfer::reread_pack(const IncomingPack& pack) {
+void HistoryTransfer::reread_slice(size_t index, const IncomingPack& pack) {
   const Pack& file = *pack.store.get_packs().front();
+  const SliceRange range = pack.ranges[index - pack.slices.begin];
   Summary summary;
-  git::resolve_run(file.get_data().substr(git::kPackHeaderSize),
-                   {.algorithm = store_.get_algorithm()}, [&](const git::ResolvedObject& object) {
-                     if (!file.get_index().find_position(object.id)) {
-                       throw Error(ErrorCode::corruption, "{} is damaged",
-                                   file.get_path().string());
-                     }
-                     summarize(object, summary);
-                     summary.run.entries.push_back({.id = object.id});
-                   });
-  if (summary.run.entries.size() != pack.slices.object_count) {
-    throw Error(ErrorCode::corruption, "{} has {} objects, not {}", file.get_path().string(),
-                summary.run.entries.size(), pack.slices.object_count);
-  }
-  record_summary(summary, pack.slices.begin, pack.slices.end - pack.slices.begin, 0);
+  resolve_history_slice(
+      store_.get_algorithm(), plan_.slices[index], file.get_data().substr(range.offset, range.size),
+      {}, [&](const git::ResolvedObject& object) {
+        if (!file.get_index().find_position(object.id)) {
+          throw Error(ErrorCode::corruption, "{} is damaged", file.get_path().string());
+        }
+        summarize(object, summary);
+        summary.run.entries.push_back({.id = object.id});
+      });
+  record_summary(summary, index, 0);
 }
 
 std::optional<git::Object> HistoryTransfer::read_base_tree(const git::ObjectId& id) const {
@@ -184,12 +187,11 @@ void HistoryTransfer::summarize(const git::ResolvedObject& object, Summary& summ
   }
 }
 
-void HistoryTransfer::record_summary(Summary& summary, size_t first_slice, size_t slice_count,
-                                     uint64_t byte_count) {
+void HistoryTransfer::record_summary(Summary& summary, size_t index, uint64_t byte_count) {
   reference_check_.add_objects(summary.run.entries, summary.references);
-  if (commit_graph_ && plan_.slices[first_slice].kind == commit_slice_kind_) {
+  if (commit_graph_ && plan_.slices[index].kind == commit_slice_kind_) {
     commit_graph_->add_commits(summary.commits);
-    if (pending_commit_slice_count_.fetch_sub(slice_count) == slice_count) {
+    if (--pending_commit_slice_count_ == 0) {
       is_commit_graph_staged_ = std::async(
           std::launch::async, [this] { return commit_graph_->stage(store_.get_directory()); });
     }

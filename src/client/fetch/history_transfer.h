@@ -8,6 +8,7 @@
 #include "client/fetch/history_slices.h"
 #include "client/fetch/incoming_packs.h"
 #include "client/fetch/reference_check.h"
+#include "client/fetch/slice_ranges.h"
 #include "client/store/commit_graph_writer.h"
 #include "client/store/pack_writer.h"
 
@@ -29,16 +30,20 @@ class HistoryTransfer {
  private:
   struct IncomingPack {
     IncomingPack(const SliceGroup& slices, const Path& directory, git::HashAlgorithm algorithm)
-        : slices(slices), store(directory, algorithm), pending_count(slices.end - slices.begin) {}
+        : slices(slices),
+          store(directory, algorithm),
+          ranges(slices.end - slices.begin),
+          pending_count(slices.end - slices.begin) {}
 
     const SliceGroup slices;
     const ObjectStore store;
+    std::vector<SliceRange> ranges;      // Each is set by the thread that appends its slice.
     std::unique_ptr<PackWriter> writer;  // Null once the pack is finished.
     bool is_resumed = false;             // An earlier fetch finished it.
     std::atomic<size_t> pending_count;   // Of its slices.
   };
 
-  // What is kept of the objects of a slice, or of a resumed pack.
+  // What is kept of the objects of a slice.
   struct Summary {
     EntryRun run;      // Its data is empty unless the entries had to be encoded again.
     Bytes references;  // Raw ids.
@@ -48,11 +53,10 @@ class HistoryTransfer {
   void open_packs();
   void process_slices(size_t begin, size_t end, size_t thread_count);
   void receive_slice(size_t index, IncomingPack& pack, ByteView data);
-  void reread_pack(const IncomingPack& pack);
+  void reread_slice(size_t index, const IncomingPack& pack);
   std::optional<git::Object> read_base_tree(const git::ObjectId& id) const;
   void summarize(const git::ResolvedObject& object, Summary& summary) const;
-  void record_summary(Summary& summary, size_t first_slice, size_t slice_count,
-                      uint64_t byte_count);
+  void record_summary(Summary& summary, size_t index, uint64_t byte_count);
   void fetch_large_blobs();
   void check_complete();
 

@@ -44,12 +44,13 @@ PackWriter::PackWriter(const ObjectStore& store, PackWriterOptions options)
   write_locked(git::encode_pack_header(options_.expected_entry_count.value_or(0)));
 }
 
-void PackWriter::append_run(ByteView run, std::span<const git::PackIndexEntry> entries) {
+uint64_t PackWriter::append_run(ByteView run, std::span<const git::PackIndexEntry> entries) {
   const std::scoped_lock lock(mutex_);
   for (const git::PackIndexEntry& entry : entries) {
     entries_.push_back({entry.id, entry.crc, size_ + entry.offset});
   }
   write_locked(run);
+  return size_ - run.size();
 }
 
 void PackWriter::append_entry(const git::ObjectId& id, ByteView entry) {

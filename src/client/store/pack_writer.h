@@ -31,8 +31,9 @@ class PackWriter {
   PackWriter(PackWriter&&) = delete;
 
   // Appends a run of raw entries as it is, so OFS_DELTA entries within it stay valid. `entries` has
-  // one element for each, in any order, with offsets counted from the start of `run`.
-  void append_run(ByteView run, std::span<const git::PackIndexEntry> entries);
+  // one element for each, in any order, with offsets counted from the start of `run`. Returns the
+  // offset of `run` in the pack.
+  uint64_t append_run(ByteView run, std::span<const git::PackIndexEntry> entries);
   // Appends one raw entry, header included. It is not an OFS_DELTA.
   void append_entry(const git::ObjectId& id, ByteView entry);
   // Compresses and appends one object.

@@ -82,6 +82,17 @@ class HistoryFetchTest : public testing::Test {
     return fetch_history(remote, store_, {.wants = {ids_.back()}}, progress_);
   }
 
+  // Leaves the packs of the first three slices finished.
+  void interrupt_fetch() {
+    const FakeNode interrupted(make_answer({}, [](size_t index) {
+      if (index == 3) {
+        throw Error(ErrorCode::permission_denied, "interrupted");
+      }
+    }));
+    EXPECT_THAT([&] { fetch(interrupted); }, ThrowsError(ErrorCode::permission_denied));
+    EXPECT_EQ(count_stored(), 0);
+  }
+
   size_t count_stored() const {
     const ObjectStore reopened(store_.get_directory(), kAlgorithm);
     return std::ranges::count_if(ids_,
@@ -130,15 +141,26 @@ TEST_F(HistoryFetchTest, ASliceThatCompactionRemovedCausesANewPlan) {
   EXPECT_EQ(count_stored(), 6);
 }
 
-TEST_F(HistoryFetchTest, AnInterruptedFetchResumesFromItsFinishedPacks) {
-  const FakeNode interrupted(make_answer({}, [](size_t index) {
-    if (index == 3) {
-      throw Error(ErrorCode::permission_denied, "interrupted");
+TEST_F(HistoryFetchTest, AFinishedPackIsFetchedAgainIfItsFilesAreDamaged) {
+  for (const bool is_truncated : {true, false}) {
+    interrupt_fetch();
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(store_.get_directory())) {
+      if (entry.path().filename() == "slice-ranges") {
+        Bytes data = read_file(entry.path());
+        data.back() = 1;  // The size of the slice.
+        write_file(entry.path(), is_truncated ? "" : data);
+      }
     }
-  }));
-  EXPECT_THAT([&] { fetch(interrupted); }, ThrowsError(ErrorCode::permission_denied));
-  EXPECT_EQ(count_stored(), 0);
+    EXPECT_GT(fetch(FakeNode(make_answer())).byte_count, slices_[3].data.size());
+    EXPECT_EQ(count_stored(), 6);
+    std::filesystem::remove_all(store_.get_directory());
+    store_.refresh();
+  }
+}
 
+TEST_F(HistoryFetchTest, AnInterruptedFetchResumesFromItsFinishedPacks) {
+  interrupt_fetch();
   EXPECT_EQ(fetch(FakeNode(make_answer())).byte_count, slices_[3].data.size());
   EXPECT_EQ(count_stored(), 6);
   EXPECT_TRUE(std::filesystem::exists(store_.get_directory() / "info" / "commit-graph"));
