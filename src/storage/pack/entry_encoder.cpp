@@ -19,12 +19,13 @@ constexpr uint64_t kMaxRemoteGapBytes = 128 * kKibibyte;
 
 // Returns about one block of whole families that start at `begin`. It is empty unless `begin`
 // starts a family in the history region, where every entry is a pack entry.
-EntryRange take_history_families(const EntryTable& table, EntryIndex begin) {
+EntryRange take_history_families(const EntrySelection& selection, EntryIndex begin) {
+  const EntryTable& table = selection.segment->get_table();
   const EntryRange history = table.get_info().history;
   if (begin < history.begin || table.get_entry(begin).kind != EntryKind::full) {
     return {begin, begin};
   }
-  EntryRange range = table.take_block({begin, history.end});
+  EntryRange range = table.take_block({begin, selection.indexes.maximum() + 1});
   while (range.end < history.end && table.get_entry(range.end).kind == EntryKind::delta) {
     ++range.end;
   }
@@ -62,7 +63,7 @@ void EntryEncoder::encode(const EntrySelection& selection) {
   for (auto position = selection.indexes.begin(); position != selection.indexes.end();) {
     const EntryIndex index = *position;
     if (index >= families.end && options_.allow_offset_deltas && options_.thin_bases.empty()) {
-      families = take_history_families(segment.get_table(), index);
+      families = take_history_families(selection, index);
       if (is_wholly_selected(selection, families)) {
         write_window(segment);
         segment.read_blocks(families, [&](EntryRange, ByteView bytes) { write(bytes); });

@@ -70,13 +70,17 @@ Bytes Segment::read_entry(EntryIndex index) const {
 
 void Segment::read_blocks(EntryRange range,
                           absl::FunctionRef<void(EntryRange, ByteView)> visit) const {
-  Bytes buffer;
+  std::unique_ptr<char[]> buffer;  // Unlike Bytes, it is not zeroed first.
+  uint64_t capacity = 0;
   while (range.begin < range.end) {
     const EntryRange block = table_.take_block(range);
     const uint64_t size = table_.get_stored_size(block);
-    buffer.resize(std::max(buffer.size(), size));
-    read_entries(block, {buffer.data(), size});
-    visit(block, {buffer.data(), size});
+    if (size > capacity) {
+      buffer = std::make_unique_for_overwrite<char[]>(size);
+      capacity = size;
+    }
+    read_entries(block, {buffer.get(), size});
+    visit(block, {buffer.get(), size});
     range.begin = block.end;
   }
 }
