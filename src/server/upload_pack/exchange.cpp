@@ -13,9 +13,11 @@ bool is_server_failure(ErrorCode code) {
 }  // namespace
 
 Exchange::Exchange(RepositoryPointer repository, AdmissionController& admission,
-                   net::Response& response, std::string_view content_type)
+                   SharedPrefixCache& shared_prefixes, net::Response& response,
+                   std::string_view content_type)
     : repository_(std::move(repository)),
       admission_(admission),
+      shared_prefixes_(shared_prefixes),
       response_(response),
       content_type_(content_type) {}
 

@@ -169,6 +169,20 @@ void Fetch::add_tags(storage::ObjectSet& objects) const {
   objects.addMany(included_tags.size(), included_tags.data());
 }
 
+void Fetch::write_pack(const storage::ObjectSet& objects, Sink& output) const {
+  const bool is_lazy_fetch = request_.filter && request_.haves.empty() && !is_clone();
+  if (is_lazy_fetch && request_.allows_offset_deltas &&
+      exchange_.get_shared_prefixes().try_write_pack(exchange_.get_repository(), reader_, objects,
+                                                     output)) {
+    return;
+  }
+  storage::PackOptions options{.allow_offset_deltas = request_.allows_offset_deltas};
+  if (request_.allows_thin_pack) {
+    options.thin_bases = graph::find_delta_bases(reader_, history_, selection_, objects);
+  }
+  storage::PackAssembler(reader_, objects, std::move(options)).write_pack(output);
+}
+
 void Fetch::send_pack(size_t band_data_size) {
   exchange_.begin_pack(band_data_size);
   if (is_clone()) {
@@ -182,17 +196,12 @@ void Fetch::send_pack(size_t band_data_size) {
     exchange_.admit(CostClass::bulk);
   }
 
-  storage::PackOptions options{.allow_offset_deltas = request_.allows_offset_deltas};
-  if (request_.allows_thin_pack) {
-    options.thin_bases = graph::find_delta_bases(reader_, history_, selection_, objects);
-  }
-  const storage::PackAssembler assembler(reader_, objects, std::move(options));
   if (band_data_size == 0) {
-    assembler.write_pack(exchange_.get_output());
+    write_pack(objects, exchange_.get_output());
     return;
   }
   git::SidebandSink band(exchange_.get_output(), git::Band::data, band_data_size);
-  assembler.write_pack(band);
+  write_pack(objects, band);
   band.flush();
   exchange_.write_flush_packet();
 }

@@ -34,6 +34,7 @@ class Fetch {
   graph::CommitList get_commit_positions(std::span<const storage::Ordinal> objects) const;
   bool is_clone() const;
   void add_tags(storage::ObjectSet& objects) const;
+  void write_pack(const storage::ObjectSet& objects, Sink& output) const;
 
   Exchange& exchange_;
   const FetchRequest& request_;

@@ -49,6 +49,9 @@ PackAssembler::PackAssembler(ObjectReader reader, const ObjectSet& objects, Pack
       options_(std::move(options)),
       selections_(select_entries(reader_, objects)) {}
 
+PackAssembler::PackAssembler(ObjectReader reader, std::vector<EntrySelection> selections)
+    : reader_(std::move(reader)), selections_(std::move(selections)) {}
+
 PackAssembler::PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs,
                              PackOptions options)
     : reader_(std::move(reader)), options_(std::move(options)) {

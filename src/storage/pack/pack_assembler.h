@@ -26,6 +26,8 @@ class PackAssembler {
  public:
   // Does no I/O. Throws expired.
   PackAssembler(ObjectReader reader, const ObjectSet& objects, PackOptions options = {});
+  // The segments must come from `reader`, and no object may be in two selections.
+  PackAssembler(ObjectReader reader, std::vector<EntrySelection> selections);
   // Does no I/O. Throws not_found if a segment is not in the database, and invalid_input if the
   // ranges of a run are not ascending, disjoint and of objects.
   PackAssembler(ObjectReader reader, std::span<const HistoryRun> runs, PackOptions options = {});
