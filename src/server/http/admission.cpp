@@ -157,6 +157,12 @@ AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
   }}};
 }
 
+AdmissionController::Ticket::Ticket(Lane& lane, CostClass cost_class) : lane_(lane) {
+  if (cost_class == CostClass::bulk) {
+    time_slice_.emplace();
+  }
+}
+
 AdmissionController::Ticket::~Ticket() {
   lane_.release();
 }
@@ -181,7 +187,7 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
                                                        const QueuePolicy& policy) {
   Lane& lane = *lanes_[static_cast<size_t>(cost_class)];
   lane.acquire(policy);
-  return Ticket(lane);
+  return {lane, cost_class};
 }
 
 bool AdmissionController::is_busy() const {

@@ -7,10 +7,12 @@
 #include <array>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "util/blocking.h"
 #include "util/clock.h"
+#include "util/long_time_slice.h"
 
 namespace weir::server {
 
@@ -68,12 +70,14 @@ class AdmissionController {
 
    private:
     friend class AdmissionController;
-    explicit Ticket(Lane& lane) : lane_(lane) {}
+    Ticket(Lane& lane, CostClass cost_class);
 
     void handle_block() override;
     void handle_unblock() override;
 
     Lane& lane_;
+    // Set for a bulk request, so that small requests and pushes preempt it.
+    std::optional<LongTimeSlice> time_slice_;
   };
 
   explicit AdmissionController(const AdmissionOptions& options);
