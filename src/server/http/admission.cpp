@@ -157,12 +157,6 @@ AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
   }}};
 }
 
-AdmissionController::Ticket::Ticket(Lane& lane, CostClass cost_class) : lane_(lane) {
-  if (cost_class == CostClass::bulk) {
-    time_slice_.emplace();
-  }
-}
-
 AdmissionController::Ticket::~Ticket() {
   lane_.release();
 }
@@ -187,7 +181,7 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
                                                        const QueuePolicy& policy) {
   Lane& lane = *lanes_[static_cast<size_t>(cost_class)];
   lane.acquire(policy);
-  return {lane, cost_class};
+  return Ticket(lane);
 }
 
 bool AdmissionController::is_busy() const {

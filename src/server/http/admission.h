@@ -7,12 +7,10 @@
 #include <array>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string_view>
 
 #include "util/blocking.h"
 #include "util/clock.h"
-#include "util/long_time_slice.h"
 
 namespace weir::server {
 
@@ -70,14 +68,12 @@ class AdmissionController {
 
    private:
     friend class AdmissionController;
-    Ticket(Lane& lane, CostClass cost_class);
+    explicit Ticket(Lane& lane) : lane_(lane) {}
 
     void handle_block() override;
     void handle_unblock() override;
 
     Lane& lane_;
-    // Set for a bulk request, so that small requests and pushes preempt it.
-    std::optional<LongTimeSlice> time_slice_;
   };
 
   explicit AdmissionController(const AdmissionOptions& options);

@@ -9,7 +9,6 @@
 #include "server/native/checkout/checkout_planner.h"
 #include "server/native/checkout/slice_key.h"
 #include "server/native/record_filler.h"
-#include "util/long_time_slice.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -69,7 +68,6 @@ void StormPreparer::prepare(Repository& repository, const git::ObjectId& old_com
   if (!reader.find(old_commit)) {
     return;
   }
-  const LongTimeSlice time_slice;
   TreeDiffer differ(repository.get_id(), reader, diffs_);
   const wire::CheckoutPlan plan =
       plan_checkout(differ,
