@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "server/native/record_encoder.h"
 #include "util/blocking.h"
 
@@ -9,11 +11,27 @@ namespace weir::server {
 namespace {
 
 constexpr size_t kShardCount = 32;
+// A longer batch saves more lookups, and is shared by fewer bases.
+constexpr size_t kMeanBatchSize = 16;
+// Sending a larger record takes longer than finding it, so a second copy would gain little.
+constexpr size_t kMaxJoinedRecordBytes = 4 * kKibibyte;
+constexpr uint64_t kBatchCapacityDivisor = 8;
+
+// After a collision a client would get other blobs of the repository, and then ask for its own by id.
+uint64_t compute_fingerprint(std::span<const ChangedBlob> blobs) {
+  uint64_t fingerprint = 0;
+  for (const ChangedBlob& blob : blobs) {
+    fingerprint = compute_checksum(blob.id.get_bytes(), fingerprint);
+    fingerprint = compute_checksum(blob.base_id.get_bytes(), fingerprint);
+  }
+  return fingerprint;
+}
 
 }  // namespace
 
 RecordCache::RecordCache(uint64_t capacity_bytes, Metrics& metrics)
-    : records_(capacity_bytes, kShardCount),
+    : records_(capacity_bytes - capacity_bytes / kBatchCapacityDivisor, kShardCount),
+ batches_(capacity_bytes / kBatchCapacityDivisor, kShardCount),
       served_count_(metrics.add_counter("weir_native_records_total",
                                         "Blob records that were sent or prepared.")),
       built_count_(metrics.add_counter("weir_native_records_built_total",
@@ -23,22 +41,66 @@ void RecordCache::write_records(replication::RepositoryId repository,
                                 const storage::ObjectReader& reader,
                                 std::span<const ChangedBlob> blobs, Sink& output) {
   std::vector<Key> deferred;
-  for (const ChangedBlob& blob : blobs) {
-    const Key key{repository, blob.id, blob.base_id};
-    RecordPointer record = records_.find(key);
-    if (!record) {
-      record = build_record(key, reader, false);
-    }
-    if (record) {
-      output.write(*record);
-    } else {
-      deferred.push_back(key);
-    }
+  for (std::span<const ChangedBlob> remaining = blobs; !remaining.empty();) {
+    const std::span<const ChangedBlob> batch = get_first_batch(remaining);
+    write_batch(repository, reader, batch, output, deferred);
+    remaining = remaining.subspan(batch.size());
   }
   for (const Key& key : deferred) {
     output.write(*build_record(key, reader, true));
   }
   served_count_.Increment(static_cast<double>(blobs.size()));
+}
+
+void RecordCache::write_batch(replication::RepositoryId repository,
+                              const storage::ObjectReader& reader,
+                              std::span<const ChangedBlob> blobs, Sink& output,
+                              std::vector<Key>& deferred) {
+  const auto find_or_defer = [&](size_t index) {
+    const Key key{repository, blobs[index].id, blobs[index].base_id};
+    RecordPointer record = records_.find(key);
+    if (!record) {
+      record = build_record(key, reader, false);
+    }
+    if (!record) {
+      deferred.push_back(key);
+    }
+    return record;
+  };
+  const BatchKey key{repository, compute_fingerprint(blobs)};
+  if (const std::shared_ptr<const Batch> batch = batches_.find(key)) {
+    output.write(batch->joined_records);
+    for (size_t index = 0; index < blobs.size(); ++index) {
+      if (const RecordPointer record = batch->is_joined[index] ? nullptr : find_or_defer(index)) {
+        output.write(*record);
+      }
+    }
+    return;
+  }
+
+  const size_t previous_deferred_count = deferred.size();
+  Batch batch;
+  for (size_t index = 0; index < blobs.size(); ++index) {
+    if (const RecordPointer record = find_or_defer(index)) {
+      output.write(*record);
+      if (record->size() <= kMaxJoinedRecordBytes) {
+        batch.joined_records += *record;
+        batch.is_joined.set(index);
+      }
+    }
+  }
+  if (batch.is_joined.count() > 1 && deferred.size() == previous_deferred_count) {
+    const uint64_t cost_bytes = batch.joined_records.capacity();
+    batches_.insert(key, std::make_shared<const Batch>(std::move(batch)), cost_bytes);
+  }
+}
+
+std::span<const ChangedBlob> RecordCache::get_first_batch(std::span<const ChangedBlob> blobs) {
+  blobs = blobs.first(std::min(blobs.size(), kMaxBatchSize));
+  const auto next = std::find_if(blobs.begin() + 1, blobs.end(), [](const ChangedBlob& blob) {
+    return static_cast<uint8_t>(blob.id.get_bytes().front()) % kMeanBatchSize == 0;
+  });
+  return {blobs.begin(), next};
 }
 
 void RecordCache::insert_missing_deltas(replication::RepositoryId repository,

@@ -2,13 +2,18 @@
 //
 // Two checkouts with different bases or profiles have different slices, but nearly all of their
 // (blob, base) pairs are the same. So the pair is the unit of caching: each delta is computed once,
-// and serving a slice that nobody asked for before is a lookup and a copy for each blob.
+// and serving a slice that nobody asked for before needs only lookups and copies.
+//
+// Most records are so short that the lookup costs more than sending them, so consecutive ones are
+// also cached joined, as a batch. Blob ids decide where a batch starts, so slices that overlap, or
+// that differ in a few bases, still share most of their batches.
 
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <bitset>
 #include <condition_variable>
 
 #include "replication/model/repositories.h"
@@ -49,11 +54,25 @@ class RecordCache {
   };
   using RecordPointer = std::shared_ptr<const Bytes>;
 
+  static constexpr size_t kMaxBatchSize = 64;
+  struct Batch {
+    Bytes joined_records;
+    std::bitset<kMaxBatchSize> is_joined;  // By the blob's index in the batch.
+  };
+  // The second member is a fingerprint of the ids and bases.
+  using BatchKey = std::pair<replication::RepositoryId, uint64_t>;
+
+  // `blobs` must not be empty.
+  static std::span<const ChangedBlob> get_first_batch(std::span<const ChangedBlob> blobs);
+  // Appends the keys of the records that another thread is building to `deferred`.
+  void write_batch(replication::RepositoryId repository, const storage::ObjectReader& reader,
+                   std::span<const ChangedBlob> blobs, Sink& output, std::vector<Key>& deferred);
   // Returns null if another thread is building the record and `may_wait` is false.
   RecordPointer build_record(const Key& key, const storage::ObjectReader& reader, bool may_wait);
   void finish_building(const Key& key);
 
   LruCache<Key, Bytes> records_;
+  LruCache<BatchKey, Batch> batches_;
   prometheus::Counter& served_count_;
   prometheus::Counter& built_count_;
 
