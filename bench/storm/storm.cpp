@@ -48,7 +48,7 @@ class Storm {
 
   Json run_phases() {
     describe_scenario();
-    deployment_.create_repository(source_.get_algorithm());
+    deployment_.create_repository(source_.get_algorithm(), kStormBranch);
     spdlog::info("uploading the old tip {}", scenario_.old_tip);
     push_branch(scenario_.old_tip);
     spdlog::info("preparing {} agents", assignments_.size());

@@ -78,13 +78,17 @@ std::string Deployment::get_repository_url(size_t node_index) const {
   return fmt::format("{}/{}.git", node_urls_[node_index % node_urls_.size()], repository_);
 }
 
-void Deployment::create_repository(git::HashAlgorithm algorithm) const {
+void Deployment::create_repository(git::HashAlgorithm algorithm,
+                                   std::string_view default_branch) const {
   const net::ClientResponse advertisement =
       http_client_->send({.url = get_repository_url(0) + "/info/refs?service=git-upload-pack",
                           .headers = {{"Git-Protocol", "version=2"}},
                           .is_error_status_accepted = true});
   if (advertisement.status == net::get_http_status(ErrorCode::not_found) && !git_peer_) {
-    const Json body{{"name", repository_}, {"object_format", git::to_string(algorithm)}};
+    Json body{{"name", repository_}, {"object_format", git::to_string(algorithm)}};
+    if (!default_branch.empty()) {
+      body["default_branch"] = default_branch;
+    }
     http_client_->send({.method = "POST",
                         .url = node_urls_.front() + "/admin/v1/repositories",
                         .headers = {{"Content-Type", net::kJsonContentType}},

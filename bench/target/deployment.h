@@ -52,7 +52,7 @@ class Deployment {
   const std::vector<pid_t>& get_pids() const { return pids_; }
 
   // Creates the repository unless it exists.
-  void create_repository(git::HashAlgorithm algorithm) const;
+  void create_repository(git::HashAlgorithm algorithm, std::string_view default_branch = {}) const;
 
   // CPU time includes etcd, or nginx, fcgiwrap and Git. Requests and bytes are those of clients.
   ServerUsage read_usage() const;

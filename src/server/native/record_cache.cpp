@@ -17,7 +17,8 @@ constexpr size_t kMeanBatchSize = 16;
 constexpr size_t kMaxJoinedRecordBytes = 4 * kKibibyte;
 constexpr uint64_t kBatchCapacityDivisor = 8;
 
-// After a collision a client would get other blobs of the repository, and then ask for its own by id.
+// After a collision a client would get other blobs of the repository, and then ask for its own by
+// id.
 uint64_t compute_fingerprint(std::span<const ChangedBlob> blobs) {
   uint64_t fingerprint = 0;
   for (const ChangedBlob& blob : blobs) {
@@ -31,7 +32,7 @@ uint64_t compute_fingerprint(std::span<const ChangedBlob> blobs) {
 
 RecordCache::RecordCache(uint64_t capacity_bytes, Metrics& metrics)
     : records_(capacity_bytes - capacity_bytes / kBatchCapacityDivisor, kShardCount),
- batches_(capacity_bytes / kBatchCapacityDivisor, kShardCount),
+      batches_(capacity_bytes / kBatchCapacityDivisor, kShardCount),
       served_count_(metrics.add_counter("weir_native_records_total",
                                         "Blob records that were sent or prepared.")),
       built_count_(metrics.add_counter("weir_native_records_built_total",
