@@ -284,6 +284,35 @@ def test_control_characters_reach_neither_terminals_nor_logs(secure, git, tmp_pa
     assert not unsafe_text.search(node.log.read_text())
 
 
+def test_a_token_in_a_url_or_in_the_wrong_argument_is_never_printed(secure, git, tmp_path):
+    secure.run_admin("repo", "create", "printed")
+    token = secure.create_token("--admin", "*")
+    url, workspace = secure.get_url("printed", token), tmp_path / "workspace"
+    trust = {"GIT_SSL_CAINFO": secure.ca_file}
+    source = git.init(tmp_path / "source")
+    source.commit_files({"file": "content"})
+    source.run("push", url, "main", env=trust)
+    admin = ["admin", "--url", url.removesuffix("/printed.git")]
+    commands = [
+        ["clone", url, workspace],
+        *(["-C", workspace, command] for command in ("status", "sync", "fetch", "push", "adopt")),
+        ["clone", url.replace("printed", "absent"), tmp_path / "absent"],
+        ["clone", url.replace("https", "ftp"), tmp_path / "absent"],
+        ["clone", url.replace("user:", ""), tmp_path / "by-user-name"],
+        [*admin, "status"],
+        [*admin, "repo", "create", "other"],
+        [*admin, "token", "revoke", token[:-1]],
+        [*admin, "token", "revoke", token],
+    ]
+    secret = token.rpartition("_")[2][:-1]
+    for command in commands:
+        for options in ([], ["--json"]):
+            result = run_weir(*options, *command, env=trust, check=False)
+            assert secret not in result.stdout + result.stderr, command
+    assert (tmp_path / "by-user-name" / "file").exists()
+    assert all(secret not in node.log.read_text() for node in secure.cluster.nodes)
+
+
 def test_etcd_refuses_a_caller_without_a_certificate(secure):
     etcd = tomllib.loads(secure.cluster.nodes[0].config.read_text())["etcd"]
     for url in (f"https://127.0.0.1:{etcd['client_port']}", etcd["peer_url"]):

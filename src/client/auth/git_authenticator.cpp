@@ -3,6 +3,7 @@
 #include "util/child_process.h"
 #include "util/environment.h"
 #include "util/text.h"
+#include "wire/token.h"
 
 namespace weir::client {
 namespace {
@@ -20,9 +21,17 @@ std::string_view find_attribute(std::string_view description, std::string_view p
   return {};
 }
 
+// Other hosts take https://TOKEN@HOST. As a user name, the token would appear in Git's prompt.
+net::Url move_token_to_password(net::Url url) {
+  if (url.password.empty() && url.user.starts_with(wire::kTokenPrefix)) {
+    url.password = std::exchange(url.user, {});
+  }
+  return url;
+}
+
 }  // namespace
 
-GitAuthenticator::GitAuthenticator(net::Url url) : url_(std::move(url)) {
+GitAuthenticator::GitAuthenticator(net::Url url) : url_(move_token_to_password(std::move(url))) {
   const std::string variable = find_environment_variable("WEIR_TOKEN").value_or("");
   // The variable is often filled from a file, with that file's line ending.
   const auto token_lines = split_trimmed_lines(variable);
