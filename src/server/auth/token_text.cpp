@@ -16,8 +16,8 @@ constexpr size_t kSecretBytes = 24;
 
 std::string generate_token_text(replication::Token& token) {
   token.id = encode_hex(generate_random_bytes(kIdBytes));
-  std::string text =
-      fmt::format("{}{}_{}", wire::kTokenPrefix, token.id, encode_hex(generate_random_bytes(kSecretBytes)));
+  std::string text = fmt::format("{}{}_{}", wire::kTokenPrefix, token.id,
+                                 encode_hex(generate_random_bytes(kSecretBytes)));
   token.secret_hash = compute_sha256(text);
   return text;
 }
