@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from support import run_weir
+from support.fault_points import EXIT_CODES, try_fault_points
 from support.metering_proxy import MeteringProxy
 
 MIB = 1 << 20
@@ -202,6 +203,37 @@ def test_interrupted_transfers_resume(cluster, repository, author, git, tmp_path
     assert (reader.path / "art.bin").read_bytes() == content
     assert not list(partial.parent.iterdir())
     reader.run("fsck", "--full")
+
+
+@pytest.mark.parametrize("fault", EXIT_CODES)
+def test_a_failed_sync_leaves_no_partial_file(cluster, repository, author, git, tmp_path, fault):
+    content = generate_content(9 * MIB)
+    reader = clone_with_weir(git, cluster.get_url(repository), tmp_path / "reader")
+    commit_file(author, content)
+    run_weir("push", cwd=author.path)
+
+    def check(directory, point):
+        names = {path.name for path in directory.iterdir()} - {".git", "README"}
+        assert not names or (names, (directory / "art.bin").read_bytes()) == ({"art.bin"}, content)
+        run_weir("sync", cwd=directory)
+        assert (directory / "art.bin").read_bytes() == content
+        git.open(directory).run("fsck", "--full")
+
+    try_fault_points(reader.path, ["sync"], fault, check)
+
+
+@pytest.mark.parametrize("fault", EXIT_CODES)
+def test_a_failed_add_leaves_a_valid_index(author, git, fault):
+    (author.path / "art.bin").write_bytes(generate_content(5 * MIB))
+    expected_id = author.get_output("hash-object", "art.bin")
+
+    def check(directory, point):
+        workspace = git.open(directory)
+        workspace.run("fsck", "--full")
+        run_weir("add", "art.bin", cwd=directory)
+        assert workspace.get_output("rev-parse", ":art.bin") == expected_id
+
+    try_fault_points(author.path, ["add", "art.bin"], fault, check)
 
 
 def test_transfers_work_through_an_edge_with_a_voter_down(start_cluster, git, tmp_path):

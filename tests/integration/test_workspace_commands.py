@@ -200,7 +200,7 @@ def test_command_outside_a_workspace(tmp_path):
 
 
 def test_progress_bars_appear_on_a_terminal_only(origin, tmp_path):
-    origin.commit({"file": "1"})
+    origin.commit({"file": "1" * (9 << 20)})
     assert run_weir("clone", origin.url, tmp_path / "piped").stderr == ""
     reader, terminal = pty.openpty()
     command = [find_program("weir"), "clone", origin.url, tmp_path / "interactive"]
@@ -212,6 +212,7 @@ def test_progress_bars_appear_on_a_terminal_only(origin, tmp_path):
     os.close(terminal)
     os.close(reader)
     assert b"History " in output and b"100% 1/1" in output
+    assert b"100% 9.0 MiB/9.0 MiB" in output
 
 
 def test_completion_offers_subcommands_and_options():

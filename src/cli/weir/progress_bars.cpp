@@ -16,16 +16,18 @@ constexpr uint64_t kBarWidth = 24;
 constexpr std::string_view kDisableWrapping = "\x1b[?7l";
 constexpr std::string_view kEnableWrapping = "\x1b[?7h";
 
-std::string format_bar(std::string_view label, uint64_t finished_count, uint64_t expected_count,
-                       uint64_t byte_count) {
-  finished_count = std::min(finished_count, expected_count);
-  const std::string filled(kBarWidth * finished_count / expected_count, '=');
-  return fmt::format("{}{:<8} [{:<{}}] {:>3}% {}/{}, {}{}\n", kDisableWrapping, label, filled,
-                     kBarWidth, 100 * finished_count / expected_count, finished_count,
-                     expected_count, format_byte_count(byte_count), kEnableWrapping);
-}
-
 }  // namespace
+
+std::string ProgressBars::Bar::format_line() const {
+  const uint64_t expected = expected_count;
+  const uint64_t finished = std::min(finished_count.load(), expected);
+  const std::string filled(kBarWidth * finished / expected, '=');
+  const std::string amounts =
+      counts_bytes ? fmt::format("{}/{}", format_byte_count(finished), format_byte_count(expected))
+                   : fmt::format("{}/{}, {}", finished, expected, format_byte_count(byte_count));
+  return fmt::format("{}{:<8} [{:<{}}] {:>3}% {}{}\n", kDisableWrapping, label, filled, kBarWidth,
+                     100 * finished / expected, amounts, kEnableWrapping);
+}
 
 ProgressBars::ProgressBars(bool draws_bars) : draws_bars_(draws_bars) {
   if (draws_bars) {
@@ -41,6 +43,14 @@ void ProgressBars::add_received(client::TransferPhase phase, uint64_t object_cou
                                 uint64_t byte_count) {
   get_bar(phase).finished_count += object_count;
   get_bar(phase).byte_count += byte_count;
+}
+
+void ProgressBars::add_expected_content(uint64_t byte_count) {
+  content_.expected_count += byte_count;
+}
+
+void ProgressBars::add_finished_content(uint64_t byte_count) {
+  content_.finished_count += byte_count;
 }
 
 void ProgressBars::add_expected_files(uint64_t file_count) {
@@ -82,9 +92,9 @@ void ProgressBars::draw(std::string_view text) {
   }
   output.append(text);
   drawn_line_count_ = 0;
-  for (const Bar* bar : {&history_, &blobs_, &upload_, &files_}) {
+  for (const Bar* bar : {&history_, &blobs_, &upload_, &content_, &files_}) {
     if (draws_bars_ && bar->expected_count > 0) {
-      output += format_bar(bar->label, bar->finished_count, bar->expected_count, bar->byte_count);
+      output += bar->format_line();
       ++drawn_line_count_;
     }
   }

@@ -20,6 +20,8 @@ class ProgressBars final : public client::Progress {
   void add_expected(client::TransferPhase phase, uint64_t object_count) override;
   void add_received(client::TransferPhase phase, uint64_t object_count,
                     uint64_t byte_count) override;
+  void add_expected_content(uint64_t byte_count) override;
+  void add_finished_content(uint64_t byte_count) override;
   void add_expected_files(uint64_t file_count) override;
   void add_finished_files(uint64_t file_count, uint64_t byte_count) override;
   void finish_phase(std::string_view name) override;
@@ -33,7 +35,10 @@ class ProgressBars final : public client::Progress {
 
  private:
   struct Bar {
+    std::string format_line() const;
+
     std::string_view label;
+    bool counts_bytes = false;  // Otherwise objects or files.
     std::atomic<uint64_t> expected_count = 0;
     std::atomic<uint64_t> finished_count = 0;
     std::atomic<uint64_t> byte_count = 0;
@@ -46,6 +51,7 @@ class ProgressBars final : public client::Progress {
   Bar history_{"History"};
   Bar blobs_{"Contents"};
   Bar upload_{"Upload"};
+  Bar content_{"Large", /*counts_bytes=*/true};
   Bar files_{"Files"};
   const bool draws_bars_;
   Clock::time_point phase_start_ = Clock::now();

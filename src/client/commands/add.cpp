@@ -82,6 +82,7 @@ class FileAdder {
  public:
   FileAdder(Workspace& workspace, Index& index)
       : objects_(workspace.get_objects()),
+        progress_(workspace.get_progress()),
         index_(index),
         tree_(WorkingTree::open(workspace.get_directory(), workspace.get_config(), objects_)),
         attributes_(tree_.attribute_settings, index, objects_),
@@ -112,7 +113,8 @@ class FileAdder {
     IndexEntry entry{.path = path,
                      .mode = choose_mode(path, *status),
                      .stat = is_status_reliable(*status) ? stat : StatData()};
-    entry.id = is_large ? import_large_blob(objects_, *file, size) : store_small_blob(*file, size);
+    entry.id = is_large ? import_large_blob(objects_, *file, size, progress_)
+                        : store_small_blob(*file, size);
     const std::optional<struct stat> later_status = directory->get_status(name.c_str());
     if (!later_status || !stat.matches(*later_status)) {
       throw Error(ErrorCode::conflict, "{} changed while it was being added", quote_text(path));
@@ -154,6 +156,7 @@ class FileAdder {
   }
 
   const ObjectStore& objects_;
+  TransferProgress& progress_;
   Index& index_;
   const WorkingTree tree_;
   const Attributes attributes_;

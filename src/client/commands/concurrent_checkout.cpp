@@ -37,6 +37,8 @@ class TaskCoordinator final : public Progress {
     progress_.add_received(phase, object_count, byte_count);
   }
 
+  void add_expected_content(uint64_t size) override { progress_.add_expected_content(size); }
+  void add_finished_content(uint64_t size) override { progress_.add_finished_content(size); }
   void add_expected_files(uint64_t count) override { progress_.add_expected_files(count); }
   void add_finished_files(uint64_t file_count, uint64_t byte_count) override {
     progress_.add_finished_files(file_count, byte_count);

@@ -17,6 +17,11 @@ class TransferProgress {
   // Reports `object_count` more verified objects and `byte_count` more bytes on the network.
   virtual void add_received(TransferPhase /*phase*/, uint64_t /*object_count*/,
                             uint64_t /*byte_count*/) {}
+
+  // One large blob can take minutes, so its content is also counted in bytes, whether they cross
+  // the network or not.
+  virtual void add_expected_content(uint64_t /*byte_count*/) {}
+  virtual void add_finished_content(uint64_t /*byte_count*/) {}
 };
 
 }  // namespace weir::client

@@ -95,7 +95,10 @@ bool try_download(Remote& remote, const ObjectStore* store, const LargeBlobReque
     }
     collector.collect_batch(boundaries[index], boundaries[index + 1], batch);
   };
-  const auto hash_content = [&](const ChunkBatch& batch) { hasher.write(batch.content); };
+  const auto hash_content = [&](const ChunkBatch& batch) {
+    hasher.write(batch.content);
+    progress.add_finished_content(batch.content.size());
+  };
   const auto stream_content = [&](const ChunkBatch& batch) {
     if (stream) {
       stream->write(batch.content);
@@ -133,6 +136,7 @@ bool try_download(Remote& remote, const ObjectStore* store, const LargeBlobReque
 }  // namespace
 
 void LargeBlobDownloader::download(const LargeBlobRequest& request) {
+  progress_.add_expected_content(request.blob.size);
   const size_t thread_count = count_threads(request.blob.size);
   std::unique_lock lock(mutex_);
   threads_released_.wait(lock,

@@ -14,7 +14,9 @@ constexpr size_t kThreadCount = 12;
 }  // namespace
 
 // The pieces have a fixed size: only a push needs content-defined boundaries.
-git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size) {
+git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size,
+                                TransferProgress& progress) {
+  progress.add_expected_content(size);
   StagedFile staged(store.get_directory() / "pack");
   BlobPack pack(staged.get_file(), store.get_algorithm(), size);
   git::Hasher hasher(store.get_algorithm(), git::ObjectType::blob, size);
@@ -27,7 +29,10 @@ git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint
         batch.encoded.clear();
         git::append_encoded_chunk(batch.encoded, batch.content);
       },
-      {[&](const ChunkBatch& batch) { hasher.write(batch.content); },
+      {[&](const ChunkBatch& batch) {
+         hasher.write(batch.content);
+         progress.add_finished_content(batch.content.size());
+       },
        [&](const ChunkBatch& batch) { pack.compute_checksums(batch); },
        [&](const ChunkBatch& batch) { pack.hash_encoded(batch); },
        [&](const ChunkBatch& batch) { pack.write_encoded(batch); }});

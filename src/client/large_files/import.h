@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/fetch/progress.h"
 #include "client/store/object_store.h"
 
 namespace weir::client {
@@ -7,6 +8,7 @@ namespace weir::client {
 // Stores the first `size` bytes of `file` as a blob, in a pack of its own that no remote has
 // promised, unless `store` has the blob. It runs at the speed of one hash, in constant memory, and
 // does not try to compress what is incompressible. Returns the id.
-git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size);
+git::ObjectId import_large_blob(const ObjectStore& store, const File& file, uint64_t size,
+                                TransferProgress& progress);
 
 }  // namespace weir::client

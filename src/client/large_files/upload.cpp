@@ -70,6 +70,7 @@ class ChunkUploader {
     });
     for (size_t index = 0; index < chunks.size(); ++index) {
       ++added_count_;
+      progress_.add_finished_content(chunks[index].content.size());
       if (added_ids_.insert(chunks[index].id).second) {
         add_to_batch(chunks[index], encoded[index]);
       }
@@ -189,6 +190,7 @@ void upload_large_blobs(Remote& remote, const ObjectStore& store,
   for (const wire::LargeBlob& blob : blobs) {
     total_bytes += blob.size;
   }
+  progress.add_expected_content(total_bytes);
   ChunkUploader uploader(remote, total_bytes, progress);
   while (!blobs.empty()) {
     wire::BlobList group{store.get_algorithm()};

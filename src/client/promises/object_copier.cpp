@@ -33,7 +33,7 @@ void convert_to_ref_delta(git::EntryHeader& header, uint64_t offset,
   header.base_id = base->id;
 }
 
-// zlib takes half a minute for each incompressible GB, and the chunk encoding only copies it.
+// zlib takes about 20 s for each incompressible GB, and the chunk encoding only copies it.
 void write_as_encoded_chunks(const ObjectStore& store, const git::ObjectId& id, Sink& output) {
   uint32_t adler32 = 1;
   Bytes encoded;
