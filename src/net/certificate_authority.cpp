@@ -9,7 +9,7 @@
 #include <algorithm>
 
 #include "util/c_pointer.h"
-#include "util/codec.h"
+#include "util/error.h"
 #include "util/text.h"
 
 namespace weir::net {
@@ -77,8 +77,7 @@ struct CertificateAuthority::Identity {
     issuer = issuer == nullptr ? &identity : issuer;
     X509* certificate = identity.certificate.get();
     X509_set_version(certificate, X509_VERSION_3);
-    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
-                            load_big_endian<uint64_t>(generate_random_bytes(8).data()));
+    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_nonce());
     X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr);
     X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
     X509_set_pubkey(certificate, identity.key.get());

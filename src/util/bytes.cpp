@@ -11,6 +11,7 @@
 #include <xxhash.h>
 #endif
 
+#include "util/codec.h"
 #include "util/error.h"
 
 namespace weir {
@@ -35,6 +36,10 @@ Bytes generate_random_bytes(size_t count) {
     offset += static_cast<size_t>(result);
   }
   return bytes;
+}
+
+uint64_t generate_nonce() {
+  return load_big_endian<uint64_t>(generate_random_bytes(sizeof(uint64_t)).data());
 }
 
 }  // namespace weir

@@ -35,4 +35,7 @@ Bytes compute_sha256(ByteView data);
 // Returns `count` bytes from the cryptographic random generator.
 Bytes generate_random_bytes(size_t count);
 
+// Returns 64 bits from the same generator.
+uint64_t generate_nonce();
+
 }  // namespace weir

@@ -40,10 +40,12 @@ inline uint64_t compute_affinity_score(std::string_view node_origin, uint64_t af
   return compute_checksum(node_origin, affinity);
 }
 
-// A push that may be sent more than once has this header, with the RefList::version of a listing
-// from after its start. Its copies then take effect once, whatever happens to the refs between
-// them.
+// A push that may be sent more than once has these headers, so that its copies have one outcome: a
+// random number other than zero, and the RefList::version of a listing from after its start.
+inline constexpr std::string_view kPushNonceHeader = "Weir-Push-Nonce";
 inline constexpr std::string_view kRefsVersionHeader = "Weir-Refs-Version";
+// Present in each copy of a request after the first.
+inline constexpr std::string_view kRepeatedHeader = "Weir-Repeated";
 
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.

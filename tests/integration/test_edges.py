@@ -16,6 +16,7 @@ from support.packs import (
     make_change,
     make_commit,
     make_tree,
+    post_push,
     push_change,
     send_push,
 )
@@ -131,16 +132,19 @@ def test_edge_repeats_a_push_whose_voter_fails(start_cluster, git, fault):
     assert git.list_remote_refs(url) == {MAIN: objects[0].id}
 
 
-def test_edge_does_not_report_a_repeated_push_as_rejected(start_cluster):
+def test_a_refused_repetition_bars_the_first_copy(start_cluster, git):
     cluster = start_cluster(edges=1)
     name = cluster.create_repository()
     url = cluster.edges[0].get_repository_url(name)
-    push_change(url, MAIN, b"first")
-    objects = make_change(CONTENT)
-    push = HeldPush(url, encode_push([(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects)))
-    wait_until(lambda: find_receiving_voter(cluster), "a voter receives the push").kill()
-    report = push.finish()
-    assert "may or may not have taken effect" in report and "stale info" in report
+    topic = "refs/heads/topic"
+    first_id = push_change(url, topic, b"first")[0].id
+    objects = make_change(b"second")
+    body = encode_push([(ZERO_ID, objects[0].id, topic)], encode_pack(objects))
+    identity = {"Weir-Push-Nonce": "7", "Weir-Refs-Version": "1"}
+    assert f"ng {topic} stale info" in post_push(url, body, {**identity, "Weir-Repeated": "1"}).text
+    send_push(url, [(first_id, ZERO_ID, topic)], b"")
+    assert f"ng {topic} an earlier copy" in post_push(url, body, identity).text
+    assert git.list_remote_refs(url) == {}
 
 
 def test_a_late_copy_of_a_push_does_not_restore_a_deleted_branch(start_cluster, git):

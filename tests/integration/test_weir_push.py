@@ -4,6 +4,7 @@ import json
 
 import pytest
 from support import run_weir
+from support.metering_proxy import ResponseDroppingProxy
 
 
 @pytest.fixture
@@ -110,3 +111,22 @@ def test_a_rejection_stops_other_refs_only_if_atomic(git, url, source):
 )
 def test_a_bad_refspec_is_named(source, refspecs, message):
     expect_failure(source, message, *refspecs)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_push_whose_response_is_lost_reports_its_exact_outcome(origin, cluster, is_refused):
+    origin.commit({"file": "first"})
+    workspace = origin.clone()
+    workspace.commit_files({"file": "mine"})
+    if is_refused:
+        origin.push("main:refs/heads/topic/other")
+
+    def change_refs():
+        origin.push("main:refs/heads/unrelated" if is_refused else ":refs/heads/topic")
+
+    with ResponseDroppingProxy(cluster, "git-receive-pack", change_refs) as proxy:
+        result = workspace.run_weir(
+            "push", "HEAD:refs/heads/topic", env={"http_proxy": proxy.url}, check=False
+        )
+    assert result.returncode == (3 if is_refused else 0), result.stderr
+    assert "refs/heads/topic" not in origin.git.list_remote_refs(origin.url)

@@ -10,6 +10,8 @@ from typing import Callable, Optional
 
 from .cluster import Cluster
 
+_FORWARDED_HEADERS = ("Content-Type", "Git-Protocol", "Weir-")
+
 
 class MeteringProxy:
     """Forwards requests to the nodes of `cluster` until their bodies total `max_bytes`.
@@ -51,7 +53,7 @@ class MeteringProxy:
         body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
         if target.netloc in self._addresses and self._try_spend(len(body)):
             connection = http.client.HTTPConnection(target.netloc)
-            names = [name for name in ("Content-Type", "Git-Protocol") if name in request.headers]
+            names = [name for name in request.headers if name.startswith(_FORWARDED_HEADERS)]
             headers = {name: request.headers[name] for name in names}
             connection.request(request.command, target.path, body, headers)
             response = connection.getresponse()
@@ -114,3 +116,14 @@ class DelayingProxy(MeteringProxy):
             if self._endpoint in request.path and self._actions:
                 self._actions.pop()()
         return super()._forward(request)
+
+
+class ResponseDroppingProxy(DelayingProxy):
+    """Forwards that request, runs `action`, and then answers 503 in place of the response."""
+
+    def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
+        response = MeteringProxy._forward(self, request)
+        if self._endpoint in request.path and self._actions:
+            self._actions.pop()()
+            return 503, b"the response was lost"
+        return response

@@ -1,7 +1,5 @@
 #include "client/commands/push.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -33,29 +31,16 @@ class PushSender {
       remote_.avoid_preferred_node();
       std::this_thread::sleep_for(backoff.get_next_delay());
     }
-    for (const RefPush* update : updates_) {
-      if (update->status == PushStatus::rejected) {
-        check_outcome_is_known(update->reason);
-      }
-    }
   }
 
  private:
   bool try_send(bool is_last_attempt) {
     try {
       const std::vector<OutgoingObject> small_objects = upload_objects();
-      const uint64_t retry_count = remote_.get_statistics().retry_count;
-      const absl::Cleanup note_repetition = [&] {
-        is_update_repeated_ |= remote_.get_statistics().retry_count != retry_count;
-      };
       send_ref_updates(workspace_, updates_, small_objects, options_);
       return true;
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::conflict) {
-        throw;
-      }
-      if (is_last_attempt) {
-        check_outcome_is_known(error.what());
+      if (error.get_code() != ErrorCode::conflict || is_last_attempt) {
         throw;
       }
       return false;
@@ -75,23 +60,11 @@ class PushSender {
     return std::move(outgoing.small_objects);
   }
 
-  // A request whose response was lost may have taken effect. If the ref has moved on since, its
-  // repetition is refused, and that refusal must not be reported as "nothing changed".
-  void check_outcome_is_known(std::string_view refusal) const {
-    if (is_update_repeated_) {
-      throw Error(ErrorCode::unavailable,
-                  "the push was interrupted and may have taken effect; fetch to find out (its "
-                  "repetition was refused: {})",
-                  refusal);
-    }
-  }
-
   Workspace& workspace_;
   Remote& remote_;
   const std::span<RefPush* const> updates_;
   const PushOptions& options_;
   PushResult& result_;
-  bool is_update_repeated_ = false;
 };
 
 void record_pushed_refs(const Workspace& workspace, const std::vector<RefPush>& refs,

@@ -79,7 +79,8 @@ void send_ref_updates(Workspace& workspace, std::span<RefPush* const> updates,
       {.endpoint = "git-receive-pack",
        .body = body.get_data(),
        .is_git_service = true,
-       .headers = {{wire::kRefsVersionHeader, std::to_string(updates.front()->refs_version)}}},
+       .headers = {{wire::kPushNonceHeader, std::to_string(generate_nonce())},
+                   {wire::kRefsVersionHeader, std::to_string(updates.front()->refs_version)}}},
       [&](Source& response) { read_report(response, updates); });
   workspace.get_progress().add_received(TransferPhase::upload, objects.size(),
                                         body.get_data().size());

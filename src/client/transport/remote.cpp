@@ -141,8 +141,12 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
 }
 
 void Remote::stream(const RemoteRequest& request, absl::FunctionRef<void(Source&)> read) {
+  RemoteRequest repetition = request;
+  repetition.headers.set(wire::kRepeatedHeader, "1");
+  bool is_repeated = false;
   run_with_retries(request, [&](Attempt& attempt) {
-    attempt.open(request, request.stall_timeout.value_or(kStreamStallTimeout));
+    attempt.open(std::exchange(is_repeated, true) ? repetition : request,
+                 request.stall_timeout.value_or(kStreamStallTimeout));
     read(attempt);
   });
 }

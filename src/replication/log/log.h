@@ -63,10 +63,6 @@ class AttemptTimeout {
   uint64_t timeout_count_ = 0;
 };
 
-inline uint64_t generate_nonce() {
-  return load_big_endian<uint64_t>(generate_random_bytes(sizeof(uint64_t)).data());
-}
-
 // The pause after a failed call, which keeps a refused connection from becoming a busy loop.
 inline constexpr Milliseconds kRetryDelay{25};
 

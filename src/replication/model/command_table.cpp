@@ -7,6 +7,7 @@
 #include "replication/model/pins.h"
 #include "replication/model/protection.h"
 #include "replication/model/repository_image.h"
+#include "replication/model/resent_pushes.h"
 #include "replication/model/retention.h"
 #include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
@@ -38,7 +39,7 @@ const CommandTable& get_command_table() {
       make_row<RemovePins>(),        make_row<RenewPins>(),
       make_row<RestoreRepository>(), make_row<RevokeToken>(),
       make_row<SetDefaultBranch>(),  make_row<SetProtection>(),
-      make_row<UpdateRefs>(),
+      make_row<SettlePush>(),        make_row<UpdateRefs>(),
   };
   return table;
 }

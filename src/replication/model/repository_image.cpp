@@ -2,6 +2,7 @@
 
 #include "replication/model/pins.h"
 #include "replication/model/refs.h"
+#include "replication/model/resent_pushes.h"
 #include "replication/model/retention.h"
 
 namespace weir::replication {
@@ -73,6 +74,8 @@ Empty RestoreRepository::apply(State& state) const {
   state.skip_ids_through(image.last_id);
   restart_retention(state, repository_id, TableId::ref_changes, &RefChange::retention_clock_ms);
   restart_retention(state, repository_id, TableId::pins, &Pin::renewal_clock_ms);
+  restart_retention(state, repository_id, TableId::push_settlements,
+                    &Settlement::retention_clock_ms);
 
   Repository restored = image.record;
   restored.id = target.id;

@@ -4,6 +4,8 @@
 
 #include "replication/model/pins.h"
 #include "replication/model/refs.h"
+#include "replication/model/resent_pushes.h"
+#include "util/algorithm.h"
 
 namespace weir::replication {
 namespace {
@@ -52,8 +54,7 @@ std::vector<git::ObjectId> list_gc_roots(const State& state, RepositoryId reposi
   for (const Pin& pin : list_pins(state, repository_id)) {
     roots.push_back(pin.object_id);
   }
-  std::ranges::sort(roots);
-  roots.erase(std::unique(roots.begin(), roots.end()), roots.end());
+  sort_and_deduplicate(roots);
   return roots;
 }
 
@@ -73,6 +74,7 @@ Empty AdvanceRetentionClock::apply(State& state) const {
     remaining_count -=
         erase_expired_ref_changes(state, repository.id, cutoff_clock_ms, remaining_count);
     erase_expired_pins(state, repository.id, cutoff_clock_ms);
+    erase_expired_settlements(state, repository.id, cutoff_clock_ms);
   }
   return {};
 }

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include "replication/model/refs.h"
+#include "replication/model/resent_pushes.h"
 #include "replication/model/retention.h"
 #include "util/text.h"
 
@@ -27,51 +27,6 @@ std::vector<size_t> order_updates(const std::vector<RefUpdate>& updates) {
                                 [&](size_t index) { return updates[index].new_value.is_zero(); });
   return order;
 }
-
-// Finds the updates of one command that another copy of its push has already made.
-class ResendDetector {
- public:
-  explicit ResendDetector(const UpdateRefs& command) : command_(command) {}
-
-  bool is_resent(const State& state, const RefUpdate& update) {
-    const std::optional<RefChange> latest =
-        find_latest_ref_change(state, command_.repository_id, update.name);
-    if (!latest) {
-      return false;
-    }
-    const Change change(update.name, update.old_value, update.new_value);
-    if (latest->author == command_.author && change == describe(*latest)) {
-      return true;
-    }
-    return command_.min_change_id != 0 && latest->id >= command_.min_change_id &&
-           get_own_changes(state).contains(change);
-  }
-
- private:
-  using Change = std::tuple<std::string, git::ObjectId, git::ObjectId>;
-
-  static Change describe(const RefChange& change) {
-    return {change.name, change.old_value, change.new_value};
-  }
-
-  // The author's changes since the push began. Only a push that has lost a race needs them.
-  const std::set<Change>& get_own_changes(const State& state) {
-    if (!own_changes_) {
-      own_changes_.emplace();
-      visit_ref_changes(state, command_.repository_id, command_.min_change_id - 1,
-                        [&](const RefChange& change) {
-                          if (change.author == command_.author) {
-                            own_changes_->insert(describe(change));
-                          }
-                          return true;
-                        });
-    }
-    return *own_changes_;
-  }
-
-  const UpdateRefs& command_;
-  std::optional<std::set<Change>> own_changes_;
-};
 
 // Returns the reason for which `update` cannot take effect, if there is one.
 std::optional<std::string> check_update(const State& state, const Repository& repository,
@@ -131,7 +86,8 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
   const std::optional<State> initial_state = is_atomic ? std::optional(state) : std::nullopt;
   std::vector<RefRejection> rejections;
   bool has_changed = false;
-  ResendDetector resends(*this);
+  ResendDetector resends(repository_id, author, push);
+  const bool is_settled = is_push_settled(state, repository_id, push);
   for (const size_t index : order_updates(updates)) {
     const RefUpdate& update = updates[index];
     if (resends.is_resent(state, update)) {
@@ -139,6 +95,8 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
     }
     if (std::optional<std::string> reason = check_update(state, repository, update)) {
       rejections.push_back({index, std::move(*reason)});
+    } else if (is_settled) {
+      rejections.push_back({index, "an earlier copy of the push was refused"});
     } else if (update.old_value != update.new_value) {
       write_ref(state, repository_id,
                 {.name = update.name,

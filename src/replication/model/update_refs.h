@@ -23,6 +23,14 @@ struct RefRejection {
   static auto get_fields(auto& self) { return std::tie(self.update_index, self.reason); }
 };
 
+// What the copies of a push share, if its sender may repeat it. Both fields are zero otherwise.
+struct PushIdentity {
+  uint64_t nonce = 0;
+  uint64_t min_change_id = 0;  // Every RefChange from before the push began has a lower id.
+
+  static auto get_fields(auto& self) { return std::tie(self.nonce, self.min_change_id); }
+};
+
 struct UpdateRefsResult {
   // Nothing changed because the repository does not accept `epoch`. Wait until it is not sweeping,
   // verify again under its new epoch, and submit again.
@@ -41,9 +49,8 @@ struct UpdateRefsResult {
 // need. The submitter has validated the ref names and the objects, and has stored the segments on a
 // majority of the voters.
 //
-// An update that repeats (same values, same author) the ref's latest change, or any change from
-// `min_change_id` on, is a re-sent push: it succeeds and changes nothing. The segments join the
-// catalog only if a ref changes, or if `updates` is empty. Naming one ref twice throws
+// An update that was sent before (model/resent_pushes.h) succeeds and changes nothing. The segments
+// join the catalog only if a ref changes, or if `updates` is empty. Naming one ref twice throws
 // invalid_input.
 struct UpdateRefs {
   static constexpr std::string_view kName = "update_refs";
@@ -57,14 +64,13 @@ struct UpdateRefs {
   uint64_t unix_time = 0;
   LockFence lock_fence;
   std::vector<uint64_t> released_lock_ids;  // Released only if no update is rejected.
-  // If not zero, every RefChange that was made before the push began has a lower id.
-  uint64_t min_change_id = 0;
+  PushIdentity push;
 
   UpdateRefsResult apply(State& state) const;
   static auto get_fields(auto& self) {
     return std::tie(self.repository_id, self.epoch, self.updates, self.is_atomic, self.segments,
                     self.author, self.unix_time, self.lock_fence, self.released_lock_ids,
-                    self.min_change_id);
+                    self.push);
   }
 };
 

@@ -30,6 +30,7 @@ enum class TableId : uint8_t {
   lock_paths = 17,
   tokens = 18,
   protection_patterns = 19,
+  push_settlements = 20,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.

@@ -37,12 +37,11 @@ class LfsExchange {
   json create_lock() {
     const json body = read_json_object(request_);
     const std::string path = get_string_field(body, "path");
-    const std::vector<Lock> conflicts = acquire_locks(
-        services_, *repository_,
-        {.paths = {path},
-         .owner = request_.identity,
-         .workspace_id = load_big_endian<uint64_t>(generate_random_bytes(sizeof(uint64_t)).data()),
-         .bases = find_bases(body)});
+    const std::vector<Lock> conflicts = acquire_locks(services_, *repository_,
+                                                      {.paths = {path},
+                                                       .owner = request_.identity,
+                                                       .workspace_id = generate_nonce(),
+                                                       .bases = find_bases(body)});
     if (!conflicts.empty()) {
       response_.status = net::get_http_status(ErrorCode::conflict);
       return {{"lock", to_json(conflicts.front())},

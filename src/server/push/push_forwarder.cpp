@@ -50,14 +50,25 @@ class ReportRelay {
   Sink* output_ = nullptr;  // Null until the response has started.
 };
 
+// Stock Git gives its push no identity, so it gets one here. `last_id` is from a current state.
+net::Headers make_identity_headers(const net::Headers& request_headers, uint64_t last_id) {
+  replication::PushIdentity identity = read_push_identity(request_headers);
+  if (identity.nonce == 0) {
+    identity = {.nonce = generate_nonce(), .min_change_id = last_id + 1};
+  }
+  net::Headers headers = {{wire::kPushNonceHeader, std::to_string(identity.nonce)},
+                          {wire::kRefsVersionHeader, std::to_string(identity.min_change_id)}};
+  if (request_headers.find(wire::kRepeatedHeader)) {
+    headers.set(wire::kRepeatedHeader, "1");
+  }
+  return headers;
+}
+
 }  // namespace
 
 void forward_push(Services& services, net::Request& request, net::Response& response) {
   WritableVoter voter = services.forwarder.choose_voter();
-  const std::string current_version = std::to_string(voter.last_id + 1);
-  net::Headers headers = {
-      {wire::kRefsVersionHeader,
-       request.headers.find(wire::kRefsVersionHeader).value_or(current_version)}};
+  net::Headers headers = make_identity_headers(request.headers, voter.last_id);
   ReplayableSource body(request.body, services.config.replica.data_directory, services.disk);
   ReportRelay relay(response);
   for (int attempt_count = 1;; ++attempt_count) {
@@ -81,7 +92,7 @@ void forward_push(Services& services, net::Request& request, net::Response& resp
       spdlog::info("repeating a push that voter {} did not finish: {}", voter.peer.name,
                    escape_text(error.what()));
     }
-    headers.set(kRepeatedPushHeader, "1");
+    headers.set(wire::kRepeatedHeader, "1");
     voter = services.forwarder.choose_voter();
   }
 }

@@ -5,9 +5,6 @@
 
 namespace weir::server {
 
-// Marks a forwarded push that has been sent to a voter before.
-inline constexpr std::string_view kRepeatedPushHeader = "Weir-Repeated-Push";
-
 // Streams a receive-pack request to a voter, and the response back. If that voter fails, the
 // request is sent to another from a copy on disk, unless the disk had no room for one.
 void forward_push(Services& services, net::Request& request, net::Response& response);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/model/resent_pushes.h"
 #include "server/push/pushed_objects.h"
 #include "server/push/update_check.h"
 #include "util/text.h"
@@ -53,6 +54,46 @@ class Push {
   }
 
   std::vector<RefRejection> execute() {
+    return request_.is_repeated ? execute_repetition() : execute_copy();
+  }
+
+ private:
+  // A refusal of this copy says nothing about the others until the push is settled.
+  std::vector<RefRejection> execute_repetition() {
+    try {
+      return settle(execute_copy());
+    } catch (const UnknownPushOutcome&) {
+      throw;
+    } catch (const Error& error) {
+      // The push stays open, because a further copy may succeed on another node.
+      if (error.get_code() == ErrorCode::unavailable) {
+        throw UnknownPushOutcome(error.what());
+      }
+      std::vector<RefRejection> rejections(request_.updates.size(), {.reason = error.what()});
+      for (size_t index = 0; index < rejections.size(); ++index) {
+        rejections[index].update_index = index;
+      }
+      rejections = settle(std::move(rejections));
+      if (rejections.size() == request_.updates.size()) {
+        throw;
+      }
+      return rejections;
+    }
+  }
+
+  // Returns `rejections` without the updates that another copy has made.
+  std::vector<RefRejection> settle(std::vector<RefRejection> rejections) {
+    if (!rejections.empty()) {
+      const std::vector<uint64_t> applied_indexes = submit(replication::SettlePush{
+          repository_.get_id(), request_.identity, request_.author, request_.updates});
+      std::erase_if(rejections, [&](const RefRejection& rejection) {
+        return std::ranges::binary_search(applied_indexes, rejection.update_index);
+      });
+    }
+    return rejections;
+  }
+
+  std::vector<RefRejection> execute_copy() {
     for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
       const Snapshot snapshot = read_snapshot_outside_sweep(repository_);
       if (!pack_ || options_.epoch != snapshot.record.epoch) {
@@ -74,7 +115,6 @@ class Push {
                 kMaxCommitAttempts);
   }
 
- private:
   void verify_objects(const Snapshot& snapshot) {
     options_.epoch = snapshot.record.epoch;
     transfers_.clear();
@@ -115,8 +155,13 @@ class Push {
                                     .segments = replicate_segments(),
                                     .author = request_.author,
                                     .unix_time = static_cast<uint64_t>(get_unix_time()),
-                                    .min_change_id = request_.min_change_id};
+                                    .push = request_.identity};
     lock_check.add_to_command(command);
+    return submit(command);
+  }
+
+  template <replication::Command Type>
+  replication::CommandResult<Type> submit(const Type& command) {
     try {
       return repository_.get_replica().submit(command);
     } catch (const Error& error) {

@@ -13,7 +13,8 @@ namespace weir::server {
 struct PushRequest {
   std::vector<replication::RefUpdate> updates;  // The service sets each peeled_value.
   bool is_atomic = false;
-  uint64_t min_change_id = 0;  // See UpdateRefs.
+  replication::PushIdentity identity;
+  bool is_repeated = false;  // Another copy with this identity may have been executed.
   std::string author;
   bool is_administrator = false;
   bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
@@ -25,7 +26,8 @@ struct PushRequest {
       ingest;
 };
 
-// Thrown when the transaction was submitted and no result came: it may or may not take effect.
+// Thrown when a transaction of the push may have been submitted and no result came: it may or may
+// not take effect.
 class UnknownPushOutcome : public Error {
  public:
   explicit UnknownPushOutcome(std::string_view cause)

@@ -3,7 +3,6 @@
 #include "replication/model/refs.h"
 #include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
-#include "util/text.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -93,11 +92,12 @@ void advertise_refs(Services& services, net::Request& request, net::Response& re
 
 PushRequest make_push_request(const ReceivePackRequest& commands, const net::Request& request,
                               Source& pack) {
+  const replication::PushIdentity identity = read_push_identity(request.headers);
   PushRequest push{
       .updates = commands.updates,
       .is_atomic = commands.is_atomic,
-      .min_change_id =
-          parse_unsigned(request.headers.find(wire::kRefsVersionHeader).value_or("")).value_or(0),
+      .identity = identity,
+      .is_repeated = identity.nonce != 0 && request.headers.find(wire::kRepeatedHeader),
       .author = request.identity,
       .is_administrator = request.is_administrator,
       .options = commands.options};
@@ -122,29 +122,20 @@ void receive_push(Services& services, net::Request& request, net::Response& resp
   }
   PushReporter reporter(commands, response);
   EndDetectingSource pack(reader, [&] { reporter.start_keepalives(); });
-  // An earlier copy may have taken effect, or may still, so this one cannot prove a refusal.
-  const bool is_repeated = request.headers.find(kRepeatedPushHeader).has_value();
   std::vector<replication::RefRejection> rejections;
   try {
     rejections =
         services.pushes.execute_push(*repository, make_push_request(commands, request, pack));
   } catch (const UnknownPushOutcome& error) {
+    discard_rest(pack);
     reporter.report_unknown_outcome(error);
     return;
   } catch (const Error& error) {
     discard_rest(pack);
-    if (is_repeated) {
-      reporter.report_unknown_outcome(UnknownPushOutcome(error.what()));
-    } else {
-      reporter.report_failure(error);
-    }
+    reporter.report_failure(error);
     return;
   }
-  if (is_repeated && !rejections.empty()) {
-    reporter.report_unknown_outcome(UnknownPushOutcome(rejections.front().reason));
-  } else {
-    reporter.report_result(rejections);
-  }
+  reporter.report_result(rejections);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "util/text.h"
+#include "wire/protocol.h"
 
 namespace weir::server {
 namespace {
@@ -104,6 +105,13 @@ class RequestParser {
 bool ReceivePackRequest::has_pack() const {
   return std::ranges::any_of(updates,
                              [](const auto& update) { return !update.new_value.is_zero(); });
+}
+
+replication::PushIdentity read_push_identity(const net::Headers& headers) {
+  const auto nonce = parse_unsigned(headers.find(wire::kPushNonceHeader).value_or(""));
+  const auto version = parse_unsigned(headers.find(wire::kRefsVersionHeader).value_or(""));
+  return nonce && version ? replication::PushIdentity{*nonce, *version}
+                          : replication::PushIdentity();
 }
 
 ReceivePackRequest read_receive_pack_request(git::PacketReader& reader,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "git/pkt_line.h"
+#include "net/http.h"
 #include "replication/model/update_refs.h"
 
 namespace weir::server {
@@ -22,6 +23,9 @@ struct ReceivePackRequest {
   // A push that only deletes carries no pack.
   bool has_pack() const;
 };
+
+// Returns zeros unless `headers` has both fields.
+replication::PushIdentity read_push_identity(const net::Headers& headers);
 
 // Leaves `reader` at the start of the pack. Throws invalid_input or limit_exceeded.
 ReceivePackRequest read_receive_pack_request(git::PacketReader& reader,

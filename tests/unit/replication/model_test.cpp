@@ -1,5 +1,6 @@
 #include "replication/model/members.h"
 #include "replication/model/pins.h"
+#include "replication/model/resent_pushes.h"
 #include "replication/model/retention_ticker.h"
 #include "replication/test_values.h"
 
@@ -80,7 +81,7 @@ TEST_F(Model, AppliesNoSecondCopyOfAPushThatStatesWhenItBegan) {
   push({make_update("refs/heads/a", 0, 1)});
   push({make_update("refs/heads/a", 1, 0)});
   UpdateRefs creation = make_push(game, {make_update("refs/heads/a", 0, 1)});
-  creation.min_change_id = get_game().refs_version + 1;
+  creation.push = {.nonce = 7, .min_change_id = get_game().refs_version + 1};
   EXPECT_THAT(creation.apply(state).rejections, IsEmpty());
   EXPECT_EQ(get_ref("refs/heads/a"), 1);
 
@@ -91,6 +92,22 @@ TEST_F(Model, AppliesNoSecondCopyOfAPushThatStatesWhenItBegan) {
   push({make_update("refs/heads/a", 0, 2)});
   creation.author = "bob";
   EXPECT_THAT(creation.apply(state).rejections, ElementsAre(Rejects(0, "stale info")));
+}
+
+TEST_F(Model, AppliesNoCopyOfASettledPush) {
+  push({make_update("refs/heads/b", 0, 2)});
+  UpdateRefs copy =
+      make_push(game, {make_update("refs/heads/b", 0, 1), make_update("refs/heads/a", 0, 1)});
+  copy.push = {.nonce = 7, .min_change_id = get_game().refs_version + 1};
+  EXPECT_THAT(copy.apply(state).rejections, ElementsAre(Rejects(0, "stale info")));
+  const SettlePush settlement{game.id, copy.push, copy.author, copy.updates};
+  EXPECT_THAT(settlement.apply(state), ElementsAre(1));
+
+  push({make_update("refs/heads/b", 2, 0)});
+  EXPECT_THAT(copy.apply(state).rejections, ElementsAre(Rejects(0, "an earlier copy")));
+  EXPECT_EQ(get_ref("refs/heads/b"), 0);
+  advance_clock(std::chrono::seconds(60), std::chrono::seconds(40));
+  EXPECT_FALSE(is_push_settled(state, game.id, copy.push));
 }
 
 TEST_F(Model, RefusesARefThatIsADirectoryOfAnother) {

@@ -1,0 +1,66 @@
+#include "replication/model/resent_pushes.h"
+
+#include "replication/model/refs.h"
+#include "replication/model/retention.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr RepositoryTable<Settlement> kSettlements{TableId::push_settlements};  // By nonce.
+
+}  // namespace
+
+bool ResendDetector::is_resent(const State& state, const RefUpdate& update) {
+  const std::optional<RefChange> latest =
+      find_latest_ref_change(state, repository_id_, update.name);
+  if (!latest) {
+    return false;
+  }
+  if (latest->author == author_ && latest->old_value == update.old_value &&
+      latest->new_value == update.new_value) {
+    return true;
+  }
+  return min_change_id_ != 0 && latest->id >= min_change_id_ &&
+         get_own_changes(state).contains({update.name, update.old_value, update.new_value});
+}
+
+const std::set<ResendDetector::Change>& ResendDetector::get_own_changes(const State& state) {
+  if (!own_changes_) {
+    own_changes_.emplace();
+    visit_ref_changes(state, repository_id_, min_change_id_ - 1, [&](const RefChange& change) {
+      if (change.author == author_) {
+        own_changes_->emplace(change.name, change.old_value, change.new_value);
+      }
+      return true;
+    });
+  }
+  return *own_changes_;
+}
+
+bool is_push_settled(const State& state, RepositoryId repository_id, const PushIdentity& push) {
+  return push.nonce != 0 && state.find(kSettlements.make_key(repository_id, push.nonce));
+}
+
+void erase_expired_settlements(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms) {
+  for (const Settlement& settlement : state.list(kSettlements.make_key(repository_id))) {
+    if (settlement.retention_clock_ms < cutoff_clock_ms) {
+      state.erase(kSettlements.make_key(repository_id, settlement.nonce));
+    }
+  }
+}
+
+std::vector<uint64_t> SettlePush::apply(State& state) const {
+  get_repository(state, repository_id);
+  state.put(kSettlements.make_key(repository_id, push.nonce),
+            Settlement{push.nonce, get_retention_clock_ms(state)});
+  ResendDetector resends(repository_id, author, push);
+  std::vector<uint64_t> applied_indexes;
+  for (size_t index = 0; index < updates.size(); ++index) {
+    if (resends.is_resent(state, updates[index])) {
+      applied_indexes.push_back(index);
+    }
+  }
+  return applied_indexes;
+}
+
+}  // namespace weir::replication

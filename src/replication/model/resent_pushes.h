@@ -1,0 +1,70 @@
+// Gives the copies of one push a single outcome. A sender repeats a push whose node has failed, and
+// the first copy may have taken effect before that, or may arrive after the second.
+//
+// Success. An update that equals a change by the same author since the push began succeeds and
+// changes nothing, whatever has happened to the ref since.
+// Refusal. Before a repetition is reported as refused, SettlePush bars every copy from taking
+// effect.
+//
+// Both records last for the retention period.
+
+#pragma once
+
+#include <set>
+
+#include "replication/model/update_refs.h"
+
+namespace weir::replication {
+
+// Finds the updates that another copy of a push has made. For one command.
+class ResendDetector {
+ public:
+  // `author` must outlive the detector.
+  ResendDetector(RepositoryId repository_id, std::string_view author, const PushIdentity& push)
+      : repository_id_(repository_id), author_(author), min_change_id_(push.min_change_id) {}
+
+  // Stock Git repeats a push with no PushIdentity, so the ref's latest change always counts.
+  bool is_resent(const State& state, const RefUpdate& update);
+
+ private:
+  using Change = std::tuple<std::string, git::ObjectId, git::ObjectId>;  // Name, old and new.
+
+  // The author's changes since the push began. Only a push that has lost a race needs them.
+  const std::set<Change>& get_own_changes(const State& state);
+
+  const RepositoryId repository_id_;
+  const std::string_view author_;
+  const uint64_t min_change_id_;
+  std::optional<std::set<Change>> own_changes_;
+};
+
+// The record of SettlePush.
+struct Settlement {
+  uint64_t nonce = 0;
+  uint64_t retention_clock_ms = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.nonce, self.retention_clock_ms); }
+};
+
+bool is_push_settled(const State& state, RepositoryId repository_id, const PushIdentity& push);
+
+// For commands: erases the settlements made before `cutoff_clock_ms`.
+void erase_expired_settlements(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms);
+
+// Makes the outcome of a push final. Returns the ascending indexes of the `updates` that have taken
+// effect; the others never will.
+struct SettlePush {
+  static constexpr std::string_view kName = "settle_push";
+
+  RepositoryId repository_id = 0;
+  PushIdentity push;
+  std::string author;
+  std::vector<RefUpdate> updates;
+
+  std::vector<uint64_t> apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.push, self.author, self.updates);
+  }
+};
+
+}  // namespace weir::replication
