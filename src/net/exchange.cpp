@@ -25,4 +25,10 @@ Bytes Request::read_body(uint64_t limit_bytes) {
   return read_all(body, limit_bytes, "the request body");
 }
 
+void Response::check_client_connected() const {
+  if (!is_client_connected()) {
+    throw Error(ErrorCode::unavailable, "the client has closed the connection");
+  }
+}
+
 }  // namespace weir::net

@@ -64,6 +64,8 @@ class Response {
 
   // Lets a waiting handler give up when the client has closed the connection.
   virtual bool is_client_connected() const = 0;
+  // Throws unavailable unless is_client_connected().
+  void check_client_connected() const;
 };
 
 using Handler = std::function<void(Request&, Response&)>;

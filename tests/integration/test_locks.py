@@ -5,7 +5,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import Cluster, run_weir, send_request
+from support import Cluster, run_weir, send_request, wait_until
 from support.voters import find_leader
 
 HERO = "art/hero.psd"
@@ -246,6 +246,28 @@ def test_one_of_fifty_racers_wins_during_a_failover(start_cluster, git, tmp_path
         leader.kill()
     (winner,) = [n for n, result in enumerate(results) if result.result().returncode == 0]
     assert sum(f"locked by racer{winner}\n" in result.result().stderr for result in results) == 49
+
+
+def test_a_late_unlock_request_does_not_release_a_newer_lock(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    name = cluster.create_repository()
+    seed = git.init(tmp_path / "seed")
+    seed.commit_files({HERO: "v1"})
+    seed.run("push", "-q", cluster.get_url(name), "HEAD:refs/heads/main")
+    first, second = (
+        User(git, cluster.get_url(name, index), tmp_path / str(index), "alice:unused")
+        for index in (0, 1)
+    )
+    first.run_weir("fetch")
+    first.run_weir("lock", HERO)
+    node = cluster.nodes[0]
+    node.pause()
+    first.run_weir("unlock", HERO)
+    second.run_weir("lock", HERO)
+    node.resume()
+    wait_until(lambda: node.get_metric("weir_http_errors_total", code="unavailable"), "a refusal")
+    node.wait_until_ready()
+    assert second.list_locks() == {HERO: "alice"}
 
 
 def test_only_an_administrator_overrides_a_lock(git, tmp_path):

@@ -120,9 +120,7 @@ class MemberChange {
 
   void wait_until(absl::FunctionRef<bool()> condition) const {
     while (!condition()) {
-      if (!response_.is_client_connected()) {
-        throw Error(ErrorCode::unavailable, "the caller has disconnected");
-      }
+      response_.check_client_connected();
       sleep_unless_stopped({}, kPollInterval);
     }
   }

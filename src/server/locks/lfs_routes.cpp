@@ -41,7 +41,8 @@ class LfsExchange {
                                                       {.paths = {path},
                                                        .owner = request_.identity,
                                                        .workspace_id = generate_nonce(),
-                                                       .bases = find_bases(body)});
+                                                       .bases = find_bases(body)},
+                                                      response_);
     if (!conflicts.empty()) {
       response_.status = net::get_http_status(ErrorCode::conflict);
       return {{"lock", to_json(conflicts.front())},
@@ -91,7 +92,7 @@ class LfsExchange {
       throw Error(ErrorCode::not_found, "there is no lock with id {}",
                   quote_text(request_.get_parameter("id")));
     }
-    release_locks(services_, *repository_, request_, {*lock}, is_forced);
+    release_locks(services_, *repository_, request_, {*lock}, is_forced, response_);
     return {{"lock", to_json(*lock)}};
   }
 

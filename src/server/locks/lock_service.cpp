@@ -122,7 +122,7 @@ class LatestEditCheck {
 }  // namespace
 
 std::vector<Lock> acquire_locks(Services& services, Repository& repository,
-                                const LockRequest& request) {
+                                const LockRequest& request, const net::Response& response) {
   std::ranges::for_each(request.paths, check_lock_path);
   const replication::AcquireLocks command{.repository_id = repository.get_id(),
                                           .paths = {request.paths.begin(), request.paths.end()},
@@ -134,27 +134,31 @@ std::vector<Lock> acquire_locks(Services& services, Repository& repository,
     return conflicts;
   }
   const auto ticket = services.admission.admit(CostClass::push);
-  if (!request.bases) {
-    return services.replica.submit(command).conflicts;
+  if (request.bases) {
+    LatestEditCheck(repository, snapshot, request).check_all_branches();
   }
-  LatestEditCheck(repository, snapshot, request).check_all_branches();
+  response.check_client_connected();
   const replication::AcquireLocksResult result = services.replica.submit(command);
-  if (!result.conflicts.empty()) {
+  if (!request.bases || !result.conflicts.empty()) {
     return result.conflicts;
   }
   // An edit may have been pushed between the check and the grant. None can be pushed after it.
   try {
     LatestEditCheck(repository, repository.read_snapshot(), request)
         .check_branches_changed_after(snapshot.state->get_last_id());
-  } catch (const Error&) {
-    services.replica.submit(replication::ReleaseLocks{repository.get_id(), result.new_lock_ids});
+  } catch (const Error& error) {
+    // After any other error the locks stay, since a repetition of the request may have confirmed
+    // them.
+    if (error.get_code() == ErrorCode::conflict) {
+      services.replica.submit(replication::ReleaseLocks{repository.get_id(), result.new_lock_ids});
+    }
     throw;
   }
   return {};
 }
 
 void release_locks(Services& services, Repository& repository, const net::Request& caller,
-                   const std::vector<Lock>& locks, bool is_forced) {
+                   const std::vector<Lock>& locks, bool is_forced, const net::Response& response) {
   replication::ReleaseLocks command{repository.get_id()};
   size_t foreign_count = 0;
   for (const Lock& lock : locks) {
@@ -167,6 +171,7 @@ void release_locks(Services& services, Repository& repository, const net::Reques
     command.lock_ids.push_back(lock.id);
   }
   const auto ticket = services.admission.admit(CostClass::push);
+  response.check_client_connected();
   services.replica.submit(command);
   if (foreign_count > 0) {
     spdlog::info("{} released {} locks of others in repository {}", quote_text(caller.identity),

@@ -19,7 +19,8 @@ wire::LockList make_list(const net::Request& request, const std::vector<Lock>& l
   return list;
 }
 
-wire::LockList serve_acquire(Services& services, Repository& repository, net::Request& request) {
+wire::LockList serve_acquire(Services& services, Repository& repository, net::Request& request,
+                             const net::Response& response) {
   auto query = wire::AcquireLocksRequest::decode(request.read_body(wire::kMaxRequestBytes));
   if (query.is_forced && !request.is_administrator) {
     throw Error(ErrorCode::permission_denied, "only an administrator can lock with --force");
@@ -29,10 +30,11 @@ wire::LockList serve_acquire(Services& services, Repository& repository, net::Re
       .owner = request.identity,
       .workspace_id = query.workspace_id,
       .bases = query.is_forced ? std::nullopt : std::optional(std::move(query.bases))};
-  return make_list(request, acquire_locks(services, repository, lock_request));
+  return make_list(request, acquire_locks(services, repository, lock_request, response));
 }
 
-wire::LockList serve_release(Services& services, Repository& repository, net::Request& request) {
+wire::LockList serve_release(Services& services, Repository& repository, net::Request& request,
+                             const net::Response& response) {
   const auto query = wire::ReleaseLocksRequest::decode(request.read_body(wire::kMaxRequestBytes));
   const replication::StatePtr state = repository.read_refs().state;
   std::vector<Lock> locks;
@@ -41,11 +43,12 @@ wire::LockList serve_release(Services& services, Repository& repository, net::Re
       locks.push_back(std::move(*lock));
     }
   }
-  release_locks(services, repository, request, locks, query.is_forced);
+  release_locks(services, repository, request, locks, query.is_forced, response);
   return make_list(request, locks);
 }
 
-wire::LockList serve_list(Services& services, Repository& repository, net::Request& request) {
+wire::LockList serve_list(Services& services, Repository& repository, net::Request& request,
+                          const net::Response& /*response*/) {
   const auto query = wire::ListLocksRequest::decode(request.read_body(wire::kMaxRequestBytes));
   const replication::StatePtr state = repository.read_refs().state;
   const auto ticket = services.admission.admit(CostClass::small);
@@ -65,12 +68,13 @@ wire::LockList serve_list(Services& services, Repository& repository, net::Reque
 
 void register_lock_routes(Router& router, Services& services) {
   const auto add_route = [&](std::string_view endpoint, Access access, auto* serve) {
-    router.add_route(
-        {"POST", fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint), access,
-         [&services, serve](net::Request& request, net::Response& response) {
-           const RepositoryPointer repository = services.repositories.get_repository(request);
-           response.send(wire::kContentType, serve(services, *repository, request).encode());
-         }});
+    router.add_route({"POST", fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint),
+                      access, [&services, serve](net::Request& request, net::Response& response) {
+                        const RepositoryPointer repository =
+                            services.repositories.get_repository(request);
+                        response.send(wire::kContentType,
+                                      serve(services, *repository, request, response).encode());
+                      }});
   };
   add_route(wire::kAcquireLocksEndpoint, Access::write, serve_acquire);
   add_route(wire::kReleaseLocksEndpoint, Access::write, serve_release);

@@ -19,7 +19,8 @@ storage::ObjectSet select_blobs(Repository& repository, const storage::ObjectRea
   return graph::select_objects(reader, repository.get_history(), selection);
 }
 
-Bytes serve_survey(Services& services, Repository& repository, net::Request& request) {
+Bytes serve_survey(Services& services, Repository& repository, net::Request& request,
+                   const net::Response& /*response*/) {
   const auto query = wire::SurveyRequest::decode(request.read_body(wire::kMaxRequestBytes));
   const storage::ObjectReader reader = repository.read_snapshot().objects;
   const auto ticket = services.admission.admit(CostClass::bulk);
@@ -76,7 +77,8 @@ wire::PinResponse renew_pins(Services& services, Repository& repository, const s
   return response;
 }
 
-Bytes serve_pins(Services& services, Repository& repository, net::Request& request) {
+Bytes serve_pins(Services& services, Repository& repository, net::Request& request,
+                 const net::Response& response) {
   const auto query = wire::PinRequest::decode(request.read_body(wire::kMaxRequestBytes));
   if (query.ids.size() > replication::kMaxPinsPerOwner) {
     throw Error(ErrorCode::limit_exceeded, "the request names {} objects; the quota is {} pins",
@@ -86,6 +88,8 @@ Bytes serve_pins(Services& services, Repository& repository, net::Request& reque
     return renew_pins(services, repository, request.identity, query).encode();
   }
   const auto ticket = services.admission.admit(CostClass::push);
+  // A client that has left may have repeated the removal elsewhere, and pinned again since.
+  response.check_client_connected();
   services.replica.submit(
       replication::RemovePins{repository.get_id(), request.identity, query.ids});
   return wire::PinResponse{query.algorithm}.encode();
@@ -102,7 +106,7 @@ void register_promise_routes(Router& router, Services& services) {
          .access = Access::read,
          .handler = [&services, serve = serve](net::Request& request, net::Response& response) {
            const RepositoryPointer repository = services.repositories.get_repository(request);
-           response.send(wire::kContentType, serve(services, *repository, request));
+           response.send(wire::kContentType, serve(services, *repository, request, response));
          }});
   }
 }

@@ -35,9 +35,7 @@ RefSnapshot Exchange::read_refs() {
 }
 
 void Exchange::keep_alive() {
-  if (!response_.is_client_connected()) {
-    throw Error(ErrorCode::unavailable, "the client disconnected while its fetch was queued");
-  }
+  response_.check_client_connected();
   if (band_data_size_.value_or(0) > 0) {
     git::write_band(get_output(), git::Band::data, {});
     get_output().flush();
