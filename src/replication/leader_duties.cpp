@@ -1,5 +1,7 @@
 #include "replication/leader_duties.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "replication/etcd/etcd_membership.h"
@@ -13,13 +15,18 @@ constexpr Milliseconds kSweepPollInterval{100};
 constexpr Milliseconds kMembershipPollInterval{200};
 constexpr Milliseconds kAnnouncementInterval{2'000};
 constexpr Milliseconds kTrimPollInterval{1'000};
+constexpr Milliseconds kHandoverPollInterval{100};
+// Bounds how often leadership circulates if the measurements mislead.
+constexpr Milliseconds kMinHandoverInterval{5'000};
 
 }  // namespace
 
-LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers)
+LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers,
+                           const LatencyMonitor& latency_monitor)
     : replica_(replica),
       etcd_(etcd),
       peers_(peers),
+      latency_monitor_(latency_monitor),
       ticker_(replica.get_options().retention),
       retention_task_("retention tick", kRetentionPollInterval,
                       bind_duty(&LeaderDuties::advance_retention_clock)),
@@ -29,7 +36,9 @@ LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers
                        bind_duty(&LeaderDuties::reconcile_members)),
       announcement_task_("membership announcement", kAnnouncementInterval,
                          bind_duty(&LeaderDuties::announce_membership)),
-      trim_task_("log trimming", kTrimPollInterval, bind_duty(&LeaderDuties::trim_log)) {}
+      trim_task_("log trimming", kTrimPollInterval, bind_duty(&LeaderDuties::trim_log)),
+      handover_task_("leadership handover", kHandoverPollInterval,
+                     std::bind_front(&LeaderDuties::hand_over_if_slow, this)) {}
 
 PeriodicTask::Task LeaderDuties::bind_duty(Duty duty) {
   return [this, duty](const std::stop_token& stop_token) {
@@ -96,6 +105,21 @@ void LeaderDuties::trim_log(const std::stop_token& stop_token) {
     // Set first: the call fails if another leader has trimmed further, and need not be repeated.
     trimmed_sequence_ = sequence;
     etcd_.trim(sequence, stop_token);
+  }
+}
+
+// It asks etcd who leads, because a slow leader's own probes of the quorum may time out.
+void LeaderDuties::hand_over_if_slow(const std::stop_token& stop_token) {
+  const std::vector<Member> faster_voters = latency_monitor_.list_faster_voters();
+  if (faster_voters.empty() || Clock::now() < next_handover_time_) {
+    return;
+  }
+  try {
+    if (etcd_.is_leader(stop_token) && transfer_leadership(etcd_, faster_voters)) {
+      next_handover_time_ = get_deadline_after(kMinHandoverInterval);
+    }
+  } catch (const Error& error) {
+    spdlog::debug("the leadership was not handed over: {}", error.what());
   }
 }
 

@@ -3,19 +3,20 @@
 #include <map>
 
 #include "replication/model/retention_ticker.h"
-#include "replication/peer/peer_client.h"
+#include "replication/peer/latency_monitor.h"
 #include "replication/replica.h"
 #include "util/threads.h"
 
 namespace weir::replication {
 
 // The periodic work that one voter does for the cluster: retention ticks, aborting stuck sweeps,
-// membership changes and announcements, and log trimming. Leadership only avoids duplicate work;
-// every step is safe when two voters take it at once.
+// membership changes and announcements, log trimming, and handing over to a better-placed voter.
+// Leadership only avoids duplicate work; every step is safe when two voters take it at once.
 class LeaderDuties {
  public:
   // All arguments must outlive the duties.
-  LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers);
+  LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers,
+               const LatencyMonitor& latency_monitor);
 
  private:
   using Duty = void (LeaderDuties::*)(const std::stop_token&);
@@ -28,21 +29,25 @@ class LeaderDuties {
   void reconcile_members(const std::stop_token& stop_token);
   void announce_membership(const std::stop_token& stop_token);
   void trim_log(const std::stop_token& stop_token);
+  void hand_over_if_slow(const std::stop_token& stop_token);
 
   Replica& replica_;
   EtcdClient& etcd_;
   PeerClient& peers_;
+  const LatencyMonitor& latency_monitor_;
 
   // Each of these belongs to one task.
   RetentionTicker ticker_;
   std::map<std::pair<RepositoryId, Epoch>, Clock::time_point> sweep_start_times_;
   Sequence trimmed_sequence_ = 0;
+  Deadline next_handover_time_;
 
   PeriodicTask retention_task_;
   PeriodicTask sweep_task_;
   PeriodicTask membership_task_;
   PeriodicTask announcement_task_;
   PeriodicTask trim_task_;
+  PeriodicTask handover_task_;
 };
 
 }  // namespace weir::replication

@@ -71,6 +71,7 @@ class Replica::Implementation {
         supervisor(is_voter()
                        ? std::make_unique<EtcdSupervisor>(options, applied_state, *etcd, peers)
                        : nullptr),
+        latency_monitor(is_voter() ? std::make_unique<LatencyMonitor>(options, peers) : nullptr),
         barrier(get_log(), applied_state, get_attempt_timeout(options)),
         appender(get_log(), get_attempt_timeout(options)),
         follower(get_log(), applied_state, make_follower_callbacks()) {}
@@ -109,9 +110,10 @@ class Replica::Implementation {
   AppliedState applied_state;
   PeerClient peers;
   ClusterClock clock;
-  const std::unique_ptr<EtcdClient> etcd;            // Null on an edge.
-  const std::unique_ptr<RemoteLog> remote_log;       // Null on a voter.
-  const std::unique_ptr<EtcdSupervisor> supervisor;  // Null on an edge.
+  const std::unique_ptr<EtcdClient> etcd;                 // Null on an edge.
+  const std::unique_ptr<RemoteLog> remote_log;            // Null on a voter.
+  const std::unique_ptr<EtcdSupervisor> supervisor;       // Null on an edge.
+  const std::unique_ptr<LatencyMonitor> latency_monitor;  // Null on an edge.
   ReadBarrier barrier;
   Appender appender;
   LogFollower follower;
@@ -128,7 +130,7 @@ Replica::Replica(ReplicaOptions options)
   parts.save_task.emplace("state save", kSaveInterval,
                           [&parts](const std::stop_token& /*stop_token*/) { parts.save_state(); });
   if (parts.is_voter()) {
-    parts.leader_duties.emplace(*this, *parts.etcd, parts.peers);
+    parts.leader_duties.emplace(*this, *parts.etcd, parts.peers, *parts.latency_monitor);
     return;
   }
   // An edge lists itself once per start, so that clients and other edges can discover it.
@@ -167,7 +169,8 @@ std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
   Implementation& parts = *implementation_;
   std::vector<PeerEndpoint> endpoints;
   if (parts.is_voter()) {
-    endpoints = make_voter_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor});
+    endpoints = make_voter_endpoints(
+        {*this, parts.applied_state, *parts.etcd, *parts.supervisor, *parts.latency_monitor});
   }
   endpoints.push_back(make_announcement_endpoint(parts.peers));
   return endpoints;

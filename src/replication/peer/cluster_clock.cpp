@@ -39,12 +39,10 @@ void ClusterClock::sample_voters(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::vector<Milliseconds> offsets;
   run_on_threads(voters.size(), voters.size(), [&](size_t index) {
-    try {
-      const Milliseconds time(peers_.call(voters[index], ReadClockCall{}, deadline, stop_token));
+    if (const auto time_ms =
+            peers_.try_call(voters[index], ReadClockCall{}, deadline, stop_token)) {
       const std::scoped_lock lock(mutex);
-      offsets.push_back(time - get_monotonic_time());
-    } catch (const Error& error) {
-      spdlog::debug("voter {} gave no time: {}", voters[index].name, error.what());
+      offsets.push_back(Milliseconds(*time_ms) - get_monotonic_time());
     }
   });
   if (offsets.size() < get_majority(voters.size())) {

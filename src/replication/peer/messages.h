@@ -65,6 +65,12 @@ struct ReadClockCall : Empty {
   using Response = uint64_t;
 };
 
+// The voter's quorum latency (peer/latency_monitor.h), in milliseconds.
+struct ReadLatencyCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/latency";
+  using Response = uint64_t;
+};
+
 // From the leader to every member, edges included. A node that has lost its state, and whose
 // configuration names only voters that have since been removed, has no other way to find the
 // cluster.

@@ -41,11 +41,7 @@ void PeerClient::announce_membership(const std::stop_token& stop_token) {
   std::erase_if(members, [&](const Member& member) { return member.name == options_.self.name; });
   const Deadline deadline = get_deadline_after(kStatusTimeout);
   run_on_threads(members.size(), members.size(), [&](size_t index) {
-    try {
-      call(members[index], announcement, deadline, stop_token);
-    } catch (const Error& error) {
-      spdlog::debug("member {} missed an announcement: {}", members[index].name, error.what());
-    }
+    try_call(members[index], announcement, deadline, stop_token);
   });
 }
 
@@ -65,13 +61,9 @@ std::vector<std::optional<VoterStatus>> PeerClient::read_statuses(
   std::vector<std::optional<VoterStatus>> statuses(voters.size());
   const Deadline deadline = get_deadline_after(kStatusTimeout);
   run_on_threads(voters.size(), voters.size(), [&](size_t index) {
-    try {
-      VoterStatus status = call(voters[index], ReadVoterStatusCall{}, deadline, stop_token);
-      if (status.report.name == voters[index].name) {
-        statuses[index] = std::move(status);
-      }
-    } catch (const Error& error) {
-      spdlog::debug("voter {} gave no status: {}", voters[index].name, error.what());
+    auto status = try_call(voters[index], ReadVoterStatusCall{}, deadline, stop_token);
+    if (status && status->report.name == voters[index].name) {
+      statuses[index] = std::move(status);
     }
   });
   return statuses;
@@ -91,6 +83,10 @@ State PeerClient::fetch_snapshot(const std::stop_token& stop_token) {
     }
   }
   throw Error(ErrorCode::unavailable, "no voter can supply a state snapshot");
+}
+
+void PeerClient::log_failure(const Member& peer, std::string_view path, const Error& error) {
+  spdlog::debug("member {} did not answer {}: {}", peer.name, path, error.what());
 }
 
 Bytes PeerClient::post(const Member& peer, std::string_view path, ByteView payload,

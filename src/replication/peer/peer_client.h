@@ -29,6 +29,19 @@ class PeerClient {
     return deserialize<typename Call::Response>(unwrap_envelope(response, "peer response"));
   }
 
+  // Returns nullopt in place of an error.
+  template <typename Call>
+  std::optional<typename Call::Response> try_call(const Member& peer, const Call& request,
+                                                  Deadline deadline,
+                                                  const std::stop_token& stop_token) {
+    try {
+      return call(peer, request, deadline, stop_token);
+    } catch (const Error& error) {
+      log_failure(peer, Call::kPath, error);
+      return std::nullopt;
+    }
+  }
+
   // Asks all `voters` at once. An element is nullopt if that voter did not answer in time.
   std::vector<std::optional<VoterStatus>> read_statuses(const std::vector<Member>& voters,
                                                         const std::stop_token& stop_token);
@@ -37,6 +50,7 @@ class PeerClient {
   State fetch_snapshot(const std::stop_token& stop_token);
 
  private:
+  static void log_failure(const Member& peer, std::string_view path, const Error& error);
   Bytes post(const Member& peer, std::string_view path, ByteView payload, Deadline deadline,
              const std::stop_token& stop_token);
 

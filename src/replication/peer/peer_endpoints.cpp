@@ -47,6 +47,10 @@ uint64_t answer_call(const PeerContext& /*context*/, const ReadClockCall& /*call
   return std::chrono::duration_cast<Milliseconds>(time).count();
 }
 
+uint64_t answer_call(const PeerContext& context, const ReadLatencyCall& /*call*/) {
+  return context.latency_monitor.get_quorum_latency().count();
+}
+
 std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVoterCall& call) {
   context.replica.read_current_state(kEntryPollTimeout);
   return replace_etcd_member(context.etcd, context.replica.get_membership(), call.voter);
@@ -74,7 +78,7 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
   return {make_endpoint<AppendCall>(context),          make_endpoint<ReadHeadCall>(context),
           make_endpoint<ReadEntriesCall>(context),     make_endpoint<ReadSnapshotCall>(context),
           make_endpoint<ReadVoterStatusCall>(context), make_endpoint<ReadClockCall>(context),
-          make_endpoint<ReplaceVoterCall>(context)};
+          make_endpoint<ReadLatencyCall>(context),     make_endpoint<ReplaceVoterCall>(context)};
 }
 
 PeerEndpoint make_announcement_endpoint(PeerClient& peers) {

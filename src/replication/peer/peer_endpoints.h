@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/etcd/etcd_supervisor.h"
+#include "replication/peer/latency_monitor.h"
 #include "replication/replica.h"
 
 namespace weir::replication {
@@ -11,6 +12,7 @@ struct PeerContext {
   const AppliedState& applied_state;
   EtcdClient& etcd;
   EtcdSupervisor& supervisor;
+  const LatencyMonitor& latency_monitor;
 };
 
 std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context);

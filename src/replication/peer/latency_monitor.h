@@ -1,0 +1,56 @@
+// Finds out whether the leader's link slows the cluster. Every barrier and append passes through
+// the leader, and Raft keeps a leader for as long as its heartbeats arrive, however late.
+
+#pragma once
+
+#include "replication/peer/peer_client.h"
+#include "util/threads.h"
+
+namespace weir::replication {
+
+// A voter's quorum latency is the round-trip time within which a majority, with itself, answers it.
+struct VoterLatency {
+  Member voter;
+  Milliseconds quorum_latency{0};
+};
+
+// Decides when a voter is much worse placed to lead than another. No I/O. Not thread-safe.
+class LatencyJudge {
+ public:
+  // `others` holds the voters that answered in this round.
+  void record_round(Clock::time_point now, Milliseconds own_latency,
+                    std::vector<VoterLatency> others);
+
+  // The voters that have been much faster than this one for a while, the fastest first.
+  std::vector<Member> list_faster_voters() const;
+
+ private:
+  std::vector<VoterLatency> others_;  // Of the last round that had an answer.
+  std::vector<Member> faster_voters_;
+  std::optional<Clock::time_point> slow_since_;
+  bool is_persistent_ = false;
+};
+
+// Measures this voter's quorum latency several times a second. Thread-safe.
+class LatencyMonitor {
+ public:
+  // The arguments must outlive the monitor.
+  LatencyMonitor(const ReplicaOptions& options, PeerClient& peers);
+
+  Milliseconds get_quorum_latency() const;
+  std::vector<Member> list_faster_voters() const;
+
+ private:
+  void measure_round(const std::stop_token& stop_token);
+
+  const ReplicaOptions& options_;
+  PeerClient& peers_;
+
+  mutable std::mutex mutex_;  // Guards the two fields below.
+  Milliseconds quorum_latency_;
+  LatencyJudge judge_;
+
+  PeriodicTask task_;
+};
+
+}  // namespace weir::replication
