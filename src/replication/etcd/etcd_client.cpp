@@ -61,6 +61,9 @@ std::vector<Bytes> parse_watch_result(const Json& result, uint64_t& next_revisio
 
 // The log holds the entries after `origin`, up to `head`.
 struct EtcdClient::Bounds {
+  // `response` answers a read of the range from kHeadKey to kEndKey.
+  static Bounds parse(const Json& response);
+
   LogPosition origin;
   uint64_t origin_revision = kEmptyStoreRevision;
   LogPosition head;
@@ -70,33 +73,7 @@ struct EtcdClient::Bounds {
   }
 };
 
-std::string get_etcd_client_url(const ReplicaOptions& options) {
-  return fmt::format("{}://127.0.0.1:{}", options.tls.has_certificate() ? "https" : "http",
-                     options.etcd.client_port);
-}
-
-ByteView extract_log_entry(ByteView raft_entry_data) {
-  // InternalRaftRequest.txn, TxnRequest.success, RequestOp.request_put, PutRequest.key and value.
-  const ProtobufMessage put =
-      ProtobufMessage(raft_entry_data).get_message(6).get_message(2).get_message(2);
-  return put.get_bytes(1) == kEntryKey ? put.get_bytes(2) : ByteView();
-}
-
-EtcdClient::EtcdClient(const ReplicaOptions& options)
-    : url_(get_etcd_client_url(options) + "/v3/"), http_({.tls = options.tls}) {}
-
-void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
-  const Bytes head = wrap_in_envelope(serialize(compute_checksum(entry)));
-  const Json operations = Json::array(
-      {{{"request_put", make_put(kEntryKey, entry)}}, {{"request_put", make_put(kHeadKey, head)}}});
-  call_gateway(http_, url_ + "kv/txn", {{"success", operations}}, deadline, stop_token);
-}
-
-EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_token& stop_token) {
-  const Json response =
-      call_gateway(http_, url_ + "kv/range",
-                   {{"key", encode_base64(kHeadKey)}, {"range_end", encode_base64(kEndKey)}},
-                   deadline, stop_token);
+EtcdClient::Bounds EtcdClient::Bounds::parse(const Json& response) {
   Bounds bounds;
   std::optional<uint64_t> head_checksum;
   for (const Json& pair : get_field(response, "kvs")) {
@@ -114,6 +91,56 @@ EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_to
   bounds.head = {bounds.origin.sequence + (revision - bounds.origin_revision),
                  head_checksum.value_or(bounds.origin.entry_checksum)};
   return bounds;
+}
+
+std::string get_etcd_client_url(const ReplicaOptions& options) {
+  return fmt::format("{}://127.0.0.1:{}", options.tls.has_certificate() ? "https" : "http",
+                     options.etcd.client_port);
+}
+
+ByteView extract_log_entry(ByteView raft_entry_data) {
+  // InternalRaftRequest.txn, TxnRequest.success, RequestOp.request_put, PutRequest.key and value.
+  const ProtobufMessage put =
+      ProtobufMessage(raft_entry_data).get_message(6).get_message(2).get_message(2);
+  return put.get_bytes(1) == kEntryKey ? put.get_bytes(2) : ByteView();
+}
+
+EtcdClient::EtcdClient(const ReplicaOptions& options)
+    : url_(get_etcd_client_url(options) + "/v3/"),
+      election_timeout_(options.etcd.election_timeout),
+      http_({.tls = options.tls}) {}
+
+void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
+  const Bytes head = wrap_in_envelope(serialize(compute_checksum(entry)));
+  const Json operations = Json::array(
+      {{{"request_put", make_put(kEntryKey, entry)}}, {{"request_put", make_put(kHeadKey, head)}}});
+  call_gateway(http_, url_ + "kv/txn", {{"success", operations}}, deadline, stop_token);
+}
+
+// Debian's etcd repeats a slow ReadIndex request under the same id. A leader that was deposed
+// during a stall can then take old acknowledgements for new ones and answer a read from its old
+// state (etcd-io/etcd#20418). A deposition takes an election timeout, so a read that ends later
+// than that after the last trusted one began is repeated as a Raft proposal, which only a real
+// quorum commits.
+EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_token& stop_token) {
+  const Json range = {{"key", encode_base64(kHeadKey)}, {"range_end", encode_base64(kEndKey)}};
+  const Clock::time_point start = Clock::now();
+  const Clock::time_point previous_trusted_time = trusted_read_time_;
+  const Json response = call_gateway(http_, url_ + "kv/range", range, deadline, stop_token);
+  if (Clock::now() < previous_trusted_time + election_timeout_) {
+    trusted_read_time_ = start;
+    return Bounds::parse(response);
+  }
+  // The put is never executed. It only keeps etcd from treating the transaction as a read.
+  const Json transaction = {{"success", Json::array({{{"request_range", range}}})},
+                            {"failure", Json::array({{{"request_put", make_put(kEndKey, "")}}})}};
+  const Json result = call_gateway(http_, url_ + "kv/txn", transaction, deadline, stop_token);
+  const Json& responses = get_field(result, "responses");
+  if (!responses.is_array() || responses.size() != 1) {
+    throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
+  }
+  trusted_read_time_ = Clock::now();
+  return Bounds::parse(get_field(responses.front(), "response_range"));
 }
 
 LogPosition EtcdClient::read_head(Deadline deadline, const std::stop_token& stop_token) {

@@ -6,6 +6,8 @@
 
 #pragma once
 
+#include <atomic>
+
 #include "net/http_client.h"
 #include "replication/log/log.h"
 #include "replication/replica_options.h"
@@ -57,7 +59,10 @@ class EtcdClient final : public Log {
   Bounds read_bounds(Deadline deadline, const std::stop_token& stop_token);
 
   const std::string url_;
+  const Milliseconds election_timeout_;
   net::HttpClient http_;
+  // The member was in touch with a real leader at this time.
+  std::atomic<Clock::time_point> trusted_read_time_{Clock::time_point::min()};
 };
 
 }  // namespace weir::replication
