@@ -50,7 +50,11 @@ void Repository::check_algorithm(git::HashAlgorithm algorithm) const {
 
 RefSnapshot Repository::read_refs() {
   replication::StatePtr state = replica_.read_current_state();
-  replication::Repository record = replication::get_repository(*state, id_);
+  replication::Repository record = replication::get_repository(*state, name_);
+  if (record.id != id_) {
+    throw Error(ErrorCode::unavailable, "repository {} has just been deleted and created again",
+                name_);
+  }
   return {std::move(state), std::move(record)};
 }
 
