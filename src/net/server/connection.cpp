@@ -24,9 +24,7 @@ bool run_handler(const Handler& handler, RequestReader& reader, ResponseWriter& 
     return true;
   } catch (const std::exception& exception) {
     const Error error = to_error(exception);
-    const bool is_server_fault = get_http_status(error.get_code()) == 500;
-    spdlog::log(is_server_fault ? spdlog::level::err : spdlog::level::debug,
-                "request {} failed: {}", quote_text(path), error.what());
+    spdlog::debug("request {} failed: {}", quote_text(path), error.what());
     return response.send_error(error);
   }
 }

@@ -1,5 +1,7 @@
 #include "replication/model/repositories.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "util/text.h"
@@ -9,11 +11,6 @@ namespace {
 
 constexpr Table<Repository> kRepositories{TableId::repositories};
 constexpr Table<RepositoryId> kIdsByName{TableId::repository_names};
-
-bool is_alphanumeric(char character) {
-  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
-         (character >= '0' && character <= '9');
-}
 
 void check_branch_name(std::string_view name) {
   if (!name.starts_with("refs/heads/")) {
@@ -34,10 +31,11 @@ void Repository::check_epoch(Epoch verified_epoch) const {
 
 void check_repository_name(std::string_view name) {
   const bool has_valid_characters = std::ranges::all_of(name, [](char character) {
-    return is_alphanumeric(character) || character == '.' || character == '_' || character == '-';
+    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
+           character == '-';
   });
   if (name.empty() || name.size() > kMaxRepositoryNameLength || !has_valid_characters ||
-      !is_alphanumeric(name.front()) || name.ends_with(".git")) {
+      !absl::ascii_isalnum(name.front()) || name.ends_with(".git")) {
     throw Error(ErrorCode::invalid_input,
                 "invalid repository name {}: use at most {} letters, digits, '.', '_' and '-', "
                 "start with a letter or digit, and omit the .git suffix",

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/model/repository_image.h"
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 #include "util/text.h"
 #include "wire/backup_stream.h"
 

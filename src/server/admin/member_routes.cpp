@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "net/address.h"
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 #include "util/text.h"
 
 namespace weir::server {

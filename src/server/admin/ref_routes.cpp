@@ -6,7 +6,7 @@
 
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 #include "util/text.h"
 
 namespace weir::server {

@@ -4,7 +4,7 @@
 
 #include "git/ref_name.h"
 #include "replication/model/refs.h"
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 #include "util/text.h"
 
 namespace weir::server {

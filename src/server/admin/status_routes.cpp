@@ -1,7 +1,7 @@
 #include "server/admin/status_routes.h"
 
-#include "server/admin/json_body.h"
 #include "server/admin/repository_routes.h"
+#include "server/http/json_body.h"
 #include "server/node/probe_routes.h"
 #include "server/repository/segment_repair.h"
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/model/repositories.h"
-#include "server/admin/json_body.h"
 #include "server/auth/token_text.h"
+#include "server/http/json_body.h"
 #include "util/text.h"
 
 namespace weir::server {

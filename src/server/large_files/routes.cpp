@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/http/native_pattern.h"
 #include "storage/chunk_reader.h"
 #include "storage/ingest/ingest_chunked.h"
 #include "wire/large_files.h"
@@ -129,10 +130,6 @@ void receive_blobs(Services& services, const VerifierPointer& verifier, net::Req
                 });
 }
 
-std::string make_pattern(std::string_view endpoint) {
-  return fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint);
-}
-
 }  // namespace
 
 void register_large_file_routes(Router& router, Services& services) {
@@ -140,16 +137,17 @@ void register_large_file_routes(Router& router, Services& services) {
     return std::bind_front(handler, std::ref(services), arguments...);
   };
   const auto verifier = std::make_shared<storage::BlobVerifier>();
+  router.add_route({"GET", make_native_pattern(wire::kManifestEndpoint) + "/{id}", Access::read,
+                    bind(serve_manifest)});
   router.add_route(
-      {"GET", make_pattern(wire::kManifestEndpoint) + "/{id}", Access::read, bind(serve_manifest)});
-  router.add_route({"POST", make_pattern(wire::kChunksEndpoint), Access::read, bind(serve_chunks)});
+      {"POST", make_native_pattern(wire::kChunksEndpoint), Access::read, bind(serve_chunks)});
   router.add_route(
-      {"POST", make_pattern(wire::kMissingEndpoint), Access::write, bind(serve_missing)});
-  router.add_route({"POST", make_pattern(wire::kUploadChunksEndpoint), Access::write,
+      {"POST", make_native_pattern(wire::kMissingEndpoint), Access::write, bind(serve_missing)});
+  router.add_route({"POST", make_native_pattern(wire::kUploadChunksEndpoint), Access::write,
                     services.forwarder.wrap_handler(bind(receive_chunks))});
-  router.add_route({"POST", make_pattern(wire::kHashPrefixEndpoint), Access::write,
+  router.add_route({"POST", make_native_pattern(wire::kHashPrefixEndpoint), Access::write,
                     services.forwarder.wrap_handler(bind(hash_prefix, verifier))});
-  router.add_route({"POST", make_pattern(wire::kUploadBlobsEndpoint), Access::write,
+  router.add_route({"POST", make_native_pattern(wire::kUploadBlobsEndpoint), Access::write,
                     services.forwarder.wrap_handler(bind(receive_blobs, verifier))});
 }
 

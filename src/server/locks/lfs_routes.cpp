@@ -1,7 +1,7 @@
 #include <fmt/chrono.h>
 
 #include "replication/model/refs.h"
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 #include "server/locks/lock_service.h"
 #include "server/locks/routes.h"
 #include "util/text.h"

@@ -1,5 +1,6 @@
 #include "server/locks/routes.h"
 
+#include "server/http/native_pattern.h"
 #include "server/locks/lock_service.h"
 #include "wire/locks.h"
 #include "wire/protocol.h"
@@ -68,8 +69,8 @@ wire::LockList serve_list(Services& services, Repository& repository, net::Reque
 
 void register_lock_routes(Router& router, Services& services) {
   const auto add_route = [&](std::string_view endpoint, Access access, auto* serve) {
-    router.add_route({"POST", fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint),
-                      access, [&services, serve](net::Request& request, net::Response& response) {
+    router.add_route({"POST", make_native_pattern(endpoint), access,
+                      [&services, serve](net::Request& request, net::Response& response) {
                         const RepositoryPointer repository =
                             services.repositories.get_repository(request);
                         response.send(wire::kContentType,

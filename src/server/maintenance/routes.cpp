@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 #include "util/text.h"
 
 namespace weir::server {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/model/refs.h"
+#include "server/repository/ref_prefixes.h"
 
 namespace weir::server {
 namespace {
@@ -10,21 +11,6 @@ namespace {
 // A list of 200,000 refs has about 12 MB.
 constexpr uint64_t kCacheBytes = 128 * kMebibyte;
 constexpr size_t kShardCount = 2;
-
-// Sorts `prefixes` and drops those that extend another, so that their refs are disjoint and sorted.
-void normalize_prefixes(std::vector<std::string>& prefixes) {
-  if (prefixes.empty()) {
-    prefixes.emplace_back();
-  }
-  std::ranges::sort(prefixes);
-  std::vector<std::string> shortest;
-  for (std::string& prefix : prefixes) {
-    if (shortest.empty() || !prefix.starts_with(shortest.back())) {
-      shortest.push_back(std::move(prefix));
-    }
-  }
-  prefixes = std::move(shortest);
-}
 
 }  // namespace
 
@@ -41,7 +27,7 @@ std::shared_ptr<const Bytes> RefListing::get_list(const RefSnapshot& refs,
     return std::make_shared<const Bytes>(list.encode());
   }
 
-  normalize_prefixes(request.prefixes);
+  request.prefixes = normalize_ref_prefixes(std::move(request.prefixes));
   request.known_version = list.version;
   const Bytes key = fmt::format("{} {}", refs.record.id, request.encode());
   return encodings_.run(key, [&] {

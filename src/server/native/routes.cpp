@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "graph/object_selection.h"
+#include "server/http/native_pattern.h"
 #include "server/native/checkout/checkout_planner.h"
 #include "server/native/checkout/slice_key.h"
 #include "server/native/checkout/storm_preparer.h"
@@ -227,7 +228,7 @@ void register_native_routes(Router& router, Services& services) {
                        auto serve) {
     router.add_route(
         {.method = method,
-         .pattern = fmt::format("/{{repository}}.git{}{}{}", wire::kPathPrefix, endpoint, suffix),
+         .pattern = make_native_pattern(endpoint) + std::string(suffix),
          .access = Access::read,
          .handler = [&services, service, serve](net::Request& request, net::Response& response) {
            std::invoke(serve, *service, *services.repositories.get_repository(request), request,

@@ -1,6 +1,7 @@
 #include "server/prefetch/routes.h"
 
 #include "graph/blob_prediction.h"
+#include "server/http/native_pattern.h"
 #include "wire/prefetch.h"
 #include "wire/protocol.h"
 
@@ -38,8 +39,7 @@ wire::PrefetchPlan plan_prefetch(Services& services, Repository& repository,
 void register_prefetch_routes(Router& router, Services& services) {
   router.add_route(
       {.method = "POST",
-       .pattern =
-           fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, wire::kPrefetchEndpoint),
+       .pattern = make_native_pattern(wire::kPrefetchEndpoint),
        .access = Access::read,
        .handler = [&services](net::Request& request, net::Response& response) {
          const RepositoryPointer repository = services.repositories.get_repository(request);

@@ -2,6 +2,7 @@
 
 #include "graph/object_selection.h"
 #include "replication/model/pins.h"
+#include "server/http/native_pattern.h"
 #include "wire/promises.h"
 #include "wire/protocol.h"
 
@@ -102,7 +103,7 @@ void register_promise_routes(Router& router, Services& services) {
                                         std::pair(wire::kPinsEndpoint, &serve_pins)}) {
     router.add_route(
         {.method = "POST",
-         .pattern = fmt::format("/{{repository}}.git{}{}", wire::kPathPrefix, endpoint),
+         .pattern = make_native_pattern(endpoint),
          .access = Access::read,
          .handler = [&services, serve = serve](net::Request& request, net::Response& response) {
            const RepositoryPointer repository = services.repositories.get_repository(request);

@@ -4,23 +4,12 @@
 
 #include "git/pkt_line.h"
 #include "replication/model/refs.h"
+#include "server/repository/ref_prefixes.h"
 
 namespace weir::server::upload_pack {
 namespace {
 
 constexpr std::string_view kHead = "HEAD";
-
-// Sorts `prefixes` and drops each one that another covers, so that no ref is listed twice.
-std::vector<std::string> make_disjoint(std::vector<std::string> prefixes) {
-  std::ranges::sort(prefixes);
-  std::vector<std::string> disjoint;
-  for (std::string& prefix : prefixes) {
-    if (disjoint.empty() || !prefix.starts_with(disjoint.back())) {
-      disjoint.push_back(std::move(prefix));
-    }
-  }
-  return disjoint.empty() ? std::vector<std::string>{""} : disjoint;
-}
 
 void write_head(Sink& output, const RefSnapshot& refs, const RefListingOptions& options) {
   const std::string branch = replication::get_head_branch(*refs.state, refs.record);
@@ -38,7 +27,7 @@ void write_head(Sink& output, const RefSnapshot& refs, const RefListingOptions& 
 }  // namespace
 
 void write_ref_listing(Sink& output, const RefSnapshot& refs, RefListingOptions options) {
-  const std::vector<std::string> prefixes = make_disjoint(std::move(options.prefixes));
+  const std::vector<std::string> prefixes = normalize_ref_prefixes(std::move(options.prefixes));
   if (std::ranges::any_of(prefixes,
                           [](const std::string& prefix) { return kHead.starts_with(prefix); })) {
     write_head(output, refs, options);

@@ -1,4 +1,4 @@
-// JSON bodies of the administration routes.
+// JSON bodies of requests and responses.
 
 #pragma once
 

@@ -1,4 +1,4 @@
-#include "server/admin/json_body.h"
+#include "server/http/json_body.h"
 
 namespace weir::server {
 namespace {
