@@ -1,6 +1,7 @@
 """Runs of lazy fetches become batches, within a budget."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -97,4 +98,15 @@ def test_pack_count_stays_bounded(origin):
     workspace.run("config", "weir.prefetchLimit", "0")
     assert count_lazy_fetches(workspace, "ls-tree", "-l", "main:art")[0] == 120
     assert len(list((workspace.path / ".git/objects/pack").glob("*.pack"))) < 30
+    workspace.check_integrity()
+
+
+def test_concurrent_commands_survive_each_others_pack_merges(origin):
+    push_commits(origin, [{f"{index % 4}/{index}": b"%d" % index for index in range(240)}])
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file())
+    workspace.run("config", "weir.prefetchLimit", "0")
+    commands = [["ls-tree", "-l", f"main:{index}"] for index in range(4)]
+    with ThreadPoolExecutor(len(commands)) as pool:
+        outputs = list(pool.map(lambda command: workspace.get_output(*command), commands))
+    assert outputs == [origin.source.get_output(*command) for command in commands]
     workspace.check_integrity()

@@ -6,6 +6,7 @@
 #include "client/promises/object_copier.h"
 #include "client/promises/promisor_objects.h"
 #include "client/promises/survey.h"
+#include "client/store/pack_merge.h"
 #include "client/workspace/index/index.h"
 #include "client/workspace/paths.h"
 
@@ -47,7 +48,7 @@ bool holds_blob(const Pack& pack, const git::ObjectId& id) {
 uint64_t rewrite_pack(const ObjectStore& objects, const Pack& pack, const IdSet& evicted) {
   ObjectCopier copier(objects);
   copier.copy_pack(pack, evicted);
-  uint64_t remaining_bytes = std::filesystem::file_size(pack.get_path());
+  uint64_t remaining_bytes = pack.get_data().size() + git::get_hash_size(objects.get_algorithm());
   for (const Path& path : copier.commit()) {
     remaining_bytes -= std::min<uint64_t>(remaining_bytes, std::filesystem::file_size(path));
   }
@@ -60,6 +61,7 @@ uint64_t rewrite_pack(const ObjectStore& objects, const Pack& pack, const IdSet&
 EvictResult evict(Workspace& workspace, const EvictOptions& options) {
   const std::vector<git::ObjectId> tips = fetch(workspace).current_tips;
   const ObjectStore& objects = workspace.get_objects();
+  const File merge_lock = exclude_pack_merges(objects);
   objects.refresh();
   // Git accepts an absent blob only if a tree in a promisor pack names it.
   copy_pushed_objects(objects, tips);

@@ -89,7 +89,8 @@ GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algo
   if (std::filesystem::exists(git_dir)) {
     throw Error(ErrorCode::conflict, "{} already exists", quote_text(git_dir.native()));
   }
-  for (const char* name : {"objects/pack", "objects/info", "refs/heads", "refs/tags", "info"}) {
+  for (const char* name :
+       {"hooks", "objects/pack", "objects/info", "refs/heads", "refs/tags", "info"}) {
     create_directories_durably(git_dir / name);
   }
   std::string config =

@@ -41,9 +41,10 @@ void collect_directories(const Path& directory, int depth, std::vector<Path>& di
   }
 }
 
-// Returns null if a repack has removed the pack since its directory was listed.
+// Returns null if a repack has removed the pack since its directory was listed. A pack that is
+// fetched again gets the same name, so one that exists after a failure is suspect only at the end.
 std::shared_ptr<const Pack> open_pack(const Path& index_path, git::HashAlgorithm algorithm,
-                                      const PackList& open_packs) {
+                                      const PackList& open_packs, bool is_last_attempt) {
   const Path path = Path(index_path).replace_extension(".pack");
   for (const auto& pack : open_packs) {
     if (pack->get_path().native() == path.native()) {
@@ -53,7 +54,7 @@ std::shared_ptr<const Pack> open_pack(const Path& index_path, git::HashAlgorithm
   try {
     return std::make_shared<const Pack>(path, algorithm);
   } catch (const Error&) {
-    if (exists(path) && exists(index_path)) {
+    if (is_last_attempt && exists(path) && exists(index_path)) {
       throw;
     }
     return nullptr;
@@ -70,7 +71,7 @@ PackList scan_packs(const std::vector<Path>& directories, git::HashAlgorithm alg
     for (const Path& directory : directories) {
       for (const Path& path : list_directory(directory / "pack")) {
         if (path.extension() == ".idx" && !path.filename().native().starts_with('.')) {
-          packs.push_back(open_pack(path, algorithm, open_packs));
+          packs.push_back(open_pack(path, algorithm, open_packs, attempt + 1 == kMaxScanAttempts));
         }
       }
     }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <algorithm>
 
@@ -23,8 +24,10 @@ uint64_t get_pack_size(const Pack* pack) {
 // result, so that the remaining sizes grow geometrically.
 std::vector<const Pack*> select_packs(const ObjectStore& store, const PackMergeOptions& options) {
   std::vector<const Pack*> packs = store.get_packs();
+  // Git stores the remote helper's empty pack again, under the same name, at every fetch.
   std::erase_if(packs, [&](const Pack* pack) {
-    return !pack->is_promisor() || get_pack_size(pack) >= options.large_pack_bytes ||
+    return !pack->is_promisor() || pack->get_index().get_entry_count() == 0 ||
+           get_pack_size(pack) >= options.large_pack_bytes ||
            pack->get_path().parent_path() != store.get_directory() / "pack" ||
            exists(Path(pack->get_path()).replace_extension(".keep"));
   });
@@ -137,6 +140,10 @@ class PackMerger {
 };
 
 }  // namespace
+
+File exclude_pack_merges(const ObjectStore& store) {
+  return lock_directory(store.get_directory(), LOCK_EX);
+}
 
 size_t merge_small_packs(const ObjectStore& store, const PackMergeOptions& options) {
   if (store.get_packs().size() <= options.max_small_pack_count) {

@@ -13,6 +13,9 @@ struct PackMergeOptions {
   uint64_t large_pack_bytes = 256 * kMebibyte;
 };
 
+// Waits for a running merge. No other starts until the result is closed.
+File exclude_pack_merges(const ObjectStore& store);
+
 // Merges the smallest promisor packs of the store's own directory, so that each byte is rewritten a
 // logarithmic number of times. Entries are copied without recompression, duplicates are dropped,
 // and blobs go to another pack than commits and trees. Packs with a .keep file and packs of local
