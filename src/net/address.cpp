@@ -67,6 +67,10 @@ Url Url::parse(std::string_view text) {
 }
 
 std::optional<Url> Url::try_parse(std::string_view text, uint16_t default_port) {
+  // Boost.URL 1.81 fails an assertion for some malformed URLs that have no authority.
+  if (text.find(':') != text.find("://")) {
+    return std::nullopt;
+  }
   const auto parsed = boost::urls::parse_uri(text);
   if (!parsed) {
     return std::nullopt;

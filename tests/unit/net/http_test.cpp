@@ -161,6 +161,12 @@ TEST(HeadersTest, RejectsLineBreaks) {
   EXPECT_THAT([] { Headers().set("A", "b\r\nC: d"); }, ThrowsError(ErrorCode::invalid_input));
 }
 
+TEST(UrlTest, RejectsAnInvalidCharacterAfterTheScheme) {
+  for (const char* text : {"http:\xc8", "C:\\game", "http: //host"}) {
+    EXPECT_THAT([&] { Url::parse(text); }, ThrowsError(ErrorCode::invalid_input, "invalid URL"));
+  }
+}
+
 TEST(UrlTest, ParsesPartsAndHidesPasswordInErrors) {
   const Url url = Url::parse("https://ci:a%40b@[::1]/game.git/");
   EXPECT_EQ(url.password, "a@b");
