@@ -39,7 +39,7 @@ def list_case_lines(options: argparse.Namespace, word: str) -> list[str]:
     tip, parent = run_git("rev-parse", options.tip, f"{options.tip}^").split()
     if word == "changed-blobs":
         changes = run_git("diff-tree", "-r", "--diff-filter=AM", parent, tip).splitlines()
-        return [f"want {change.split()[3]}" for change in changes]
+        return ["filter blob:none", *(f"want {change.split()[3]}" for change in changes)]
     lines: dict[str, list[str]] = {
         "all": [],
         "depth=1": ["deepen 1"],

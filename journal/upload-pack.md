@@ -4,8 +4,8 @@ Figures are from a shared 32-core VM, with `bench/fetch_cost.py`.
 
 ## The floor is the pack trailer
 
-A pack ends with the hash of all its bytes, including the object count in its header, so no two
-different responses share any of that work. For the 244 MB lazy fetch of the storm, SHA-1 at 1.4 GB/s is
+A pack ends with the hash of all its bytes, including the object count in its header, so it seemed that
+no two different responses could share any of that work. For the 244 MB lazy fetch of the storm, SHA-1 at 1.4 GB/s is
 0.17 s and the whole request took 0.32 s. In a profile SHA-1 was the largest part, then socket and file
 copies, then entry checksums.
 
@@ -14,7 +14,53 @@ copies, then entry checksums.
 | Entry checksums were 7% of the request | XXH3 was inlined and compiled for SSE2: 3.3 GB/s on 6 KB entries. The library's run-time dispatcher gives 38 GB/s. Entries of 200 bytes or less are unchanged. This also speeds up slices and replication |
 | Cache the trailer of identical responses | Not built. In a storm no two requests are alike, and refs move between clones |
 | Round requests up to a shared superset, since Git keeps extra blobs | Not built. It would trade bytes, the scarcer resource, for CPU |
-| Thin deltas | Not possible for a lazy fetch, which names no haves. For other fetches a partial clone may lack the base, and then starts a nested fetch |
+| Thin deltas | Not possible for a lazy fetch, which names no haves. Other fetches use them: see [feature-sweep.md](feature-sweep.md) |
+
+## Sharing the trailer after all
+
+The target was a tenth of the peer's server CPU in a storm of 100 stock clients. The first measurements
+were 6.9 times less on a very busy machine and 8.1 times on a calmer one (0.372 s against 3.02 s). A warm
+request by itself took 0.30 s:
+
+| Part | Seconds | Could it go? |
+|---|---|---|
+| SHA-1 | 0.155 | See below |
+| Sending on loopback, with the wake-ups of the receiver | about 0.09 | No |
+| `pread` on ext4 | 0.025 | With a cache of checked blocks. On tmpfs it was 0.075, which misled me into designing one. Not built |
+| Copies into the side-band and response buffers | 0.011 | With scatter-gather writes. Not built |
+| Checksums, parsing and lookups of 40,000 wants | 0.02 | Little |
+
+A storm adds two costs that do not grow with the clients. An idle cluster uses 0.13 cores, 78% of it in
+etcd, which is 0.05 s a checkout if 100 clients take 39 s. The slices that are prepared for `weir` clients
+add about 0.03 s. Removing every copy would thus have left about 9 times. Only the hash was large enough.
+
+Hashing 16 streams at once with AVX-512 would need a hash written here, and batching across threads. It was
+only reasoned about. What was built rests on three observations:
+
+1. Clients with different bases want different sets, but the same blobs of the merge's segment. These can go
+   first, since a pack has no required order.
+2. A hash state can be copied. What differs is the count in the first 12 bytes.
+3. A filtered client accepts extra objects, so counts can be made equal by rounding up, by at most 1/32.
+
+| Padding | Verdict |
+|---|---|
+| The same object many times | `git verify-pack` fails on duplicates |
+| Synthetic blobs | They would stay in users' repositories, reachable from nothing |
+| Any small stored blobs | One might be a secret that a force-push removed |
+| Small blobs of the default branch | My first version. An edge would fill a cache block for each, and a sparse client would get files outside its cone |
+| Small trees of the default branch | Chosen. Every node holds them, and a `blob:none` clone usually has them already |
+
+The first request with a prefix in each minute is served as before, so a lone client is never padded. The
+second reads the prefix once more, only to hash it. Taking the state from the first request's own stream would
+save that read, but then every client would wait for the slowest link.
+
+| One voter, 32 equal lazy fetches, 8 at a time, cold; three alternating runs | CPU s each | MB |
+|---|---|---|
+| Before | 0.336, 0.331, 0.349 | 243.8 |
+| With the shared prefix | 0.178, 0.190, 0.193 | 244.0 |
+
+It helps only clients with the same profile and target, and only for the one segment with most of their
+bytes. Blobs that are stored as chunks are not in the prefix. docs/performance.md has the storm's figures.
 
 ## Stock Git was the wrong reference for `combine:`
 
