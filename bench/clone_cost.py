@@ -30,6 +30,7 @@ from support.packs import ZERO_ID, GitObject, encode_pack, make_commit, send_pus
 CONNECTIONS_PER_CLIENT = 4
 PUSH_INTERVAL_SECONDS = 0.2
 SMALL_PUSH_COUNT = 200
+MAX_PLAN_COUNT = 32
 BLOCK_BYTES = 512 << 10
 MESSAGE_HEADER = b"\x01\x01"  # Version 1, SHA-1.
 
@@ -79,6 +80,8 @@ def send_until_admitted(
         if response.status == 200:
             return response
         text = response.read()
+        if response.status == 404:
+            raise FileNotFoundError(f"{path}: {text!r}")
         if response.status != 429:
             raise RuntimeError(f"{path}: status {response.status}, {text!r}")
         time.sleep(float(response.headers["Retry-After"]))
@@ -98,16 +101,34 @@ def download_history(url: str) -> tuple[int, int]:
         slice_object_count, _bytes, _kind = (read_varint(data) for _ in range(3))
         object_count += slice_object_count
 
+    has_failed = threading.Event()
+
     def download_slices(first_index: int) -> int:
         connection, byte_count = http.client.HTTPConnection(host), 0
         for key in keys[first_index::CONNECTIONS_PER_CLIENT]:
-            response = send_until_admitted(connection, f"{prefix}/history-slice/{key.hex()}")
+            if has_failed.is_set():
+                break
+            try:
+                response = send_until_admitted(connection, f"{prefix}/history-slice/{key.hex()}")
+            except FileNotFoundError:
+                has_failed.set()
+                raise
             while block := response.read(BUFFER_BYTES):
                 byte_count += len(block)
         return byte_count
 
     with ThreadPoolExecutor(CONNECTIONS_PER_CLIENT) as executor:
         return sum(executor.map(download_slices, range(CONNECTIONS_PER_CLIENT))), object_count
+
+
+def download_history_until_complete(url: str) -> tuple[int, int]:
+    """Like `weir`, it asks for a new plan if compaction has removed a slice."""
+    for _ in range(MAX_PLAN_COUNT - 1):
+        try:
+            return download_history(url)
+        except FileNotFoundError:
+            print("A slice is gone; requesting a new plan", file=sys.stderr)
+    return download_history(url)
 
 
 def measure_send_seconds(path: Path, byte_count: int, uses_sendfile: bool) -> float:
@@ -159,7 +180,7 @@ def main() -> None:
             for _ in range(options.runs):
                 run = measure_requests(
                     options,
-                    lambda: download_history(url),
+                    lambda: download_history_until_complete(url),
                     lambda: read_process_cpu_seconds(options.pid),
                 )
                 for name, uses_sendfile in {"sendfile": True, "read_and_send": False}.items():

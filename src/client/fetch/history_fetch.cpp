@@ -10,8 +10,11 @@ namespace {
 
 constexpr size_t kMinThreadCount = 8;
 constexpr size_t kMaxThreadCount = 32;  // Each holds about 20 MB for its slice.
-// A plan is replaced if compaction removes a segment that it names, or if it proves incomplete.
-constexpr int kMaxPlanCount = 4;
+// A plan is replaced if it proves incomplete or damaged.
+constexpr int kMaxDamagedPlanCount = 4;
+// It is also replaced if compaction removes a segment that it names. While pushes are frequent and
+// slices wait for admission, that can happen to several plans in a row.
+constexpr int kMaxPlanCount = 32;
 
 size_t get_thread_count() {
   return std::clamp(get_core_count(), kMinThreadCount, kMaxThreadCount);
@@ -26,6 +29,7 @@ HistoryFetchResult fetch_history(Remote& remote, ObjectStore& store, wire::Histo
   }
   request.allows_tree_deltas = RequiredTypes::for_request(request).trees;
   const IncomingPacks incoming(store);
+  int damaged_plan_count = 0;
   for (int plan_count = 1;; ++plan_count) {
     const wire::HistoryPlan plan = request_history_plan(remote, request);
     try {
@@ -35,11 +39,12 @@ HistoryFetchResult fetch_history(Remote& remote, ObjectStore& store, wire::Histo
       const bool is_damaged =
           error.get_code() == ErrorCode::corruption || error.get_code() == ErrorCode::invalid_input;
       if (is_damaged) {
+        ++damaged_plan_count;
         incoming.keep_only({});
         remote.avoid_preferred_node();
         request.allows_tree_deltas = false;  // The fault may be a local base.
       }
-      if (plan_count == kMaxPlanCount ||
+      if (plan_count == kMaxPlanCount || damaged_plan_count == kMaxDamagedPlanCount ||
           !(is_damaged || error.get_code() == ErrorCode::not_found)) {
         throw;
       }

@@ -132,9 +132,9 @@ TEST_F(HistoryFetchTest, AnIncompletePlanIsReplacedByAnotherNodes) {
 }
 
 TEST_F(HistoryFetchTest, ASliceThatCompactionRemovedCausesANewPlan) {
-  std::atomic<bool> has_failed = false;
+  std::atomic<int> request_count = 0;
   fetch(FakeNode(make_answer({}, [&](size_t index) {
-    if (index == 1 && !has_failed.exchange(true)) {
+    if (index == 1 && ++request_count <= 20) {
       throw Error(ErrorCode::not_found, "the segment is gone");
     }
   })));
