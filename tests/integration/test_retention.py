@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import Cluster, run_command, run_weir, wait_until
-from support.metering_proxy import DelayingProxy
+from support.metering_proxy import DelayingProxy, StalePlanProxy
 from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, send_push
 from support.upload_pack import encode_command, request_from_weir
 
@@ -131,6 +131,13 @@ def test_weir_lists_the_refs_again_when_a_listed_value_expires(project, command)
             run_weir("fetch", cwd=path, env={"http_proxy": proxy.url})
     topic = run_command(["git", "rev-parse", "origin/topic"], cwd=path).stdout.strip()
     assert topic == project.local.resolve_revision("main")
+
+
+def test_weir_asks_for_current_plans_while_their_segments_are_replaced(project):
+    path = project.path / "workspace"
+    with StalePlanProxy(project.cluster, plan_count=6) as proxy:
+        run_weir("clone", project.url, path, env={"http_proxy": proxy.url})
+    assert (path / "README").read_text() == "kept"
 
 
 def test_an_expired_object_can_be_pushed_again(project):

@@ -127,3 +127,18 @@ class ResponseDroppingProxy(DelayingProxy):
             self._actions.pop()()
             return 503, b"the response was lost"
         return response
+
+
+class StalePlanProxy(MeteringProxy):
+    """Answers 404 to history slices until a node has been asked for `plan_count` current plans."""
+
+    def __init__(self, cluster: Cluster, plan_count: int) -> None:
+        super().__init__(cluster, sys.maxsize)
+        self._remaining_plan_count = plan_count
+
+    def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
+        if request.path.endswith("/history-plan") and "Weir-Repeated" in request.headers:
+            self._remaining_plan_count -= 1
+        if "/history/" in request.path and self._remaining_plan_count > 0:
+            return 404, b"the segment is not in the repository"
+        return super()._forward(request)

@@ -31,7 +31,7 @@ HistoryFetchResult fetch_history(Remote& remote, ObjectStore& store, wire::Histo
   const IncomingPacks incoming(store);
   int damaged_plan_count = 0;
   for (int plan_count = 1;; ++plan_count) {
-    const wire::HistoryPlan plan = request_history_plan(remote, request);
+    const wire::HistoryPlan plan = request_history_plan(remote, request, plan_count > 1);
     try {
       return HistoryTransfer(remote, store, request, plan, incoming, progress)
           .run(get_thread_count());

@@ -17,11 +17,15 @@ constexpr uint64_t kMaxGroupCount = 16;
 
 }  // namespace
 
-wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request) {
+wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request,
+                                       bool is_repeated) {
   const Bytes body = request.encode();
+  RemoteRequest plan_request{.endpoint = std::string(wire::kHistoryPlanEndpoint), .body = body};
+  if (is_repeated) {
+    plan_request.headers.set(wire::kRepeatedHeader, "1");
+  }
   remote.discover_nodes();
-  return remote.download_message<wire::HistoryPlan>(
-      {.endpoint = std::string(wire::kHistoryPlanEndpoint), .body = body});
+  return remote.download_message<wire::HistoryPlan>(plan_request);
 }
 
 void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,

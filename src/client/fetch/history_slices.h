@@ -8,7 +8,9 @@
 
 namespace weir::client {
 
-wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request);
+// If `is_repeated`, the node catches up first, so that its plan names no replaced segment.
+wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request,
+                                       bool is_repeated = false);
 
 // Downloads `slice` and calls `accept` with its bytes, as Remote::download() does.
 void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,

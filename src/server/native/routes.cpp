@@ -104,11 +104,13 @@ class NativeService {
     if (!query.filter.empty()) {
       selection.filter = git::ObjectFilter::parse(query.filter);
     }
-    std::optional<Snapshot> snapshot;  // Only a sparse filter names a ref.
+    // A sparse filter names a ref. A repetition follows a plan that a lagging node may have made.
+    std::optional<Snapshot> snapshot;
+    if (!selection.filter.sparse_expressions.empty() ||
+        request.headers.find(wire::kRepeatedHeader)) {
+      snapshot.emplace(repository.read_snapshot());
+    }
     for (const std::string& expression : selection.filter.sparse_expressions) {
-      if (!snapshot) {
-        snapshot.emplace(repository.read_snapshot());
-      }
       selection.sparse_blobs.push_back(
           upload_pack::resolve_revision(*snapshot, repository.get_history(), expression));
     }
