@@ -1,8 +1,11 @@
 """Edges: tails only, a bounded cache, fills from each other, and forwarded pushes."""
 
+import contextlib
 import http.client
+import os
 import random
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -220,3 +223,37 @@ def test_voter_keeps_a_collected_segment_while_an_edge_reads_it(start_cluster):
     assert not reply.error
     assert len(reply.pack) > len(content)
     wait_until(lambda: not segment.exists(), "the segment is removed after the response")
+
+
+def list_wait_channels(node):
+    """Returns the kernel functions in which the node's threads sleep, or "0" where it is hidden."""
+    channels = set()
+    for path in Path(f"/proc/{node.pid}/task").glob("*/wchan"):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            channels.add(path.read_text())
+    return channels
+
+
+def test_edge_borrows_a_collected_segment_that_it_is_still_loading(start_cluster):
+    cluster = start_cluster(voters=1, edges=1, retention="1s")
+    name = cluster.create_repository()
+    voter, edge = cluster.nodes
+    if list_wait_channels(edge) <= {"0"}:
+        pytest.skip("this kernel does not show where a thread sleeps")
+    edge.kill()
+    commit = push_change(cluster.get_url(name), "refs/heads/topic", b"content")[0]
+    [segment] = voter.list_segment_files()
+    tail = edge.data_dir / segment.relative_to(voter.data_dir).with_suffix(".tail")
+    tail.parent.mkdir(parents=True, exist_ok=True)
+    os.mkfifo(tail)
+    edge.start(wait=False)
+    fifo_channels = {"wait_for_partner", "fifo_open", "pipe_wait"}
+    wait_until(lambda: list_wait_channels(edge) & fifo_channels, "the edge opens the segment")
+
+    send_push(cluster.get_url(name), [(commit.id, ZERO_ID, "refs/heads/topic")], b"")
+    wait_until(lambda: voter.get_metric("weir_gc_deleted_objects_total"), "the blob is collected")
+    edge.call_admin("GET", f"repositories/{name}")  # A read barrier.
+    path = f"/peer/v1/repositories/{segment.parents[1].name}/borrowed-segments"
+    segment_id = bytes.fromhex(segment.stem)
+    assert edge.send_request("POST", path, body=segment_id).body == segment_id
+    edge.kill()

@@ -139,6 +139,6 @@ class StalePlanProxy(MeteringProxy):
     def _forward(self, request: http.server.BaseHTTPRequestHandler) -> tuple[int, bytes]:
         if request.path.endswith("/history-plan") and "Weir-Repeated" in request.headers:
             self._remaining_plan_count -= 1
-        if "/history/" in request.path and self._remaining_plan_count > 0:
+        if "/history-slice/" in request.path and self._remaining_plan_count > 0:
             return 404, b"the segment is not in the repository"
         return super()._forward(request)

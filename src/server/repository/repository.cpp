@@ -1,5 +1,7 @@
 #include "server/repository/repository.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "graph/history_index.h"
 #include "util/threads.h"
 
@@ -96,9 +98,13 @@ std::vector<storage::SegmentId> Repository::take_retired_segments() {
 }
 
 bool Repository::is_borrowing_segment(const storage::SegmentId& id) const {
-  // A segment goes from the catalog to the database to the retired ones. Reading them in that order
-  // cannot miss one that moves on meanwhile.
-  const bool is_in_catalog = find_segment(*replica_.get_state(), id_, id.get_bytes()).has_value();
+  // A segment goes from the latest catalog to the one that is being applied, to the database, and
+  // to the retired ones. Reading them in that order cannot miss one that moves on meanwhile.
+  const auto is_listed_in = [&](const replication::StatePtr& state) {
+    return state && find_segment(*state, id_, id.get_bytes());
+  };
+  const bool is_in_catalog =
+      is_listed_in(replica_.get_state()) || is_listed_in(get_pending_state());
   if (const storage::SegmentPointer segment = objects_.open_reader().find_segment(id)) {
     return segment->get_local_part() == storage::SegmentPart::tail;
   }
@@ -114,15 +120,31 @@ replication::Repository Repository::get_latest_record() const {
   return replication::get_repository(*replica_.get_state(), id_);
 }
 
+replication::StatePtr Repository::get_pending_state() const {
+  const std::scoped_lock lock(mutex_);
+  return pending_state_;
+}
+
 void Repository::apply_latest_catalog() {
-  const replication::StatePtr state = replica_.get_state();
-  const replication::Repository record = replication::get_repository(*state, id_);
+  std::unique_lock lock(mutex_);
+  pending_state_ = replica_.get_state();
+  const replication::StatePtr state = pending_state_;
+  lock.unlock();
+  const absl::Cleanup clear_pending_state = [this] {
+    const std::scoped_lock cleanup_lock(mutex_);
+    pending_state_.reset();
+  };
+  apply_catalog(*state);
+}
+
+void Repository::apply_catalog(const replication::State& state) {
+  const replication::Repository record = replication::get_repository(state, id_);
   // Only this method writes `applied_version_`, so it reads it without the lock.
   const std::vector<storage::SegmentPointer> added =
-      open_segments(list_segments(*state, id_, applied_version_.last_segment_index));
+      open_segments(list_segments(state, id_, applied_version_.last_segment_index));
   std::vector<storage::SegmentId> removed_ids;
   if (record.removed_segment_count != applied_version_.removed_segment_count) {
-    removed_ids = retire_segments(list_removed_segments(objects_.open_reader(), *state, id_));
+    removed_ids = retire_segments(list_removed_segments(objects_.open_reader(), state, id_));
   }
   objects_.replace_segments(removed_ids, added);
   const std::scoped_lock lock(mutex_);

@@ -88,6 +88,8 @@ class Repository {
   replication::Repository get_latest_record() const;
   // Moves the object database to the catalog in the replica's latest state. Calls do not overlap.
   void apply_latest_catalog();
+  void apply_catalog(const replication::State& state);
+  replication::StatePtr get_pending_state() const;
   std::vector<storage::SegmentPointer> open_segments(
       const std::vector<replication::Segment>& records);
   // Returns the ids of `segments`.
@@ -105,6 +107,7 @@ class Repository {
 
   mutable std::mutex mutex_;  // Guards the fields below. It is never held during I/O.
   CatalogVersion applied_version_;
+  replication::StatePtr pending_state_;  // Whose catalog is being applied, or null.
   std::vector<storage::SegmentId> retired_ids_;
   // Retired segments of which only the tail is here, while readers hold them.
   absl::flat_hash_map<storage::SegmentId, std::weak_ptr<storage::Segment>> retired_tails_;
