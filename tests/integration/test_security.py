@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import pytest
 from support import Cluster, run_command, run_weir, send_request, wait_until
-from support.programs import make_clock_environment
+from support.programs import is_sanitized, make_clock_environment
 
 
 class SecureCluster:
@@ -148,6 +148,7 @@ def test_token_expires(secure):
     wait_until(lambda: secure.get_status(node, token) == 401, "the token expires")
 
 
+@pytest.mark.skipif(is_sanitized(), reason="libfaketime hangs inside a sanitizer's runtime")
 @pytest.mark.parametrize("offset", ["+365d", "-12h"])
 def test_one_wrong_clock_does_not_change_which_tokens_have_expired(start_cluster, tmp_path, offset):
     secure = SecureCluster(start_cluster(has_authentication=True))

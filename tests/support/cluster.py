@@ -20,9 +20,10 @@ PROBE_TIMEOUT_SECONDS = 10.0
 
 def is_process_group_running(group_id: int) -> bool:
     """Returns whether the process group has a member that still holds its files and ports."""
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    # Path.glob() would raise for a process that exits during the listing.
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
-            fields = path.read_text().rpartition(")")[2].split()
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
             state, group, thread_count = fields[0], int(fields[2]), int(fields[17])
             # The main thread becomes a zombie while the other threads are still exiting.
             if group == group_id and (state != "Z" or thread_count > 1):
