@@ -93,11 +93,12 @@ def test_prefetch_stays_within_its_limit(origin):
 
 
 def test_pack_count_stays_bounded(origin):
-    push_commits(origin, [{f"art/{index}": b"%d" % index for index in range(120)}])
+    push_commits(origin, [{f"art/{index}": b"%d" % index for index in range(240)}])
     workspace = origin.clone("--sparse-file", origin.write_sparse_file())
     workspace.run("config", "weir.prefetchLimit", "0")
-    assert count_lazy_fetches(workspace, "ls-tree", "-l", "main:art")[0] == 120
-    assert len(list((workspace.path / ".git/objects/pack").glob("*.pack"))) < 30
+    assert count_lazy_fetches(workspace, "ls-tree", "-l", "main:art")[0] == 240
+    # At most 128 packs are exempt for being young.
+    assert len(list((workspace.path / ".git/objects/pack").glob("*.pack"))) < 128 + 30
     workspace.check_integrity()
 
 

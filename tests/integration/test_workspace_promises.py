@@ -124,6 +124,7 @@ def test_pack_count_stays_bounded(origin):
     origin.commit({f"art/{index}": str(index) for index in range(80)})
     workspace = origin.clone("--sparse-file", origin.write_sparse_file())
     for index in range(80):
+        workspace.backdate_packs()
         assert workspace.run_weir("cat", f"HEAD:art/{index}").stdout == str(index)
     assert len(list((workspace.path / ".git/objects/pack").glob("*.pack"))) < 30
     workspace.check_integrity()

@@ -72,6 +72,11 @@ class Workspace(GitRepository):
     def get_git_status(self) -> list[str]:
         return self.run("status", "--porcelain", "--untracked-files=all").stdout.splitlines()
 
+    def backdate_packs(self) -> None:
+        """Makes the packs old enough for the next fetch to merge them."""
+        for path in self.path.glob(".git/objects/pack/*.pack"):
+            os.utime(path, (0, 0))
+
     def check_integrity(self) -> None:
         self.run("fsck", "--no-dangling")
         self.run_weir("verify")

@@ -20,6 +20,26 @@ uint64_t get_pack_size(const Pack* pack) {
   return pack->get_data().size();
 }
 
+// Bounds the packs that PackMergeOptions::min_age exempts.
+constexpr size_t kMaxYoungPackCount = 128;
+
+void drop_young_packs(std::vector<const Pack*>& packs, Milliseconds min_age) {
+  std::vector<std::pair<std::chrono::nanoseconds, const Pack*>> young_packs;
+  for (const Pack* pack : packs) {
+    std::error_code removed;
+    const auto time = last_write_time(pack->get_path(), removed);
+    if (const auto now = std::chrono::file_clock::now();
+        !removed && std::chrono::abs(now - time) < min_age) {
+      young_packs.emplace_back(now - time, pack);
+    }
+  }
+  std::ranges::sort(young_packs);
+  young_packs.resize(std::min(young_packs.size(), kMaxYoungPackCount));
+  for (const auto& [age, pack] : young_packs) {
+    std::erase(packs, pack);
+  }
+}
+
 // Takes the smallest packs: enough to halve the count, then each that is not much larger than the
 // result, so that the remaining sizes grow geometrically.
 std::vector<const Pack*> select_packs(const ObjectStore& store, const PackMergeOptions& options) {
@@ -31,6 +51,7 @@ std::vector<const Pack*> select_packs(const ObjectStore& store, const PackMergeO
            pack->get_path().parent_path() != store.get_directory() / "pack" ||
            exists(Path(pack->get_path()).replace_extension(".keep"));
   });
+  drop_young_packs(packs, options.min_age);
   if (packs.size() <= options.max_small_pack_count) {
     return {};
   }

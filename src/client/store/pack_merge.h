@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/store/object_store.h"
+#include "util/clock.h"
 
 namespace weir::client {
 
@@ -11,6 +12,9 @@ struct PackMergeOptions {
   size_t max_small_pack_count = 24;
   // A pack of this size or more is never rewritten.
   uint64_t large_pack_bytes = 256 * kMebibyte;
+  // A younger pack is left alone. After a lazy fetch Git scans the packs only once, and reports the
+  // object as missing if another process merges its pack away during that scan.
+  Milliseconds min_age{0};
 };
 
 // Waits for a running merge. No other starts until the result is closed.

@@ -20,6 +20,7 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kMaxMediumPackCount = 128;
+constexpr std::chrono::seconds kMinMergedPackAge{2};
 
 std::string choose_remote_name(const Config& config) {
   constexpr std::string_view kSection = "remote.";
@@ -168,8 +169,9 @@ void Workspace::merge_packs() {
   try {
     // A large sync writes a dozen packs of many megabytes. Merging those after every second sync
     // would take longer than the sync, so they wait until there are many.
-    merge_small_packs(objects_, {.large_pack_bytes = kMebibyte});
-    merge_small_packs(objects_, {.max_small_pack_count = kMaxMediumPackCount});
+    merge_small_packs(objects_, {.large_pack_bytes = kMebibyte, .min_age = kMinMergedPackAge});
+    merge_small_packs(objects_,
+                      {.max_small_pack_count = kMaxMediumPackCount, .min_age = kMinMergedPackAge});
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
   }
