@@ -18,6 +18,7 @@ FAULTS: dict[str, Fault] = {
     "pause": process_faults.apply_to_minority(Machine.pause, Machine.resume),
     "kill-etcd": process_faults.kill_etcd,
     "pause-etcd": process_faults.pause_etcd,
+    "pause-leaders": process_faults.pause_leaders,
     "power-loss": process_faults.apply_to_minority(Machine.cut_power, process_faults.boot_machine),
     "leader-power-loss": process_faults.cut_leader_power,
     "cluster-power-loss": process_faults.cut_cluster_power,

@@ -8,6 +8,9 @@ from typing import Callable, Optional
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.machine import Machine
 
+_LEADER_PAUSE_COUNT = 6
+_LEADER_PAUSE_SECONDS = (0.3, 1.8)  # An election takes 0.5 to 1 s.
+
 
 def apply_to_minority(apply: Callable[[Machine], None], undo: Callable[[Machine], None]) -> Fault:
     def run_fault(injector: FaultInjector) -> None:
@@ -42,6 +45,19 @@ def pause_etcd(injector: FaultInjector) -> None:
     _signal_etcd(voter, signal.SIGSTOP)
     injector.hold()
     _signal_etcd(voter, signal.SIGCONT)
+
+
+def pause_leaders(injector: FaultInjector) -> None:
+    """Each leader in turn resumes around the time at which it is deposed, with reads pending."""
+    for _ in range(_LEADER_PAUSE_COUNT):
+        leader = injector.mark_faulty(injector.cluster.find_leader())
+        if injector.random.random() < 0.5:
+            leader.pause()
+        else:
+            _signal_etcd(leader, signal.SIGSTOP)
+        injector.cluster.supervise(injector.random.uniform(*_LEADER_PAUSE_SECONDS))
+        leader.resume()
+        injector.cluster.supervise(injector.random.uniform(*_LEADER_PAUSE_SECONDS))
 
 
 def cut_leader_power(injector: FaultInjector) -> None:

@@ -1,7 +1,7 @@
-"""A client that runs `weir`. Only `clone` is given a node; the other commands fail over."""
+"""A client that runs `weir`. Every command fails over, except a `clone` from an unknown node."""
 
 import signal
-from typing import Callable, Optional
+from typing import Callable, Optional, Sequence
 
 from fault.record import Kind, Outcome, Update
 from fault.workload.connection import RequestError
@@ -22,6 +22,8 @@ _MAX_KILL_DELAY_SECONDS = 0.15
 
 class WeirClient(ProcessClient):
     tool = "weir"
+    # The members at the last successful clone, which `weir` has therefore cached.
+    _cached_nodes: Sequence[str] = ()
 
     def get_operation_weights(self) -> dict[Callable[[], object], float]:
         operations: dict[Callable[[], object], float] = {
@@ -71,8 +73,14 @@ class WeirClient(ProcessClient):
             if git_directory.exists() and not (git_directory / "weir-unfinished-clone").exists():
                 self.verify_workspace()
                 return True
+        members = self.context.options.node_urls
         with self.record(Kind.READ, action="clone", node=node) as event:
-            self.run_weir(*arguments)
+            try:
+                self.run_weir(*arguments)
+            finally:
+                if node in self._cached_nodes and node in self.context.options.node_urls:
+                    event.node = ""
+            self._cached_nodes = members
             event.refs = {ref: self.run_local_git("rev-parse", "HEAD")}
         if event.outcome == Outcome.OK:
             self.verify_working_tree()
