@@ -64,6 +64,38 @@ std::vector<RefRejection> reject_all(const std::vector<RefRejection>& rejections
   return all_rejections;
 }
 
+struct WriteResult {
+  std::vector<RefRejection> rejections;
+  bool has_changed = false;
+  bool has_resent_update = false;
+};
+
+WriteResult write_updates(State& state, const Repository& repository, const UpdateRefs& command) {
+  ResendDetector resends(repository.id, command.author, command.push);
+  const bool is_settled = is_push_settled(state, repository.id, command.push);
+  WriteResult result;
+  for (const size_t index : order_updates(command.updates)) {
+    const RefUpdate& update = command.updates[index];
+    if (resends.is_resent(state, update)) {
+      result.has_resent_update = true;
+    } else if (std::optional<std::string> reason = check_update(state, repository, update)) {
+      result.rejections.push_back({index, std::move(*reason)});
+    } else if (is_settled) {
+      result.rejections.push_back({index, "an earlier copy of the push was refused"});
+    } else if (update.old_value != update.new_value) {
+      write_ref(state, repository.id,
+                {.name = update.name,
+                 .old_value = update.old_value,
+                 .new_value = update.new_value,
+                 .author = command.author,
+                 .unix_time = command.unix_time},
+                update.peeled_value);
+      result.has_changed = true;
+    }
+  }
+  return result;
+}
+
 void adopt_default_branch(const State& state, Repository& repository) {
   for (const char* name : {"refs/heads/main", "refs/heads/master"}) {
     if (!repository.is_default_branch_final && find_ref(state, repository.id, name)) {
@@ -84,30 +116,7 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
     return {.is_lock_fence_outdated = true};
   }
   const std::optional<State> initial_state = is_atomic ? std::optional(state) : std::nullopt;
-  std::vector<RefRejection> rejections;
-  bool has_changed = false;
-  ResendDetector resends(repository_id, author, push);
-  const bool is_settled = is_push_settled(state, repository_id, push);
-  for (const size_t index : order_updates(updates)) {
-    const RefUpdate& update = updates[index];
-    if (resends.is_resent(state, update)) {
-      continue;
-    }
-    if (std::optional<std::string> reason = check_update(state, repository, update)) {
-      rejections.push_back({index, std::move(*reason)});
-    } else if (is_settled) {
-      rejections.push_back({index, "an earlier copy of the push was refused"});
-    } else if (update.old_value != update.new_value) {
-      write_ref(state, repository_id,
-                {.name = update.name,
-                 .old_value = update.old_value,
-                 .new_value = update.new_value,
-                 .author = author,
-                 .unix_time = unix_time},
-                update.peeled_value);
-      has_changed = true;
-    }
-  }
+  auto [rejections, has_changed, has_resent_update] = write_updates(state, repository, *this);
   if (initial_state && !rejections.empty()) {
     state = *initial_state;
     return {.rejections = reject_all(rejections, updates.size())};
@@ -123,7 +132,8 @@ UpdateRefsResult UpdateRefs::apply(State& state) const {
     repository.refs_version = state.allocate_id();
     put_repository(state, repository);
   }
-  if (rejections.empty()) {
+  // A late copy of a push may name a lock that its author took after the first copy.
+  if (rejections.empty() && (has_changed || !has_resent_update)) {
     ReleaseLocks{repository_id, released_lock_ids}.apply(state);
   }
   std::ranges::sort(rejections, {}, &RefRejection::update_index);

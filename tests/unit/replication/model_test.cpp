@@ -94,6 +94,15 @@ TEST_F(Model, AppliesNoSecondCopyOfAPushThatStatesWhenItBegan) {
   EXPECT_THAT(creation.apply(state).rejections, ElementsAre(Rejects(0, "stale info")));
 }
 
+TEST_F(Model, ReleasesNoLockForASecondCopyOfAPush) {
+  UpdateRefs copy = make_push(game, {make_update("refs/heads/a", 0, 1)});
+  copy.apply(state);
+  copy.released_lock_ids =
+      AcquireLocks{game.id, {"hero.psd"}, copy.author}.apply(state).new_lock_ids;
+  EXPECT_THAT(copy.apply(state).rejections, IsEmpty());
+  EXPECT_TRUE(find_lock(state, game.id, "hero.psd"));
+}
+
 TEST_F(Model, AppliesNoCopyOfASettledPush) {
   push({make_update("refs/heads/b", 0, 2)});
   UpdateRefs copy =
