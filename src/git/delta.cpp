@@ -83,15 +83,4 @@ Bytes apply_delta(ByteView base, ByteView delta) {
   return result;
 }
 
-void apply_delta_into(ByteView base, ByteView delta, MutableByteView result) {
-  const uint64_t result_size = parse_delta_sizes(delta).result_size;
-  if (result_size != result.size()) {
-    throw Error(ErrorCode::invalid_input, "a delta builds an object of {} bytes, not {}",
-                result_size, result.size());
-  }
-  char* position = result.data();
-  run_instructions(base, delta,
-                   [&](ByteView piece) { position += piece.copy(position, piece.size()); });
-}
-
 }  // namespace weir::git

@@ -24,8 +24,6 @@ DeltaSizes parse_delta_sizes(ByteView delta);
 // Throws invalid_input if `delta` is malformed or does not fit `base`, and limit_exceeded if the
 // result is larger than kMaxDeltaObjectBytes.
 Bytes apply_delta(ByteView base, ByteView delta);
-// As apply_delta(), with no size limit. `result` has the size that parse_delta_sizes() reports.
-void apply_delta_into(ByteView base, ByteView delta, MutableByteView result);
 
 // Returns a delta that turns `base` into `target`, or nullopt if it finds none of at most
 // `max_delta_size` bytes or an input is larger than kMaxDeltaObjectBytes. A tight limit makes

@@ -73,11 +73,6 @@ void append_packet_line(Bytes& output, std::string_view line) {
   output.append(encode_length(line.size() + 1)).append(line).push_back('\n');
 }
 
-void write_packet(Sink& output, ByteView payload) {
-  output.write(encode_length(payload.size()));
-  output.write(payload);
-}
-
 void write_packet_line(Sink& output, std::string_view line) {
   output.write(encode_length(line.size() + 1));
   output.write(line);

@@ -42,10 +42,9 @@ class PacketReader final : public Source {
 };
 
 // These throw limit_exceeded past kMaxPacketPayloadSize. The "line" forms add a line feed.
-// Each "write" form makes several writes, so give it a buffered sink.
+// write_packet_line() makes several writes, so give it a buffered sink.
 void append_packet(Bytes& output, ByteView payload);
 void append_packet_line(Bytes& output, std::string_view line);
-void write_packet(Sink& output, ByteView payload);
 void write_packet_line(Sink& output, std::string_view line);
 
 enum class Band : uint8_t { data = 1, progress = 2, error = 3 };

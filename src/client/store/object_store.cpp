@@ -245,18 +245,4 @@ void ObjectStore::rescan(bool is_loose_listing_reset) const {
   snapshot_.store(snapshots_.back().get(), std::memory_order_release);
 }
 
-void ObjectStore::add_alternate(const Path& alternate) {
-  const Path normalized = absolute(alternate).lexically_normal();
-  refresh();
-  if (std::ranges::count(get_snapshot().directories, normalized) > 0) {
-    return;
-  }
-  const Path path = directory_ / kAlternatesFile;
-  Bytes content = read_file_if_exists(path).value_or("");
-  content += content.empty() || content.ends_with('\n') ? "" : "\n";
-  create_directories_durably(path.parent_path());
-  write_file_atomically(path, content + normalized.native() + '\n');
-  refresh();
-}
-
 }  // namespace weir::client

@@ -46,9 +46,6 @@ class ObjectStore final : public git::ObjectReader {
   // Finds the packs, alternates and loose objects that were added or removed.
   void refresh() const;
 
-  // Adds `alternate` to info/alternates, unless it is listed, and refreshes.
-  void add_alternate(const Path& alternate);
-
  private:
   struct Snapshot;
 

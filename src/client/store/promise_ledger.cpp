@@ -3,7 +3,6 @@
 
 #include "client/store/promise_ledger.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
 #include "client/store/lock_file.h"
@@ -49,10 +48,6 @@ Bytes format_ledger(const std::vector<Promise>& promises) {
   return content;
 }
 
-std::string get_key(const Promise& promise) {
-  return promise.remote + '\t' + (promise.ref.empty() ? promise.tip.to_hex() : promise.ref);
-}
-
 }  // namespace
 
 std::vector<Promise> read_promises(const GitDirectory& directory) {
@@ -83,18 +78,6 @@ void update_promises(const GitDirectory& directory,
   std::vector<Promise> promises = read_promises(directory);
   change(promises);
   locks.replace_file(path, format_ledger(promises));
-}
-
-void record_promises(const GitDirectory& directory, const std::vector<Promise>& promises) {
-  absl::flat_hash_set<std::string> keys;
-  for (const Promise& promise : promises) {
-    keys.insert(get_key(promise));
-  }
-  update_promises(directory, [&](std::vector<Promise>& recorded) {
-    std::erase_if(recorded,
-                  [&](const Promise& promise) { return keys.contains(get_key(promise)); });
-    recorded.insert(recorded.end(), promises.begin(), promises.end());
-  });
 }
 
 }  // namespace weir::client

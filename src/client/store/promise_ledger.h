@@ -30,8 +30,4 @@ std::vector<Promise> read_promises(const GitDirectory& directory);
 void update_promises(const GitDirectory& directory,
                      absl::FunctionRef<void(std::vector<Promise>&)> change);
 
-// Adds `promises`. Each replaces the one with the same remote and ref, or with the same remote and
-// tip if its ref is empty.
-void record_promises(const GitDirectory& directory, const std::vector<Promise>& promises);
-
 }  // namespace weir::client

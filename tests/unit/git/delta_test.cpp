@@ -34,9 +34,7 @@ RC_GTEST_PROP(DeltaTest, RoundTripsRearrangedText, ()) {
   const Bytes target = generate_text();
   RC_PRE(!target.empty());
   const Bytes delta = encode_delta(base, target, kNoLimit).value();
-  Bytes result(parse_delta_sizes(delta).result_size, '\0');
-  apply_delta_into(base, delta, result);
-  RC_ASSERT(result == target);
+  RC_ASSERT(apply_delta(base, delta) == target);
   RC_ASSERT(!encode_delta(base, target, delta.size() - 1));
 }
 

@@ -111,8 +111,10 @@ TEST(PromiseLedgerTest, ANewPromiseReplacesTheOneForItsRef) {
   const Promise by_id{"origin", "", first, "", 10};
   const Promise renewed{"origin", "refs/heads/main", second, "blob:none", 20};
   EXPECT_THAT(read_promises(repository.directory), testing::IsEmpty());
-  record_promises(repository.directory, {{"origin", "refs/heads/main", first, "", 10}, by_id});
-  record_promises(repository.directory, {renewed});
+  for (const Promise& promise : {by_id, renewed}) {
+    update_promises(repository.directory,
+                    [&](std::vector<Promise>& promises) { promises.push_back(promise); });
+  }
   EXPECT_THAT(read_promises(repository.directory), ElementsAre(by_id, renewed));
 
   write_file(repository.directory.get_weir_directory() / "promises", "weir-promises 1\nbad\n");

@@ -115,8 +115,9 @@ TEST_P(ObjectStoreTest, ReadsThroughAnAlternate) {
   PackWriter writer(cache);
   const ObjectId id = append_object(writer, ObjectType::blob, "shared");
   writer.commit();
-  store.add_alternate(cache.get_directory());
-  store.add_alternate(cache.get_directory());
+  create_directories_durably(store.get_directory() / "info");
+  write_file(store.get_directory() / "info/alternates", cache.get_directory().string() + "\n");
+  store.refresh();
   EXPECT_TRUE(store.contains(id));
   EXPECT_EQ(store.get_packs().size(), 1);
   EXPECT_EQ(git.run({"cat-file", "blob", id.to_hex()}), "shared");
