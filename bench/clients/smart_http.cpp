@@ -127,7 +127,7 @@ void SmartHttpClient::fetch_objects(const FetchRequest& request, git::ResolvedOb
     visit(object);
   });
   if (!missing.empty()) {
-    throw Error(ErrorCode::corruption, "the pack lacks {} wanted objects, such as {}",
+    throw Error(ErrorCode::corruption, "the pack lacks {} requested objects, such as {}",
                 missing.size(), *missing.begin());
   }
 }

@@ -16,7 +16,7 @@ struct FetchRequest {
   std::vector<git::ObjectId> wants;
   std::vector<git::ObjectId> haves;
   std::string filter = "blob:none";
-  bool is_shallow = false;  // Asks for the wanted commits without their ancestors.
+  bool is_shallow = false;  // Asks for the requested commits without their ancestors.
 };
 
 struct PushCommand {

@@ -17,11 +17,11 @@ constexpr size_t kThreadsPerAgent = 2;
 constexpr Milliseconds kRetryTimeout = std::chrono::minutes(30);
 
 // Returns the distinct blobs of `profile` that differ between the trees.
-std::vector<client::WantedBlob> list_changed_blobs(const git::ObjectReader& objects,
-                                                   const git::ObjectId& base_tree,
-                                                   const git::ObjectId& target_tree,
-                                                   const git::SparseProfile& profile) {
-  std::vector<client::WantedBlob> blobs;
+std::vector<client::RequestedBlob> list_changed_blobs(const git::ObjectReader& objects,
+                                                      const git::ObjectId& base_tree,
+                                                      const git::ObjectId& target_tree,
+                                                      const git::SparseProfile& profile) {
+  std::vector<client::RequestedBlob> blobs;
   absl::flat_hash_set<git::ObjectId> listed_ids;
   git::diff_trees(objects, base_tree, target_tree, [&](const git::TreeChange& change) {
     if (change.is_tree()) {
@@ -29,7 +29,8 @@ std::vector<client::WantedBlob> list_changed_blobs(const git::ObjectReader& obje
     }
     if (change.new_entry != nullptr && change.new_entry->is_blob() &&
         profile.includes_file(change.path) && listed_ids.insert(change.new_entry->id).second) {
-      client::WantedBlob& blob = blobs.emplace_back(client::WantedBlob{.id = change.new_entry->id});
+      client::RequestedBlob& blob =
+          blobs.emplace_back(client::RequestedBlob{.id = change.new_entry->id});
       if (change.old_entry != nullptr && change.old_entry->is_blob()) {
         blob.base_id = change.old_entry->id;
       }
@@ -106,7 +107,7 @@ class LightAgent final : public Agent {
     client.fetch_objects({.wants = {scenario_.target}, .haves = {scenario_.old_tip}},
                          [](const git::ResolvedObject&) {});
     FetchRequest lazy_fetch;
-    for (const client::WantedBlob& blob : request_.blobs) {
+    for (const client::RequestedBlob& blob : request_.blobs) {
       lazy_fetch.wants.push_back(blob.id);
     }
     if (!lazy_fetch.wants.empty()) {

@@ -17,7 +17,7 @@ Bytes ObjectsRequest::encode() const {
   Bytes message;
   Encoder encoder(message);
   write_header(encoder, algorithm);
-  write_list(encoder, objects, [&](const WantedObject& object) {
+  write_list(encoder, objects, [&](const RequestedObject& object) {
     encoder.write_raw(object.id.get_bytes());
     write_optional_id(encoder, object.base_id);
   });

@@ -10,19 +10,19 @@
 
 namespace weir::wire {
 
-struct WantedObject {
+struct RequestedObject {
   git::ObjectId id;
   // A similar blob that the client holds, usually the previous version at the same path.
   std::optional<git::ObjectId> base_id;
 
-  bool operator==(const WantedObject&) const = default;
+  bool operator==(const RequestedObject&) const = default;
 };
 
 // The response has a record for each of the first objects, at least one, until it reaches the
 // server's size target. The client asks again for the rest.
 struct ObjectsRequest {
   git::HashAlgorithm algorithm = git::HashAlgorithm::sha1;
-  std::vector<WantedObject> objects;  // At most kMaxObjectsPerRequest.
+  std::vector<RequestedObject> objects;  // At most kMaxObjectsPerRequest.
 
   Bytes encode() const;
   static ObjectsRequest decode(ByteView message);

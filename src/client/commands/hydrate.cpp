@@ -191,7 +191,7 @@ HydrateResult fetch_versions(Workspace& workspace, AbsentBlobs& absent) {
   if (std::ranges::adjacent_find(paths) == paths.end()) {
     return {};
   }
-  std::vector<WantedBlob> blobs;
+  std::vector<RequestedBlob> blobs;
   for (const git::ObjectId& id : absent.blobs | std::views::values) {
     blobs.push_back({id});
   }

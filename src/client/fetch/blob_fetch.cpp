@@ -46,14 +46,14 @@ class BlobFetch {
         thread_count_(request.thread_count != 0
                           ? request.thread_count
                           : std::clamp(get_core_count(), kMinThreadCount, kMaxThreadCount)),
-        wanted_(request.blobs),
+        requested_(request.blobs),
         packs_(store ? std::make_unique<BlobPacks>(*store, request.blobs.size()) : nullptr),
-        receiver_(wanted_, packs_.get(), read_base, consumer, progress),
+        receiver_(requested_, packs_.get(), read_base, consumer, progress),
         large_blobs_(remote, store, progress) {}
 
   BlobFetchResult run() {
-    progress_.add_expected(TransferPhase::blobs, wanted_.get_distinct_count());
-    if (wanted_.get_distinct_count() >= kMinBlobsForPlan) {
+    progress_.add_expected(TransferPhase::blobs, requested_.get_distinct_count());
+    if (requested_.get_distinct_count() >= kMinBlobsForPlan) {
       remote_.discover_nodes();
       if (request_.checkout) {
         fetch_in_parallel(request_plan());
@@ -65,7 +65,7 @@ class BlobFetch {
       packs_->commit();
     }
     BlobFetchResult result = receiver_.get_totals();
-    result.missing = wanted_.take_missing();
+    result.missing = requested_.take_missing();
     return result;
   }
 
@@ -88,8 +88,8 @@ class BlobFetch {
       }
     }
     for (const wire::LargeBlob& blob : plan.large_blobs) {
-      if (const std::optional<size_t> index = wanted_.find_pending(blob.id)) {
-        wanted_.settle_as_large(*index, blob.size);
+      if (const std::optional<size_t> index = requested_.find_pending(blob.id)) {
+        requested_.settle_as_large(*index, blob.size);
       }
     }
     if (plan.count_blobs() > kMaxPlanExcessFactor * request_.blobs.size()) {
@@ -102,7 +102,7 @@ class BlobFetch {
 
   // Fetches the large blobs that are known by now, which take longest, and then `slices`.
   void fetch_in_parallel(const std::vector<wire::CheckoutSlice>& slices) {
-    const std::vector<WantedBlobs::LargeBlob> large_blobs = wanted_.take_large_blobs();
+    const std::vector<RequestedBlobs::LargeBlob> large_blobs = requested_.take_large_blobs();
     run_on_workers<Buffers>(large_blobs.size() + slices.size(), thread_count_,
                             [&](size_t task, Buffers& buffers) {
                               if (task < large_blobs.size()) {
@@ -132,12 +132,12 @@ class BlobFetch {
     }
   }
 
-  void fetch_large(const WantedBlobs::LargeBlob& blob) {
-    const git::ObjectId& id = wanted_.get_blob(blob.index).id;
+  void fetch_large(const RequestedBlobs::LargeBlob& blob) {
+    const git::ObjectId& id = requested_.get_blob(blob.index).id;
     try {
       large_blobs_.download(
           {.blob = {.id = id, .size = blob.size},
-           .base_id = wanted_.get_blob(blob.index).base_id,
+           .base_id = requested_.get_blob(blob.index).base_id,
            .open_base_file = [&] { return consumer_.open_base_file(blob.index); },
            .open_stream = [&] { return consumer_.open_stream(blob.index, blob.size); }});
       receiver_.count_blob(blob.size);
@@ -145,12 +145,12 @@ class BlobFetch {
       if (error.get_code() != ErrorCode::expired) {
         throw;
       }
-      wanted_.add_missing({.id = id, .is_expired = true});
+      requested_.add_missing({.id = id, .is_expired = true});
     }
   }
 
   void fetch_pending_by_id() {
-    const std::vector<size_t> pending = wanted_.list_pending();
+    const std::vector<size_t> pending = requested_.list_pending();
     const size_t batch_size =
         std::clamp(pending.size() / thread_count_ + 1, kMinBatchSize, kMaxBatchSize);
     const size_t batch_count = (pending.size() + batch_size - 1) / batch_size;
@@ -166,28 +166,29 @@ class BlobFetch {
     while (!indexes.empty()) {
       const wire::ObjectsRequest objects = make_objects_request(indexes);
       const Bytes body = objects.encode();
-      const wire::WantedObject& first = objects.objects.front();
+      const wire::RequestedObject& first = objects.objects.front();
       RemoteRequest request{.endpoint = std::string(wire::kObjectsEndpoint), .body = body};
       if (is_spread) {
         request.affinity = compute_checksum(first.id.get_bytes());
       }
       remote_.download(request, buffers.message, [&](ByteView message) {
         receiver_.receive(message, buffers);
-        if (wanted_.is_pending(indexes.front()) &&
-            !(first.base_id && wanted_.is_delta_rejected(indexes.front()))) {
+        if (requested_.is_pending(indexes.front()) &&
+            !(first.base_id && requested_.is_delta_rejected(indexes.front()))) {
           throw Error(ErrorCode::corruption, "the response lacks the requested object {}",
                       first.id);
         }
       });
-      std::erase_if(indexes, [&](size_t index) { return !wanted_.is_pending(index); });
+      std::erase_if(indexes, [&](size_t index) { return !requested_.is_pending(index); });
     }
   }
 
   wire::ObjectsRequest make_objects_request(const std::vector<size_t>& indexes) const {
-    wire::ObjectsRequest request{.algorithm = wanted_.get_blob(indexes.front()).id.get_algorithm()};
+    wire::ObjectsRequest request{.algorithm =
+                                     requested_.get_blob(indexes.front()).id.get_algorithm()};
     for (const size_t index : indexes) {
-      wire::WantedObject& object = request.objects.emplace_back(wanted_.get_blob(index));
-      if (object.base_id && (!allows_deltas_ || wanted_.is_delta_rejected(index) ||
+      wire::RequestedObject& object = request.objects.emplace_back(requested_.get_blob(index));
+      if (object.base_id && (!allows_deltas_ || requested_.is_delta_rejected(index) ||
                              (store_ != nullptr && !store_->contains(*object.base_id)))) {
         object.base_id.reset();
       }
@@ -203,7 +204,7 @@ class BlobFetch {
   const bool allows_deltas_;
   const size_t thread_count_;
 
-  WantedBlobs wanted_;
+  RequestedBlobs requested_;
   const std::unique_ptr<BlobPacks> packs_;
   RecordReceiver receiver_;
   LargeBlobDownloader large_blobs_;

@@ -15,11 +15,11 @@ namespace weir::client {
 
 class ObjectStore;
 
-using WantedBlob = wire::WantedObject;
+using RequestedBlob = wire::RequestedObject;
 
 struct BlobRequest {
   // The blobs that the client lacks. An id may repeat; it is delivered once, under its first index.
-  std::vector<WantedBlob> blobs;
+  std::vector<RequestedBlob> blobs;
   // The checkout that `blobs` were computed from, if any. It lets the server answer with slices
   // that many clients share. It never changes the result.
   std::optional<wire::CheckoutRequest> checkout;

@@ -14,13 +14,14 @@ constexpr size_t kMaxWantsPerPlan = 1'000'000;
 }  // namespace
 
 std::vector<git::ObjectId> fetch_blob_versions(Remote& remote, ObjectStore& store,
-                                               std::span<const WantedBlob> blobs,
+                                               std::span<const RequestedBlob> blobs,
                                                TransferProgress& progress) {
   std::vector<git::ObjectId> stored;
   while (!blobs.empty() && remote.get_cache() == nullptr) {
     wire::HistoryRequest request{.algorithm = store.get_algorithm()};
     const size_t count = std::min(blobs.size(), kMaxWantsPerPlan);
-    std::ranges::transform(blobs.first(count), std::back_inserter(request.wants), &WantedBlob::id);
+    std::ranges::transform(blobs.first(count), std::back_inserter(request.wants),
+                           &RequestedBlob::id);
     blobs = blobs.subspan(count);
     try {
       fetch_history(remote, store, request, progress);

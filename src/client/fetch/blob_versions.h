@@ -12,7 +12,7 @@ namespace weir::client {
 // The caller passes the rest to fetch_blobs(). That is all of them if the shared cache is in use,
 // which holds whole blobs, and a whole batch if the cluster lacks one of its blobs.
 std::vector<git::ObjectId> fetch_blob_versions(Remote& remote, ObjectStore& store,
-                                               std::span<const WantedBlob> blobs,
+                                               std::span<const RequestedBlob> blobs,
                                                TransferProgress& progress);
 
 }  // namespace weir::client

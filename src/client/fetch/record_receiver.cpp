@@ -68,16 +68,16 @@ void RecordReceiver::receive(ByteView message, Buffers& buffers) {
 }
 
 void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers) {
-  const std::optional<size_t> index = wanted_.find_pending(record.id);
+  const std::optional<size_t> index = requested_.find_pending(record.id);
   if (!index) {
     return;
   }
   if (record.kind == wire::RecordKind::large_blob) {
-    wanted_.settle_as_large(*index, record.size);
+    requested_.settle_as_large(*index, record.size);
     return;
   }
   if (record.kind != wire::RecordKind::entry) {
-    wanted_.settle_as_missing(*index, record.kind == wire::RecordKind::expired);
+    requested_.settle_as_missing(*index, record.kind == wire::RecordKind::expired);
     return;
   }
   const git::EntryHeader header = parse_received(
@@ -100,7 +100,7 @@ void RecordReceiver::receive_whole(size_t index, const wire::Record& record,
     throw Error(ErrorCode::corruption, "the bytes received for object {} do not match its id",
                 record.id);
   }
-  if (!wanted_.try_settle(index)) {
+  if (!requested_.try_settle(index)) {
     return;
   }
   if (packs_ != nullptr && type == git::ObjectType::blob) {
@@ -128,10 +128,10 @@ void RecordReceiver::receive_delta(size_t index, const wire::Record& record,
   }
   if (!base ||
       git::hash_object(record.id.get_algorithm(), git::ObjectType::blob, content) != record.id) {
-    wanted_.reject_delta(index);
+    requested_.reject_delta(index);
     return;
   }
-  if (!wanted_.try_settle(index)) {
+  if (!requested_.try_settle(index)) {
     return;
   }
   if (packs_ != nullptr) {
@@ -160,7 +160,7 @@ std::optional<RecordReceiver::Base> RecordReceiver::read_base(const git::ObjectI
 void RecordReceiver::store_delta(const wire::Record& record, git::EntryHeader header,
                                  const Base& base, ByteView content, EntryRun& run) {
   uint64_t offset = run.data.size();
-  if (base.entry.empty() || wanted_.contains(header.base_id) ||
+  if (base.entry.empty() || requested_.contains(header.base_id) ||
       !packs_->try_claim_base(header.base_id)) {
     git::append_object_entry(run.data, git::ObjectType::blob, content, git::kFastCompression);
     run.finish_entry(record.id, offset);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/fetch/blob_packs.h"
-#include "client/fetch/wanted_blobs.h"
+#include "client/fetch/requested_blobs.h"
 
 namespace weir::client {
 
@@ -19,9 +19,9 @@ class RecordReceiver {
   };
 
   // The arguments must outlive the receiver. `packs` may be null, and `read_base` may be empty.
-  RecordReceiver(WantedBlobs& wanted, BlobPacks* packs, const BaseReader& read_base,
+  RecordReceiver(RequestedBlobs& requested, BlobPacks* packs, const BaseReader& read_base,
                  BlobConsumer& consumer, TransferProgress& progress)
-      : wanted_(wanted),
+      : requested_(requested),
         packs_(packs),
         read_base_(read_base),
         consumer_(consumer),
@@ -53,7 +53,7 @@ class RecordReceiver {
                    ByteView content, EntryRun& run);
   void deliver(size_t index, ByteView content);
 
-  WantedBlobs& wanted_;
+  RequestedBlobs& requested_;
   BlobPacks* const packs_;
   const BaseReader& read_base_;
   BlobConsumer& consumer_;

@@ -98,11 +98,12 @@ void throw_if_local_work_expired(Workspace& workspace, const std::vector<Missing
 }
 
 // A batch may be that of `git backfill`, which asks for all versions of each file.
-void fetch_wanted_blobs(Workspace& workspace, BlobRequest request) {
+void fetch_requested_blobs(Workspace& workspace, BlobRequest request) {
   ObjectStore& objects = workspace.get_objects();
   if (request.blobs.size() > kMaxWantsForPrefetch) {
     fetch_blob_versions(workspace.get_remote(), objects, request.blobs, workspace.get_progress());
-    std::erase_if(request.blobs, [&](const WantedBlob& blob) { return objects.contains(blob.id); });
+    std::erase_if(request.blobs,
+                  [&](const RequestedBlob& blob) { return objects.contains(blob.id); });
   }
   BlobConsumer ignore_content;
   const BlobFetchResult result = fetch_blobs(workspace.get_remote(), objects, request,
@@ -135,7 +136,7 @@ std::vector<git::ObjectId> fetch_missed_objects(Workspace& workspace,
   workspace.fetch_trees(std::move(trees));
   if (!request.blobs.empty()) {
     run.previous_id = request.blobs.front().id;
-    fetch_wanted_blobs(workspace, std::move(request));
+    fetch_requested_blobs(workspace, std::move(request));
     run.prefetched_bytes += prefetch_blobs(workspace, plan.predicted_blobs);
     ++run.fetch_count;
     write_miss_run(workspace.get_directory(), run);

@@ -64,11 +64,11 @@ bool ContentCollector::try_add_difference(Ordinal tree, std::span<const Ordinal>
 
 // Breadth first, so a tree is first met at its smallest depth and need not be read again. Only
 // sparse patterns can select different blobs of the same tree at another path.
-void ContentCollector::add_trees(std::span<const Ordinal> wanted_trees,
+void ContentCollector::add_trees(std::span<const Ordinal> requested_trees,
                                  std::span<const Ordinal> root_trees) {
   std::vector<Directory> level;  // The directories whose entries have the current depth.
   std::vector<Directory> next_level;
-  for (const Ordinal tree : wanted_trees) {
+  for (const Ordinal tree : requested_trees) {
     level.push_back({.tree = tree});
   }
   for (const Ordinal tree : root_trees) {

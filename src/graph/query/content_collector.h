@@ -36,7 +36,7 @@ class ContentCollector {
 
   // Reads whole trees. As in Git, the entries of a wanted tree have depth 0 and those of a commit's
   // root tree have depth 1. With a sparse rule it throws limit_exceeded past the PathBudget.
-  void add_trees(std::span<const Ordinal> wanted_trees, std::span<const Ordinal> root_trees);
+  void add_trees(std::span<const Ordinal> requested_trees, std::span<const Ordinal> root_trees);
 
   // Call it once.
   storage::ObjectSet finish();

@@ -43,14 +43,14 @@ std::optional<uint64_t> read_affinity(const net::Request& request) {
   return parse_unsigned(request.headers.find(wire::kAffinityHeader).value_or(""));
 }
 
-bool is_delta_candidate(const storage::ObjectReader& reader, const wire::WantedObject& object) {
+bool is_delta_candidate(const storage::ObjectReader& reader, const wire::RequestedObject& object) {
   return object.base_id && reader.find(object.id) && reader.find(*object.base_id);
 }
 
 std::vector<ChangedBlob> list_delta_candidates(const storage::ObjectReader& reader,
                                                const wire::ObjectsRequest& query) {
   std::vector<ChangedBlob> blobs;
-  for (const wire::WantedObject& object : query.objects) {
+  for (const wire::RequestedObject& object : query.objects) {
     if (is_delta_candidate(reader, object)) {
       blobs.push_back({.id = object.id, .base_id = *object.base_id});
     }
@@ -188,13 +188,13 @@ class NativeService {
     const auto query = wire::ObjectsRequest::decode(request.read_body(wire::kMaxRequestBytes));
     repository.check_algorithm(query.algorithm);
     std::vector<git::ObjectId> ids(query.objects.size());
-    std::ranges::transform(query.objects, ids.begin(), &wire::WantedObject::id);
+    std::ranges::transform(query.objects, ids.begin(), &wire::RequestedObject::id);
     const storage::ObjectReader reader = repository.open_reader(ids);
     const auto ticket = services_.admission.admit(
         ids.size() <= kMaxSmallObjectCount ? CostClass::small : CostClass::bulk);
     filler_.fill_records(repository, list_delta_candidates(reader, query), read_affinity(request));
     Bytes message = wire::encode_records_header(query.algorithm);
-    for (const wire::WantedObject& object : query.objects) {
+    for (const wire::RequestedObject& object : query.objects) {
       if (message.size() >= kObjectsResponseTargetBytes) {
         break;
       }

@@ -100,7 +100,7 @@ class ContentKeeper final : public BaseFileOpener {
 };
 
 void throw_if_paths_missing(std::span<const MissingObject> missing,
-                            std::span<const WantedBlob> blobs,
+                            std::span<const RequestedBlob> blobs,
                             std::span<const std::string_view> paths) {
   if (missing.empty()) {
     return;

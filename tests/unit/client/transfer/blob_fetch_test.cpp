@@ -69,7 +69,7 @@ class BlobFetchTest : public testing::Test {
     return add_remote_blob(content);
   }
 
-  Bytes encode_record(const wire::WantedObject& object, bool is_damaged) const {
+  Bytes encode_record(const wire::RequestedObject& object, bool is_damaged) const {
     wire::Record record{.id = object.id};
     Bytes entry;
     const auto blob = remote_blobs_.find(object.id);

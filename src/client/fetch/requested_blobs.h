@@ -11,7 +11,7 @@ namespace weir::client {
 
 // What has become of each distinct blob of a request. A blob is pending until one thread settles
 // it, so retried and overlapping responses deliver it once. Thread-safe.
-class WantedBlobs {
+class RequestedBlobs {
  public:
   struct LargeBlob {
     size_t index;
@@ -19,10 +19,10 @@ class WantedBlobs {
   };
 
   // `blobs` must outlive this object. An index is the first position of an id in `blobs`.
-  explicit WantedBlobs(const std::vector<WantedBlob>& blobs);
+  explicit RequestedBlobs(const std::vector<RequestedBlob>& blobs);
 
   size_t get_distinct_count() const { return indexes_.size(); }
-  const WantedBlob& get_blob(size_t index) const { return blobs_[index]; }
+  const RequestedBlob& get_blob(size_t index) const { return blobs_[index]; }
   bool contains(const git::ObjectId& id) const { return indexes_.contains(id); }
 
   bool is_pending(size_t index) const { return states_[index] != State::settled; }
@@ -49,7 +49,7 @@ class WantedBlobs {
  private:
   enum class State : uint8_t { pending, delta_rejected, settled };
 
-  const std::vector<WantedBlob>& blobs_;
+  const std::vector<RequestedBlob>& blobs_;
   absl::flat_hash_map<git::ObjectId, size_t> indexes_;
   std::vector<std::atomic<State>> states_;  // A repeated id is settled from the start.
 

@@ -1,10 +1,10 @@
-#include "client/fetch/wanted_blobs.h"
+#include "client/fetch/requested_blobs.h"
 
 #include <algorithm>
 
 namespace weir::client {
 
-WantedBlobs::WantedBlobs(const std::vector<WantedBlob>& blobs)
+RequestedBlobs::RequestedBlobs(const std::vector<RequestedBlob>& blobs)
     : blobs_(blobs), states_(blobs.size()) {
   indexes_.reserve(blobs.size());
   for (size_t index = 0; index < blobs.size(); ++index) {
@@ -14,7 +14,7 @@ WantedBlobs::WantedBlobs(const std::vector<WantedBlob>& blobs)
   }
 }
 
-std::optional<size_t> WantedBlobs::find_pending(const git::ObjectId& id) const {
+std::optional<size_t> RequestedBlobs::find_pending(const git::ObjectId& id) const {
   const auto position = indexes_.find(id);
   if (position == indexes_.end() || !is_pending(position->second)) {
     return std::nullopt;
@@ -22,7 +22,7 @@ std::optional<size_t> WantedBlobs::find_pending(const git::ObjectId& id) const {
   return position->second;
 }
 
-std::vector<size_t> WantedBlobs::list_pending() const {
+std::vector<size_t> RequestedBlobs::list_pending() const {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < states_.size(); ++index) {
     if (is_pending(index)) {
@@ -32,36 +32,36 @@ std::vector<size_t> WantedBlobs::list_pending() const {
   return indexes;
 }
 
-void WantedBlobs::settle_as_missing(size_t index, bool is_expired) {
+void RequestedBlobs::settle_as_missing(size_t index, bool is_expired) {
   if (try_settle(index)) {
     add_missing({.id = blobs_[index].id, .is_expired = is_expired});
   }
 }
 
-void WantedBlobs::settle_as_large(size_t index, uint64_t size) {
+void RequestedBlobs::settle_as_large(size_t index, uint64_t size) {
   if (try_settle(index)) {
     const std::scoped_lock lock(mutex_);
     large_blobs_.push_back({.index = index, .size = size});
   }
 }
 
-void WantedBlobs::reject_delta(size_t index) {
+void RequestedBlobs::reject_delta(size_t index) {
   State expected = State::pending;
   states_[index].compare_exchange_strong(expected, State::delta_rejected);
 }
 
-std::vector<WantedBlobs::LargeBlob> WantedBlobs::take_large_blobs() {
+std::vector<RequestedBlobs::LargeBlob> RequestedBlobs::take_large_blobs() {
   const std::scoped_lock lock(mutex_);
   std::ranges::sort(large_blobs_, std::greater(), &LargeBlob::size);
   return std::exchange(large_blobs_, {});
 }
 
-void WantedBlobs::add_missing(const MissingObject& object) {
+void RequestedBlobs::add_missing(const MissingObject& object) {
   const std::scoped_lock lock(mutex_);
   missing_.push_back(object);
 }
 
-std::vector<MissingObject> WantedBlobs::take_missing() {
+std::vector<MissingObject> RequestedBlobs::take_missing() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(missing_, {});
 }
