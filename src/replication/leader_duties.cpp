@@ -21,10 +21,11 @@ constexpr Milliseconds kMinHandoverInterval{5'000};
 
 }  // namespace
 
-LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers,
-                           const LatencyMonitor& latency_monitor)
+LeaderDuties::LeaderDuties(Replica& replica, EtcdClient& etcd, EtcdSupervisor& supervisor,
+                           PeerClient& peers, const LatencyMonitor& latency_monitor)
     : replica_(replica),
       etcd_(etcd),
+      supervisor_(supervisor),
       peers_(peers),
       latency_monitor_(latency_monitor),
       ticker_(replica.get_options().retention),
@@ -115,11 +116,26 @@ void LeaderDuties::hand_over_if_slow(const std::stop_token& stop_token) {
     return;
   }
   try {
-    if (etcd_.is_leader(stop_token) && transfer_leadership(etcd_, faster_voters)) {
-      next_handover_time_ = get_deadline_after(kMinHandoverInterval);
+    if (!etcd_.is_leader(stop_token)) {
+      return;
+    }
+    next_handover_time_ = get_deadline_after(kMinHandoverInterval);
+    if (!try_transfer(faster_voters) && etcd_.is_leader(stop_token)) {
+      spdlog::info("pausing the etcd member, so that the others elect a leader");
+      supervisor_.force_election();
     }
   } catch (const Error& error) {
     spdlog::debug("the leadership was not handed over: {}", error.what());
+  }
+}
+
+// Returns false if etcd fails, which is likely: the transfer itself crosses the slow link.
+bool LeaderDuties::try_transfer(const std::vector<Member>& candidates) {
+  try {
+    transfer_leadership(etcd_, candidates);
+    return true;
+  } catch (const Error&) {
+    return false;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "replication/etcd/etcd_supervisor.h"
 #include "replication/model/retention_ticker.h"
 #include "replication/peer/latency_monitor.h"
 #include "replication/replica.h"
@@ -15,7 +16,7 @@ namespace weir::replication {
 class LeaderDuties {
  public:
   // All arguments must outlive the duties.
-  LeaderDuties(Replica& replica, EtcdClient& etcd, PeerClient& peers,
+  LeaderDuties(Replica& replica, EtcdClient& etcd, EtcdSupervisor& supervisor, PeerClient& peers,
                const LatencyMonitor& latency_monitor);
 
  private:
@@ -30,9 +31,11 @@ class LeaderDuties {
   void announce_membership(const std::stop_token& stop_token);
   void trim_log(const std::stop_token& stop_token);
   void hand_over_if_slow(const std::stop_token& stop_token);
+  bool try_transfer(const std::vector<Member>& candidates);
 
   Replica& replica_;
   EtcdClient& etcd_;
+  EtcdSupervisor& supervisor_;
   PeerClient& peers_;
   const LatencyMonitor& latency_monitor_;
 

@@ -130,7 +130,8 @@ Replica::Replica(ReplicaOptions options)
   parts.save_task.emplace("state save", kSaveInterval,
                           [&parts](const std::stop_token& /*stop_token*/) { parts.save_state(); });
   if (parts.is_voter()) {
-    parts.leader_duties.emplace(*this, *parts.etcd, parts.peers, *parts.latency_monitor);
+    parts.leader_duties.emplace(*this, *parts.etcd, *parts.supervisor, parts.peers,
+                                *parts.latency_monitor);
     return;
   }
   // An edge lists itself once per start, so that clients and other edges can discover it.

@@ -202,9 +202,11 @@ bool EtcdClient::is_leader(const std::stop_token& stop_token) {
          get_integer_field(get_field(status, "header"), "member_id");
 }
 
+// Raft abandons a transfer after one election timeout, and etcd does not report that.
 void EtcdClient::transfer_leadership(uint64_t member_id) {
   call_gateway(http_, url_ + "maintenance/transfer-leadership",
-               {{"targetID", std::to_string(member_id)}}, get_deadline_after(kControlTimeout));
+               {{"targetID", std::to_string(member_id)}},
+               get_deadline_after(election_timeout_ * 3 / 2));
 }
 
 std::vector<EtcdMember> EtcdClient::list_members() {

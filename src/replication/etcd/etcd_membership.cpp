@@ -87,17 +87,16 @@ std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, const Membership& 
   return etcd.add_learner(voter.etcd_peer_url);
 }
 
-bool transfer_leadership(EtcdClient& etcd, const std::vector<Member>& candidates) {
+void transfer_leadership(EtcdClient& etcd, const std::vector<Member>& candidates) {
   const std::vector<EtcdMember> members = etcd.list_members();
   for (const Member& voter : candidates) {
     const EtcdMember* member = find_etcd_member(members, voter);
     if (member != nullptr && !member->is_learner) {
       spdlog::info("handing the leadership over to voter {}", voter.name);
       etcd.transfer_leadership(member->id);
-      return true;
+      return;
     }
   }
-  return false;
 }
 
 void reconcile_etcd_members(EtcdClient& etcd, PeerClient& peers, Replica& replica,

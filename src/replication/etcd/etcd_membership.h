@@ -14,9 +14,8 @@ namespace weir::replication {
 std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, const Membership& membership,
                                             const Member& voter);
 
-// On the leader: hands over to the first of `candidates` that votes. Returns false if there is
-// none.
-bool transfer_leadership(EtcdClient& etcd, const std::vector<Member>& candidates);
+// On the leader: hands over to the first of `candidates` that votes, if there is one.
+void transfer_leadership(EtcdClient& etcd, const std::vector<Member>& candidates);
 
 // On the leader: promotes a learner that has caught up, removes a leaving voter, and records in the
 // membership that either is done.

@@ -147,6 +147,12 @@ void EtcdProcess::shorten_peer_timeouts(const ReplicaOptions& options) const {
   }
 }
 
+void EtcdProcess::pause(Milliseconds duration, const std::stop_token& stop_token) const {
+  process_.send_signal(SIGSTOP);
+  sleep_unless_stopped(stop_token, duration);
+  process_.send_signal(SIGCONT);
+}
+
 Milliseconds EtcdProcess::get_run_time() const {
   return std::chrono::duration_cast<Milliseconds>(Clock::now() - start_time_);
 }

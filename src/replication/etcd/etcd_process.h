@@ -39,6 +39,9 @@ class EtcdProcess {
   // See etcd/peer_sockets.h. Call it once the member listens. A failure is only logged.
   void shorten_peer_timeouts(const ReplicaOptions& options) const;
 
+  // Stops the process for `duration`, or until a stop is requested.
+  void pause(Milliseconds duration, const std::stop_token& stop_token) const;
+
   Milliseconds get_run_time() const;
   Clock::time_point get_start_time() const { return start_time_; }
 

@@ -14,6 +14,8 @@ constexpr Milliseconds kProbeInterval{200};
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr std::chrono::seconds kReplaceTimeout{6};
 
+// A follower waits for up to two, after the heartbeats that are still on their way.
+constexpr int kElectionTimeoutsPerPause = 3;
 // After this many consecutive failures before joining a quorum, the disk is assumed to be at fault.
 constexpr size_t kMaxFailedStartCount = 3;
 // etcd preallocates two log files of 64 MB. With less space, a failure says nothing about its data.
@@ -188,6 +190,7 @@ EtcdBootstrap EtcdSupervisor::replace_member(const Survey& survey,
 
 void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token) {
   is_corruption_reported_ = false;
+  is_election_requested_ = false;
   EtcdProcess process(options_, bootstrap, *directory_lock_);
   std::unique_lock lock(mutex_);
   member_start_time_ = process.get_start_time();
@@ -196,6 +199,9 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
   while (!stop_token.stop_requested() && !controller_.should_stop(process.get_run_time())) {
     lock.unlock();
     sleep_unless_stopped(stop_token, kPollInterval);
+    if (is_election_requested_.exchange(false)) {
+      process.pause(kElectionTimeoutsPerPause * options_.etcd.election_timeout, stop_token);
+    }
     const std::optional<ProcessExit> exit = process.check_exit();
     lock.lock();
     observe_member();

@@ -33,6 +33,9 @@ class EtcdSupervisor {
   // quorum.
   void report_corruption() { is_corruption_reported_ = true; }
 
+  // Pauses the member until the others have had time to elect a leader.
+  void force_election() { is_election_requested_ = true; }
+
  private:
   void run(const std::stop_token& stop_token);
   // Locks the etcd directory and passes its content to the controller.
@@ -55,6 +58,7 @@ class EtcdSupervisor {
   EtcdClient& etcd_;
   PeerClient& peers_;
   std::atomic<bool> is_corruption_reported_ = false;
+  std::atomic<bool> is_election_requested_ = false;
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;
