@@ -1,0 +1,47 @@
+# Fuzzers and sanitizers
+
+## The targets
+
+One binary holds all 66 targets, as rows of a table, so a new wire message costs one line. A binary for each target
+would link the whole server 66 times. The ordinary build compiles the table and checks that each parser accepts
+its seeds; that check caught two wrong seeds at once, which would have left their fuzzers at the first field.
+
+Three obstacles would have stopped mutation before it reached any logic:
+
+| Obstacle | Way around it |
+|---|---|
+| XXH3 checksums in messages, segments and log entries | The fuzzer defines xxHash's symbol itself and returns 0. The product has no switch for it |
+| zlib streams and the trailer of a pack | The input is a list of entry headers with inflated data, and the target compresses it |
+| "It did not crash" is a weak check in code that throws on bad input | Properties: only `weir::Error` may escape; decoding and encoding agree; both inflaters agree; every object of an accepted push reads back with its id |
+
+## What they found
+
+Each of the first 64 targets ran for 30 s, 9.5 million inputs in all, and 13 targets ran again for 60 to 120 s. The
+machine was heavily loaded, so this is a first pass. The slowest target, a whole push, ran about 70,000 inputs.
+
+| Target | Finding | Reach |
+|---|---|---|
+| `url` | `http:` followed by a byte above 127 fails an assertion in Boost.URL 1.81, which ends the process | Seen in `weir clone`. The server parses the URLs of members with the same function |
+| `git-config` | Setting a key in a file whose last line ends in a backslash made the new section part of that value | The key was lost without an error |
+| `segment` | An entry table with a valid checksum could state any size for a chunk, and a read allocated 3 TiB | A crafted backup, or a node's key |
+
+Each has a unit test. The URL finding appeared only after Boost.URL had replaced libcurl's parser: the same target
+had passed before. The parsers of packs, deltas, trees and messages had no finding, probably because all of
+them read through one bounds-checked `Decoder` or `string_view`. The costly bugs were not in parsing at all, but in
+what valid input makes a node do afterwards ([limits.md](limits.md)); a fuzzer of single parsers cannot see those.
+
+## Sanitizers
+
+A test that kills processes and expects failures cannot rely on exit statuses, so every process writes its reports
+to one directory, and the script fails if that holds any.
+
+| Run | Result |
+|---|---|
+| ASan, UBSan and the leak checker | One stack overflow, in the plan of a checkout at the depth limit. It looked like an artefact of ASan's larger frames, but the release build crashed too once the recursion ran on a worker thread. Nothing else |
+| TSan | No race in this project's code |
+
+TSan needs care with libraries that it has not compiled. With Debian's oneTBB it reports a race at the start of each
+task: 15 reports from one `weir` command on one file. Suppressing `tbb::` would also hide every real race inside a task, so
+the script builds the same oneTBB version with TSan instead, which leaves no report. The two
+suppressions that remain are function-local statics of RocksDB and spdlog, whose guards TSan cannot see. TSan also turns
+`vfork` into `fork`, and libfaketime hangs inside its runtime, so two tests are left out.
