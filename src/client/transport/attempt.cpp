@@ -21,6 +21,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
                          request.is_git_service ? "/" : wire::kPathPrefix, request.endpoint),
       .headers = request.headers,
       .body = request.body.value_or(ByteView()),
+      .connect_timeout = connect_timeout_,
       .stall_timeout = stall_timeout,
       .stop_token = stop_source_.get_token(),
       .is_error_status_accepted = true};
@@ -45,7 +46,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     response_ = remote_.http_.open(request_);
   } catch (const Error&) {
     // Only a node that accepted the connection can stall it.
-    is_reachable_ = Clock::now() - start_time_ >= stall_timeout;
+    is_reachable_ = Clock::now() - start_time_ >= std::max(stall_timeout, connect_timeout_);
     throw;
   }
   is_reachable_ = true;

@@ -9,7 +9,8 @@ namespace weir::client {
 class Remote::Attempt final : public Source {
  public:
   // `node` was acquired from the remote's NodeSet.
-  Attempt(Remote& remote, NodeIndex node) : remote_(remote), node_(node) {}
+  Attempt(Remote& remote, NodeIndex node, Milliseconds connect_timeout)
+      : remote_(remote), node_(node), connect_timeout_(connect_timeout) {}
   Attempt(Attempt&&) = delete;
   ~Attempt() override { remote_.nodes_.release(node_); }
 
@@ -35,6 +36,7 @@ class Remote::Attempt final : public Source {
  private:
   Remote& remote_;
   const NodeIndex node_;
+  const Milliseconds connect_timeout_;
   const Clock::time_point start_time_ = Clock::now();
   std::atomic<Clock::time_point> last_progress_time_ = start_time_;
   std::stop_source stop_source_;

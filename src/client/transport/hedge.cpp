@@ -71,7 +71,7 @@ void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
   while (const std::optional<NodeIndex> node =
              request_.needs_idle_node ? nodes.acquire_idle(*request_.affinity, excluded_nodes_)
                                       : nodes.acquire(request_.affinity, excluded_nodes_)) {
-    Attempt attempt(remote_, *node);
+    Attempt attempt(remote_, *node, kStallTimeout);
     try {
       answer_ = download_from(attempt, stop_token);
       return;

@@ -166,7 +166,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       std::this_thread::sleep_for(policy.finish_round());
       continue;
     }
-    Attempt attempt(*this, *node);
+    Attempt attempt(*this, *node, policy.get_connect_timeout());
     try {
       run(attempt);
       return;

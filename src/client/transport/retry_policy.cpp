@@ -6,6 +6,9 @@ namespace weir::client {
 namespace {
 
 constexpr int kMaxFutileRounds = 4;
+constexpr Milliseconds kFirstConnectTimeout = std::chrono::seconds(2);
+// No round begins once every node has been unreachable for this long.
+constexpr Milliseconds kMaxUnreachablePeriod = std::chrono::seconds(16);
 constexpr Milliseconds kMaxRetryAfter = std::chrono::seconds(60);
 
 bool is_busy(ErrorCode code) {
@@ -19,12 +22,19 @@ bool RetryPolicy::is_transient(ErrorCode code) {
          code == ErrorCode::internal;
 }
 
+Milliseconds RetryPolicy::get_connect_timeout() const {
+  return kFirstConnectTimeout * (1 << futile_round_count_);
+}
+
 void RetryPolicy::record_failure(NodeIndex node, const Error& error, bool is_reachable) {
   failed_nodes_.push_back(node);
   if (is_reachable || !has_reachable_node_) {
     error_ = error;
   }
-  has_reachable_node_ |= is_reachable;
+  if (is_reachable) {
+    has_reachable_node_ = true;
+    last_contact_time_ = Clock::now();
+  }
   has_busy_node_ |= is_reachable && is_busy(error.get_code());
   retry_after_ = std::max<Milliseconds>(retry_after_, error.get_retry_after());
   if (!deadline_) {
@@ -34,7 +44,9 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, bool is_rea
 
 Milliseconds RetryPolicy::finish_round() {
   futile_round_count_ = has_busy_node_ ? 0 : futile_round_count_ + 1;
-  if (futile_round_count_ >= kMaxFutileRounds || Clock::now() >= *deadline_) {
+  const Clock::time_point now = Clock::now();
+  const bool is_offline = !has_reachable_node_ && now - last_contact_time_ >= kMaxUnreachablePeriod;
+  if (futile_round_count_ >= kMaxFutileRounds || is_offline || now >= *deadline_) {
     if (has_reachable_node_) {
       throw Error(*error_);
     }

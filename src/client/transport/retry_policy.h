@@ -21,6 +21,9 @@ class RetryPolicy {
   // The nodes that failed in this round.
   const std::vector<NodeIndex>& get_failed_nodes() const { return failed_nodes_; }
 
+  // It doubles with each futile round, since a handshake over a saturated link takes seconds.
+  Milliseconds get_connect_timeout() const;
+
   // `is_reachable` is false if the node did not accept the connection.
   void record_failure(NodeIndex node, const Error& error, bool is_reachable);
 
@@ -35,6 +38,7 @@ class RetryPolicy {
   Backoff backoff_{Milliseconds(100), Milliseconds(2000)};
   std::optional<Error> error_;  // From a reachable node, if there was one in this round.
   int futile_round_count_ = 0;
+  Clock::time_point last_contact_time_ = Clock::now();  // With any node, or else the start.
 
   // Reset for each round.
   std::vector<NodeIndex> failed_nodes_;

@@ -162,6 +162,17 @@ TEST(RetryPolicyTest, TheDelayIsAtLeastRetryAfter) {
   EXPECT_TRUE(policy.get_failed_nodes().empty());
 }
 
+TEST(RetryPolicyTest, TheConnectTimeoutGrowsWhileNoNodeIsReachable) {
+  RetryPolicy policy(std::chrono::minutes(1));
+  const Milliseconds first_timeout = policy.get_connect_timeout();
+  policy.record_failure(0, Error(ErrorCode::unavailable, "connecting timed out"), false);
+  policy.finish_round();
+  EXPECT_EQ(policy.get_connect_timeout(), 2 * first_timeout);
+  policy.record_failure(0, Error(ErrorCode::overloaded, "busy"), true);
+  policy.finish_round();
+  EXPECT_EQ(policy.get_connect_timeout(), first_timeout);
+}
+
 TEST(RetryPolicyTest, AtTheTimeoutANodesAnswerIsPreferredToAConnectionFailure) {
   RetryPolicy policy(Milliseconds(0));
   policy.record_failure(0, Error(ErrorCode::unavailable, "no quorum"), true);
