@@ -6,15 +6,16 @@ Git needs about 19 s to push or check out 1 GiB, cannot resume, and sends the wh
 The floor is one SHA-1 pass, about 0.55 s for a GB on one core, because the object id cannot be computed in
 parallel. Everything else has to overlap that pass or disappear.
 
-Timings here are from a 32-core VM with a load average of 50 to 170 from other work, so they show
-directions only. docs/performance.md has the figures to quote.
+Timings here are from a 32-core VM with a load average of 50 to 250 from other work. Those under "Stages",
+"Hashing during the upload" and "The chunker" ran at a raised CPU priority, with the versions alternating; the
+others show directions only. docs/performance.md has the figures to quote.
 
 ## Download
 
 The first version streamed one zlib stream from one node, with inflation, two hashes and the write on one
 thread, and started again after any failure. It is now a pipeline of 2 MiB batches. Twelve threads each fetch
-a batch, check its chunk ids, and then take it through ordered stages: write the pack, checksums, pack hash,
-object hash, write the file. A batch stays on its thread, so there is no queue and memory is fixed.
+a batch and check its chunk ids. Five ordered stages then see it: write the pack, checksums, pack hash,
+object hash, write the file. Each fetching thread has one batch, so memory is fixed.
 
 | Choice | Alternative, reasoned about |
 |---|---|
@@ -31,6 +32,30 @@ and the new file exist at once.
 clone reached 261 MiB. One buffer for each batch gave 195 MiB, and ending a batch before 2 MiB instead of
 after gave 150 MiB.
 
+## Stages
+
+At first a batch stayed on its thread and took it through the stages, each guarded by a ticket. That needs no
+queue, and I expected the speed of the slowest stage. It reached about a third of the hash's speed: after every
+2 MiB the hash stopped until the owner of the next batch had been woken and scheduled. Now each stage has a
+thread, which takes the next batch without sleeping. Seconds for 1 GB, three runs:
+
+| | `weir add` | Clone | Sync of a 1% edit |
+|---|---|---|---|
+| The batch carries the thread | 1.44, 1.66, 1.38 | 1.81, 2.06, 1.77 | 1.86, 2.27, 2.02 |
+| **A thread for each stage** | 0.74, 0.95, 0.90 | 1.16, 1.14, 1.09 | 1.32, 1.22, 1.16 |
+
+What remains in a clone is close to two limits at once: SHA-1 at 1.6 GB/s, and one writer to tmpfs at 1.5 GB/s.
+
+| Tried in a microbenchmark, 2 to 3 GB on tmpfs | MB/s |
+|---|---|
+| One thread with `pwrite` | 1,450 to 1,690 |
+| Eight threads with `pwrite`, serialised by the inode's lock | 1,270 |
+| Eight threads that each map, populate and copy a range | 690 to 830 |
+| Eight threads that allocate the pages through one mapping, then `pwrite` | 1,275 |
+
+So the file is written by one thread. Skipping the chunk ids of downloaded chunks would save one of three
+hashes, but no wall time, and a wrong chunk would then be found only at the end. It was not built.
+
 ## Upload
 
 | Option | Verdict |
@@ -40,12 +65,58 @@ after gave 150 MiB.
 | Each request of chunks is a push with no ref update | Chosen. Any node then sees what has arrived. Garbage collection had to learn to spare young uploads |
 
 The blobs are committed the same way, so the last step is Git's ordinary push with a small pack, and
-protected refs, locks and keepalives needed no second implementation. The price is that the server hashes
-the blob after the upload instead of during it: about 0.55 s for a GB, also after a small edit.
+protected refs, locks and keepalives needed no second implementation.
 
 There is no negotiation over refs. The cluster holds the closure of whatever it has, so the client asks which
 of some commits are missing, four times as many each round, and then which of their changed objects are. A
 renamed 4 GB file costs one id.
+
+## Hashing during the upload
+
+With durable chunk requests, no node sees the blob as a stream, so the voter hashed it after the last chunk:
+0.6 s for a GB, also after a small edit.
+
+| Option | Verdict |
+|---|---|
+| Trust the client's id | Never: one client could then serve wrong content to all |
+| One long request that streams the manifest | Reasoned about. The transport repeats whole bodies, and a failover would need a second mechanism |
+| **The client reports the stored prefix, and the voter caches the hash state** | The cache is only an optimisation: any node, with no state, gives the same answer |
+
+| Seconds for 1 GB | Push | Push of a 1% edit | Server memory, MB |
+|---|---|---|---|
+| Hash afterwards | 3.97, 4.08, 3.79 | 2.64, 2.66, 2.53 | 100 to 117 |
+| Hash the prefixes | 3.29, 3.45, 3.42 | 2.38, 2.16, 2.17 | 147 to 191 |
+
+The reports add 0.1% to the bytes sent. The memory was a surprise. My explanation, not confirmed by a heap
+profile, is that each report starts threads whose freed buffers stay in glibc's arenas. Four readers of four
+chunks instead of six of eight, measured together with the next change, gave 91 to 145 MB.
+
+## The chunker
+
+The push of an edit still took 2.2 s for a GB, about the sum of its steps instead of the longest. The chunker
+started a thread and a `parallel_invoke` for each 8 MiB, with a barrier after it. It now cuts on the caller's
+thread and uses the ordered stages.
+
+| Seconds for 1 GB | Push | Push of a 1% edit |
+|---|---|---|
+| A barrier for each batch | 3.28, 3.19, 3.40 | 2.11, 2.18, 2.69 |
+| **Ordered stages** | 2.82, 3.43, 3.13 | 1.73, 1.57, 1.66 |
+
+A whole push is now bound by the disk, which took 2.1 to 3.2 s for three copies. The push of an edit is still
+2.6 times the hash's 0.63 s. In its profile, TBB's waiting and context switches take about a quarter of the
+client's CPU, so encoding the chunks in the preparing threads is the next thing to try.
+
+## The fetch after a push
+
+Going through an artist's day by hand found what no benchmark did. Before a fetch, pushed objects are copied
+into a promisor pack (client-promises.md), and that copy used zlib. A blob from `weir add` has a pack of its own,
+so that pack is now only marked, which also lets `weir evict` free it. One sync after a push of 400 MB:
+
+| | Seconds | `.git`, MiB |
+|---|---|---|
+| Copy with zlib | 9.25 | 764 |
+| **Mark the pack** | 0.03 | 382 |
+| After `git add`: copy with the chunk encoding | 0.82 | 764 |
 
 ## CPU
 

@@ -44,7 +44,11 @@ showed that it also let anyone reset the *owner's* branch and discard the edit. 
 | Record the last commit of every path in the state | 2 million more records, written by every push |
 | Record it only for paths that were once locked | Misses edits that were made without a lock |
 | Compare with the default branch only | Misses the case that matters: an edit on a branch that is not merged yet |
-| **At lock time, read the commits that any branch has and the workspace lacks** | The cost grows with unmerged work; I have not measured it at a studio's size |
+| **At lock time, read the commits that any branch has and the workspace lacks** | The cost grows with unmerged work |
+
+With 100,000 files and 20,000 unmerged commits on 4,000 branches, one lock took 0.15 to 0.26 s and 0.17 s of
+server CPU, against 0.01 s with no branches; 990 locks took 0.24 s. That is 9 µs for each commit, on all cores, so
+I did not move the check to the history index.
 
 The check runs before the grant, so that a doomed request does not block others, and again afterwards on the
 branches that moved meanwhile. If the second check fails, the new locks are released.
@@ -54,3 +58,9 @@ branches that moved meanwhile. If the second check fails, the new locks are rele
 A client repeats a request after a failover, so locking one's own lock must succeed. But then every racer with
 the same identity would win, such as one artist on two machines. A lock therefore records a workspace id, and
 only the same workspace succeeds.
+
+## A lock on the wrong name
+
+`git ls-files | weir lock --stdin` reported success for a file named `héros.psd` and left it unprotected. Git
+prints such a name in quotes with octal escapes, and because a file need not exist to be locked, the quoted text
+was locked. The tests had passed such names only as arguments. Quoted lines are now decoded.
