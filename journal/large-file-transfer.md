@@ -103,7 +103,7 @@ thread and uses the ordered stages.
 | **Ordered stages** | 2.82, 3.43, 3.13 | 1.73, 1.57, 1.66 |
 
 A whole push is now bound by the disk, which took 2.1 to 3.2 s for three copies. The push of an edit is still
-2.6 times the hash's 0.63 s. In its profile, TBB's waiting and context switches take about a quarter of the
+2.6 times the hash's 0.63 s. In the profile of a push, TBB's waiting and context switches take about a quarter of the
 client's CPU, so encoding the chunks in the preparing threads is the next thing to try.
 
 ## The fetch after a push
