@@ -55,7 +55,8 @@ slow start, so a real link gains less at first.
 A request body can be read only once. Buffering small pushes, to repeat them on another voter, looked
 harmless, since a repeated push takes effect once. But a paused voter may run the first copy much later, after
 the ref has been moved back on purpose. So the edge first asks a voter whether it has a quorum and disk space,
-at the cost of one round trip, and then forwards exactly once.
+at the cost of one round trip, and at first forwarded exactly once. It repeats a push now that the log
+recognises late copies ([repeated-requests.md](repeated-requests.md)).
 
 ## Silent peers
 

@@ -58,6 +58,7 @@ branches that moved meanwhile. If the second check fails, the new locks are rele
 A client repeats a request after a failover, so locking one's own lock must succeed. But then every racer with
 the same identity would win, such as one artist on two machines. A lock therefore records a workspace id, and
 only the same workspace succeeds.
+Late copies are in [repeated-requests.md](repeated-requests.md#locks).
 
 ## A lock on the wrong name
 

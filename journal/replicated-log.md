@@ -64,7 +64,8 @@ the same on edges and across a snapshot install.
 
 Git's own re-sent push has no id. A hash of the push as the id is wrong: push A to B, force back, push A to
 B again, and the third would be acknowledged and not applied. The only answer that is always true is
-"the ref's latest change is exactly this one", so that is the rule.
+"the ref's latest change is exactly this one", so that is the rule for stock Git. `weir` and edges
+can do better ([repeated-requests.md](repeated-requests.md)).
 
 ## Failures found by the fault harness
 

@@ -46,3 +46,10 @@ segment at the moment of its removal: opening the file and deleting it were not 
 and the destructor of the last reader. The bytes came from a peer, so no answer was wrong, but the disk-damage alert
 would have fired. Opening and removing now share a lock for each id, and a removed segment cannot be opened again.
 A unit test with four threads failed over a thousand reads before the change and none in 40 runs after it.
+
+## A gap in the chain
+
+"Catalog, then database, then retired" missed a fourth place. An edge that took seconds to fetch tails from a
+slow voter was still applying an old catalog. A segment collected meanwhile was in none of the three, so the
+voters deleted it, and the edge then attached it: 13 fetches failed in one fault run. The catalog that is being
+applied now counts too, and the same run had no failure.
