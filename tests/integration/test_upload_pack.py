@@ -127,6 +127,16 @@ def test_shallow_clone_deepens_and_unshallows(git, url, source, tmp_path, protoc
     clone.run("fsck", "--full")
 
 
+def test_unshallow_does_not_resend_the_files_of_the_boundary(url, source):
+    source.commit_files({"kept.txt": "added early"})
+    tip = source.commit_files({"top.txt": "changed last"})
+    source.run("push", "-q", url, "main")
+    arguments = [f"want {tip}", f"have {tip}", f"shallow {tip}", "deepen 2147483647", "done"]
+    objects = list_pack_objects(source, request_from_weir(url, encode_command("fetch", arguments)))
+    assert source.resolve_revision("main~:top.txt") in objects
+    assert source.resolve_revision("main:kept.txt") not in objects
+
+
 def test_shallow_exclude_stops_at_a_tag(git, url, source, tmp_path, protocol):
     source.run("push", "-q", url, "main~2:refs/tags/old")
     clone = git.clone(url, tmp_path / "clone", "--shallow-exclude=old", *protocol)

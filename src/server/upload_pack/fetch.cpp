@@ -130,6 +130,8 @@ void Fetch::update_shallow_boundary() {
     const graph::CommitRecord& record = graph.get_record(position);
     exchange_.write_line(fmt::format("unshallow {}", reader_.get_id(record.commit)));
     selection_.haves.push_back(record.commit);
+    // Its ancestors added most of its files, which would otherwise be sent again.
+    selection_.haves.push_back(record.tree);
     for (const graph::CommitPosition parent : record.parents) {
       selection_.wants.push_back(graph.get_record(parent).commit);
     }
