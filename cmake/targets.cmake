@@ -19,6 +19,9 @@ endfunction()
 # weir_prefer_static_libraries(TARGET...) shortens the start of programs that run for milliseconds.
 # Archives that come first on the link line win, and --as-needed then drops their shared libraries.
 function(weir_prefer_static_libraries)
+  if(WEIR_SANITIZE)
+    return() # --exclude-libs would hide the sanitizer's malloc from the shared libraries.
+  endif()
   set(names absl_base absl_city absl_hash absl_int128 absl_low_level_hash absl_raw_hash_set
             absl_raw_logging_internal absl_strings absl_strings_internal absl_throw_delegate
             deflate z zstd)
