@@ -7,6 +7,7 @@ pread(2) and send(2), which a server needs if it checks or encrypts the bytes.
 """
 
 import argparse
+import atexit
 import http.client
 import json
 import os
@@ -174,6 +175,8 @@ def main() -> None:
     segment = max(segments, key=lambda path: path.stat().st_size)
 
     pusher, stop, runs = BranchPusher(url, options.source), threading.Event(), []
+    pusher.push_commit()
+    atexit.register(pusher.delete_branch)
     with ThreadPoolExecutor(1) as executor:
         pushing = executor.submit(pusher.push_until, stop)
         try:
@@ -192,7 +195,6 @@ def main() -> None:
         pushing.result()
     for run in runs:
         run["small_push_cpu_seconds"] = measure_push_seconds(pusher, options.pid)
-    pusher.delete_branch()
     for name in runs[0]:
         values = [run[name] for run in runs]
         print(f"{name}: {statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})")

@@ -31,7 +31,8 @@ sequential scan, and it turned out to be 6% of the request:
 | Read, check and hash the 2.09 GB pack | 2.6 |
 | The whole request over loopback | 4.05 |
 
-So no reachability bitmap is cached. The type and size bitmaps of the first design were dropped too: the
+So no reachability bitmap was cached at first; native clones later needed one
+([history-slices.md](history-slices.md)). The type and size bitmaps of the first design were dropped too: the
 type is a bit of the pair, and looking up the size of each distinct blob adds 0.2 s to `blob:limit`.
 
 A profile is one byte for each path, filled when a request first meets the path. The deep history has

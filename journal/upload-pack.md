@@ -96,11 +96,11 @@ small class unless the request has no common commit, and the class is chosen aga
 The selection reads the same trees in both. But each of the 100,000 tip blobs is stored in front of its
 older versions, so in the deep history they are far apart: more read calls, and lookups in a table of 30
 million ids that miss the CPU caches. Storing the tip's blobs together would need deltas that cross
-segments.
+segments. Prefetching the lookups in batches later brought the second row to 0.11 and 0.18 s.
 
 ## Importing
 
 One `git push --mirror` of 2 million commits took 755 s, most of it in Git's own `pack-objects`, with 10.3
 GB in Git and 5.6 GB in the server. It cannot resume. `scripts/import-repository` pushes the first-parent
 chain in steps to a progress ref instead. It needs no new protocol, and the ref is the checkpoint.
-docs/performance.md compares the two.
+At 200,000 commits, one push took 77 s with 1.2 GB in Git, and the steps 277 s with 0.7 GB.
