@@ -3,8 +3,7 @@
 
 Each run starts three voters and an edge, loads two voters with `weir-bench push`, and stops the
 leader's process group. With SIGSTOP its connections stay open and silent, as when a machine dies.
-Probes push to the surviving voters and read from every survivor. No push goes through the edge: one
-that it is forwarding to the leader at that moment fails, like one sent to the leader directly.
+Probes push to every survivor and read from it.
 """
 
 import argparse
@@ -73,7 +72,7 @@ def measure_failover(cluster: Cluster, fault: signal.Signals, client_count: int)
     deadline = time.monotonic() + seconds
     with ThreadPoolExecutor(2 * len(survivors) + 2) as pool:
         load = pool.submit(lambda: subprocess.run(command, capture_output=True))
-        pushes = [pool.submit(probe_pushes, node, repository, deadline) for node in voters]
+        pushes = [pool.submit(probe_pushes, node, repository, deadline) for node in survivors]
         reads = [pool.submit(probe_reads, node, repository, deadline) for node in survivors]
         visibility = pool.submit(probe_visibility, survivors, repository, deadline)
         time.sleep(SECONDS_BEFORE_FAULT)

@@ -1,0 +1,121 @@
+# Fault testing
+
+## Problem
+
+The guarantees concern what clients see while nodes fail. The integration tests each stage one failure,
+written by whoever wrote the code, so they find only what that author expected. The checker in
+`tests/fault` was written from the design, the manual and `--help`, without reading `src/`. Source was
+read afterwards, to write the mutation patches and to locate bugs.
+
+## How to check a history
+
+| Option | Verdict |
+|---|---|
+| A general linearizability search, as in Knossos or Porcupine | Reasoned about only. Exponential in concurrent and unanswered writes, and a long run has hundreds of the latter |
+| Compare the nodes' logs or states | Rejected. It trusts the system's own account, and misses a stale answer |
+| Unique values, and compare-and-swap for every write | Chosen. Each write names its predecessor, so the order of a ref is read off the record. The check is one sort |
+
+Git's protocol sends the old value even for a force-push, so all three clients fit. Only absence is not
+unique. The workload therefore never creates a deleted ref again, and an absent ref counts as deleted
+only once it is known to have existed.
+
+No check depends on speed. Expiry is compared with the last time at which the value was certainly
+current, and delays are reported but not asserted. So the short run is sound on a loaded machine.
+
+## How to inject faults
+
+| Fault | Chosen | Instead of |
+|---|---|---|
+| Power loss | ext4 on a loop device, and its shutdown ioctl without a log flush. A probe confirmed that a synced file survives and an unsynced one does not | SIGKILL, which keeps the page cache; a preloaded library, which Go's etcd bypasses |
+| Partition | A namespace for each node, and a wrong static neighbour entry. It is silent, works in one direction, and needs no firewall | TCP proxies, which need other peer URLs and acknowledge what they drop |
+| Lag | A token-bucket queue | `netem`, which the kernel used here lacks |
+| Cleanup | The whole run is inside process, mount and network namespaces | Teardown code, which a killed run skips |
+
+## Bugs found
+
+None lost an acknowledged push or served a stale ref. All were fixed in the product.
+
+| Symptom | Fault | Cause |
+|---|---|---|
+| A node aborted, 6 times in 4 faults | Full disk | An assertion in RocksDB's info log, after a failed write |
+| The healthy voters stalled for 0.6 to 2.5 s, 6 times of 6 | A rebooted voter returns | etcd's leader blocked on the socket of the dead member |
+| Pushes stalled for 8 s | The leader stops during a sweep | The sweep had to expire by itself |
+| Pushes through edges needed 2.1 to 2.8 s | The leader's machine dies | Edges waited 2 s for the dead voter, and then suspected each other |
+| Edges served no ref for 9.8 s | One voter on a slow link | They stayed with that voter |
+| A voter waited forever, at minute 10 of a long run | Two voters replaced, then an empty disk | Its configuration named only removed voters |
+| `weir` exited with 7 | One clock a year ahead | That node alone judged a token's expiry |
+| `weir push` ended with "may have taken effect", 5 times in 31 minutes | Any lost node | Another client had moved the ref before the repetition arrived |
+| Ref reads on healthy nodes took up to 10 s, or failed | The leader's link is congested | It kept the leadership, and each barrier crossed its link |
+| `weir admin` hung until it was killed after 300 s | Power loss | The HTTP client that replaced libcurl kept the kernel's TCP keepalive time of 2 hours |
+| `weir sync` reported a segment as not found, 4 times in 31 minutes | None needed | A node that lagged behind a compaction named the same replaced segments in four plans in a row |
+| Fetches on healthy edges failed for 20 s | A voter on a slow link | Voters deleted a segment that an edge was still attaching, since it was in neither its catalog nor its index |
+
+The runs with 200 clients were the first to show five of these. The last one breaks no rule of the checker,
+since a node may refuse: it showed in the count of error responses from healthy nodes, which is reported for
+that reason.
+
+The slow leader took two fixes. Handing the leadership over cut the longest push-to-visible time from 10.7 s
+to 2.8 s in one run, but left 8.1 s in the next: at 2 Mbit/s the handover itself was stuck on the link. With an
+election forced after that, the longest of 9 faults was 4.8 s.
+
+## What a clean run did not show
+
+Comparing the workload with the thresholds in the manual showed that the early clean runs had skipped
+the product's main paths.
+
+| Hole | Closed by |
+|---|---|
+| Every tree had at most a few files, and `weir` asks for a checkout plan only from 128. No checkout slice was ever sent | A default branch of 1,080 files, with clients that move between its versions and between profiles |
+| Large files had 6 MiB. Nodes chunk from 4 MiB, but `weir` transfers chunks from 8 | Files of 9 MiB as well |
+| A commit could expire early unnoticed if only a descendant or a pin retained it | The record has parents and pins |
+| A node under SIGTERM was excused for cutting a response | Graceful faults excuse no truncation |
+| A command that hung was excused if its node had a fault | A hang is always a violation |
+| Revocation and backups were not in the record | A client that uses revoked tokens; a restored backup is checked as one read |
+
+## Mistakes in the harness
+
+- Clients chose a random node for each request. Within seconds of a silent failure nearly all of them
+  were waiting on the dead node, so the load vanished when it mattered. Each now keeps to two nodes for a
+  while, and every node has its own reader and pusher.
+- A push-to-visible time of 17 s was the poller's own 20 s timeout on a connection that a power loss had
+  left open. Pollers now give up after 2 s.
+- A failover time of 17 s counted a node that was not a member at the time.
+- Bit flips in etcd's files would mostly hit the preallocated zeros of its write-ahead log. They now avoid a
+  file's trailing zeros.
+- `member replace` ran before the new node listened, and was rightly refused.
+- Every node reported 167 MiB of peak memory: `ru_maxrss` survives `exec`, so this was the harness's own
+  size. The run reads `VmHWM`.
+- When one wrong clock failed `weir` commands, the first response was to give the clients 1,000-day
+  tokens, since the behaviour was documented. Review found that this hid a real bug. The default lifetime
+  is back, and any client's refusal now counts unless all clocks are ahead.
+- The recorder wrote under a mutex. In the overload run, threads queued on it for up to 26 s, away from the
+  cluster: the nodes refused 180 requests in 47 s with the mutex, and 2,337 in 95 s without it.
+- A run of 200 clients reached 5 GB and was killed at minute 22, when the machine ran out of memory. glibc
+  raises its threshold for `mmap` after a large `free`, and each thread's arena then keeps such blocks. With a
+  fixed threshold the harness had 360 MB at minute 12.
+- In an overload run with a retention of 10 s, 11 `weir clone` commands that had been queued for longer than
+  that ended with `expired`. A clone fetches every branch, and some had been force-pushed. That is within
+  the guarantee, but says nothing about overload, so that run uses 300 s.
+
+## Broken builds
+
+`scripts/mutation-test` runs 10 clients for 40 to 90 s against each.
+
+| Defect | Fault | Violations of the expected guarantee, in two runs |
+|---|---|---|
+| Acknowledge before the majority | Empty disk | 5 and 5 |
+| Skip the sync of segments | All machines lose power | 5 and 5 |
+| Skip the read barrier | Partition, slow link | 321 and 518 |
+| Skip the rejoin check | An old disk beside a lagging voter | 63,012 and 29,538 |
+| Ignore retention | Kill | 95 and 113 |
+| Ignore pins | Kill | 28 and 45 |
+| Skip the lock check | Kill | 10 and 8 |
+| Trust a token from a state of any age | Partition | 1 and 3 |
+
+Three were missed at first, because chance seldom hits their window.
+
+| Missed | Why | Change |
+|---|---|---|
+| Early acknowledgement | The other copies were complete by the time of the kill. It had been detected earlier, by luck | The throttled voter is sent a 2 MiB push, and dies as soon as it answers |
+| Ignored pins | A random pin rarely outlived its commit's own retention | One client renews a pin for three retention periods |
+| Stale tokens | Tokens were replaced faster than the 4 s in which they may still work | Each stays in use for 9 s after its revocation, on every node |
