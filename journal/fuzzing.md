@@ -44,4 +44,9 @@ TSan needs care with libraries that it has not compiled. With Debian's oneTBB it
 task: 15 reports from one `weir` command on one file. Suppressing `tbb::` would also hide every real race inside a task, so
 the script builds the same oneTBB version with TSan instead, which leaves no report. The two
 suppressions that remain are function-local statics of RocksDB and spdlog, whose guards TSan cannot see. TSan also turns
-`vfork` into `fork`, and libfaketime hangs inside its runtime, so two tests are left out.
+`vfork` into `fork`, and libfaketime hangs inside its runtime, so two tests are left out. So is the
+checkout at the depth limit, whose instrumented frames exceed a worker's stack.
+
+One later run failed in 180 processes with a `bad-free` at the start of `weir`. The cause was the linker option
+`--exclude-libs,ALL`, added for a faster start, which hid the sanitizer's `malloc` from the shared libraries.
+Sanitizer builds now link without it.

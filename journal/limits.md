@@ -53,6 +53,9 @@ component at a time from the root; `openat2` with `RESOLVE_NO_SYMLINKS` does tha
 
 ## Left open
 
+The plan of a checkout still recurses, with frames of about 1.8 KiB a level. At depth 2,048 that is about 3.6 MiB of a
+worker's 4 MiB, which passes the test with GCC 12 and overflows under ASan. A larger worker stack would add margin.
+
 The sum of request bodies has no limit: 64 MiB for each request in progress, which gzip makes cheap to send. A
 limit on the compression ratio cannot tell this from Git, which repeats one `want` line for each ref of a commit. It
 needs a token, so it is stated in the documentation instead.
