@@ -60,7 +60,8 @@ save that read, but then every client would wait for the slowest link.
 | With the shared prefix | 0.178, 0.190, 0.193 | 244.0 |
 
 It helps only clients with the same profile and target, and only for the one segment with most of their
-bytes. Blobs that are stored as chunks are not in the prefix. docs/performance.md has the storm's figures.
+bytes. Blobs that are stored as chunks are not in the prefix. docs/performance.md has the storm's figures:
+the target is met for the whole tree, and missed for profiles of 10 MB, which I did not profile.
 
 ## Stock Git was the wrong reference for `combine:`
 
