@@ -72,11 +72,21 @@ Computing a delta is cheaper than compressing the whole object, so most requests
 exception is `--unshallow`, which now looks for deltas that save almost nothing. Fetches of more than 500,000
 objects skip that search. The first fetch of a range costs more CPU than the peer's, for half the bytes.
 
+### Deepening sent the tip's files again
+
+The change lists of the older commits hold the files that are still at the tip, so a shallow clone got them a
+second time. The histories of Git and Django hid this, since their tips are small; `storm` showed it. The tree of
+each commit that stops being shallow now counts as a have. That also makes its files available as thin bases.
+
+| From a depth-1 clone of `storm`: MB, and server CPU s of the first request | Peer | Before | After |
+|---|---|---|---|
+| `--unshallow` | 402, 33 | 758, 1.3 | 164, 4.8 |
+| `--deepen=100` | 250, 18 | 335, 0.7 | 259, 5.1 |
+
 ## Gaps that remain
 
 | Gap | Cause |
 |---|---|
-| Deepening resends files. On `storm`, `--unshallow` of a depth-1 clone is 758 MB against 402 MB | The change lists of the older commits hold the files that are still at the tip. The histories of Git and Django hid this, since their tips are small. Treating the boundary's tree as a have gave 164 MB in a trial, for 4.8 CPU-seconds against 1.3 and the peer's 33 |
 | Fetching the storm's merge into a full clone takes 15.9 s of client CPU against 5.5 s | The price of the thin pack, which is 80 MB against 231 MB. The likely cause is that `index-pack --fix-thin` compresses and appends 40,000 bases; it was not profiled. If that time is serial, thin packs of this size win only below about 120 Mbit/s a client. They stay, because a storm shares the server's link |
 | `weir status` takes 0.2 to 1.3 CPU-seconds, and `git status` 0.03 to 0.3 | It also counts the present and promised blobs. In its profile are the headers of pack entries, which it reads to find the blobs, and one request. `git status` works in a workspace |
 | Server CPU of long operations is above the peer's | An idle cluster uses 0.13 cores, 78% of it in etcd. A 50 s clone, limited by the client, is charged 6.5 s for that; sending the pack takes 0.4 s |
