@@ -42,8 +42,10 @@ to one directory, and the script fails if that holds any.
 
 TSan needs care with libraries that it has not compiled. With Debian's oneTBB it reports a race at the start of each
 task: 15 reports from one `weir` command on one file. Suppressing `tbb::` would also hide every real race inside a task, so
-the script builds the same oneTBB version with TSan instead, which leaves no report. The two
-suppressions that remain are function-local statics of RocksDB and spdlog, whose guards TSan cannot see. TSan also turns
+the script builds the same oneTBB version with TSan instead, which leaves no report. Two
+suppressions are function-local statics of RocksDB and spdlog, whose guards TSan cannot see. The third is inside
+OpenSSL, for concurrent handshakes on one context: a write under its lock and a later read without it. That matches
+its cache of certificate extensions, which is behind an atomic flag, but no instrumented OpenSSL confirmed it. TSan also turns
 `vfork` into `fork`, and libfaketime hangs inside its runtime, so two tests are left out. So is the
 checkout at the depth limit, whose instrumented frames exceed a worker's stack.
 
