@@ -93,6 +93,12 @@ void Deployment::create_repository(git::HashAlgorithm algorithm,
                         .url = node_urls_.front() + "/admin/v1/repositories",
                         .headers = {{"Content-Type", net::kJsonContentType}},
                         .body = body.dump()});
+    // The next run moves the default branch back.
+    http_client_->send({.method = "DELETE",
+                        .url = fmt::format("{}/admin/v1/repositories/{}/protections",
+                                           node_urls_.front(), repository_),
+                        .headers = {{"Content-Type", net::kJsonContentType}},
+                        .body = Json{{"pattern", "HEAD"}}.dump()});
   }
 }
 
