@@ -15,7 +15,6 @@ class BaseFinder {
         graph_(index.get_graph()),
         paths_(index.get_paths()),
         selected_(selected),
-        has_all_blobs_(request.filter.keeps_everything()),
         commits_(get_commit_positions(index, selected)),
         haves_(get_commit_positions(index, request.haves)) {
     const CommitList shallow = get_commit_positions(index, request.shallow_commits);
@@ -68,9 +67,7 @@ class BaseFinder {
   void visit_changes(absl::FunctionRef<void(const Change&)> visit) const {
     for (const CommitPosition position : commits_) {
       for (const Change& change : graph_.get_record(position).changes) {
-        if (change.is_tree || has_all_blobs_) {
-          visit(change);
-        }
+        visit(change);
       }
     }
   }
@@ -122,7 +119,7 @@ class BaseFinder {
       }
       if (entry->is_tree()) {
         pending.emplace_back(reader_.get_ordinal(entry->id), reader_.get_ordinal(old_entry->id));
-      } else if (has_all_blobs_ && entry->is_blob() && old_entry->is_blob()) {
+      } else if (entry->is_blob() && old_entry->is_blob()) {
         try_add_pair(reader_.get_ordinal(entry->id), reader_.get_ordinal(old_entry->id));
       }
     };
@@ -148,7 +145,6 @@ class BaseFinder {
   const CommitGraph& graph_;
   const PathTable& paths_;
   const storage::ObjectSet& selected_;
-  const bool has_all_blobs_;
   const CommitList commits_;  // Of `selected_`.
   const CommitList haves_;
   CommitSet shallow_;
@@ -160,9 +156,8 @@ class BaseFinder {
 storage::DeltaBases find_delta_bases(const storage::ObjectReader& reader, HistoryIndex& index,
                                      const SelectionRequest& request,
                                      const storage::ObjectSet& selected) {
-  const bool has_all_trees =
-      request.filter.type_mask == git::ObjectFilter::kAllTypes && !request.filter.tree_depth_limit;
-  if (request.haves.empty() || !has_all_trees || selected.cardinality() > kMaxThinPackObjectCount) {
+  if (request.haves.empty() || !request.filter.keeps_everything() ||
+      selected.cardinality() > kMaxThinPackObjectCount) {
     return {};
   }
   return BaseFinder(reader, index, request, selected).find_bases();

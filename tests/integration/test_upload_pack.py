@@ -99,6 +99,7 @@ def test_thin_pack_has_an_edit_as_a_delta(url, source, depth_lines):
         return len(request_from_weir(url, encode_command("fetch", arguments)).pack)
 
     assert get_pack_size("thin-pack") < 1000 < 20_000 < get_pack_size()
+    assert get_pack_size("thin-pack", "filter blob:none") == get_pack_size("filter blob:none")
 
 
 def test_fetch_of_a_renamed_directory_sends_no_blob(url, source):
