@@ -6,6 +6,7 @@ import json
 import random
 import re
 import ssl
+import threading
 import tomllib
 from urllib.parse import quote
 
@@ -140,6 +141,17 @@ def test_grant_does_not_pass_to_a_new_repository_of_the_same_name(secure):
     secure.run_admin("repo", "delete", "reused", "--yes")
     secure.run_admin("repo", "create", "reused")
     assert secure.get_status(secure.cluster.nodes[0], token, path="/reused.git/info/refs") == 403
+
+
+def test_admin_command_waits_for_a_slow_handshake(secure):
+    node = secure.cluster.edges[0]
+    environment = secure.make_environment(secure.admin_token)
+    node.pause()
+    resumption = threading.Timer(3, node.resume)  # Past the default connect timeout of 2 s.
+    resumption.start()
+    result = run_weir("admin", "--url", node.url, "repo", "list", env=environment, check=False)
+    resumption.join()
+    assert "game" in result.stdout, result.stderr
 
 
 def test_token_expires(secure):

@@ -5,6 +5,12 @@
 #include "net/http_client.h"
 
 namespace weir::cli {
+namespace {
+
+// There is no other node to try, so a slow handshake is waited for.
+constexpr std::chrono::seconds kConnectTimeout{30};
+
+}  // namespace
 
 std::string create_administrator_token(const server::NodeConfig& config,
                                        const std::string& identity, const std::string& lifetime) {
@@ -18,7 +24,8 @@ std::string create_administrator_token(const server::NodeConfig& config,
       net::HttpClient({.tls = config.replica.tls})
           .send({.method = "POST",
                  .url = config.replica.self.url + "/admin/v1/tokens",
-                 .body = body});
+                 .body = body,
+                 .connect_timeout = kConnectTimeout});
   return nlohmann::json::parse(response.body).at("token");
 }
 

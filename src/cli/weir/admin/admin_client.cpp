@@ -9,6 +9,8 @@ namespace {
 
 // A garbage collection sends nothing until it has finished.
 constexpr std::chrono::hours kStallTimeout{24};
+// There is no other node to try, so a slow handshake is waited for.
+constexpr std::chrono::seconds kConnectTimeout{30};
 
 }  // namespace
 
@@ -36,6 +38,7 @@ net::ClientRequest AdminClient::make_request(std::string method, std::string_vie
   }
   return {.method = std::move(method),
           .url = fmt::format("{}/admin/v1/{}", parsed.get_origin(), path),
+          .connect_timeout = kConnectTimeout,
           .stall_timeout = kStallTimeout};
 }
 
