@@ -72,6 +72,21 @@ Computing a delta is cheaper than compressing the whole object, so most requests
 exception is `--unshallow`, which now looks for deltas that save almost nothing. Fetches of more than 500,000
 objects skip that search. The first fetch of a range costs more CPU than the peer's, for half the bytes.
 
+### Thin trees slowed the storm
+
+Filtered clients first got thin trees too. That looked free, since the benchmark of server cost uses light clients. A
+storm with 50 real Git clients and 50 of `weir` showed the price: Git's p99 was 5.4 s on Weir and 4.8 s on the peer. In one
+traced fetch, `index-pack --fix-thin` took 0.88 s to append 5,177 bases to a pack of 6,213 objects.
+
+| Mean of both kinds of client, three runs | Thin trees | None | Peer |
+|---|---|---|---|
+| Client CPU, ms | 836 | 432 | 635 to 702 |
+| Server CPU, ms | 65 | 50 | 174 to 184 |
+| MB | 5.8 | 7.1 | 10.5 |
+
+So each Git client paid 0.8 CPU-seconds to save 2.5 MB, which wins only below about 25 Mbit/s. A request with a filter now
+gets no thin pack.
+
 ### Deepening sent the tip's files again
 
 The change lists of the older commits hold the files that are still at the tip, so a shallow clone got them a

@@ -46,6 +46,20 @@ The three were measured together, in one run each with the same 960 clients:
 
 Both runs also met the client machine's limit of open files, so the figures in `docs/performance.md` use fewer clients.
 
+## A handshake is slow on a full link
+
+With the clients cut off from the voters, 8 of 640 failed with "no node is reachable". Each knew only the edge in its
+URL, and four handshakes in a row exceeded the 2 s connect timeout behind that edge's queue. The timeout now doubles
+with each round. None of the 2,560 clients in the next four runs at that size failed.
+
+## What remains
+
+At 16 edges p99 is 1.5 times the floor. The edges send 1.3 times the needed bytes, since a slice that moves has
+usually been sent in part. Queueing on the node would avoid that, if the node could tell when its own link is full.
+
+With 2 to 8 edges, the edges still built 2,000 to 3,400 records themselves, from 145 to 450 MB of blocks; with 16 they
+built fewer than 100. The likely cause is record fills that time out on the full inbound link, but it was not confirmed.
+
 ## Cost
 
 Moved slices are filled a second time, mostly from a voter. `docs/performance.md` has the voters' bytes for each number
