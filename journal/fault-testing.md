@@ -49,10 +49,11 @@ None lost an acknowledged push or served a stale ref. All were fixed in the prod
 | `weir admin` hung until it was killed after 300 s | Power loss | The HTTP client that replaced libcurl kept the kernel's TCP keepalive time of 2 hours |
 | `weir sync` reported a segment as not found, 4 times in 31 minutes | None needed | A node that lagged behind a compaction named the same replaced segments in four plans in a row |
 | Fetches on healthy edges failed for 20 s | A voter on a slow link | Voters deleted a segment that an edge was still attaching, since it was in neither its catalog nor its index |
+| `weir admin` failed in 1 of 24 short runs on two loaded cores | None needed | It has one node to ask, and allowed 2 s for the handshake |
 
-The runs with 200 clients were the first to show five of these. The last one breaks no rule of the checker,
-since a node may refuse: it showed in the count of error responses from healthy nodes, which is reported for
-that reason.
+The runs with 200 clients were the first to show five of these. The failures on edges break no rule of the
+checker, since a node may refuse: they showed in the count of error responses from healthy nodes, which is
+reported for that reason.
 
 The slow leader took two fixes. Handing the leadership over cut the longest push-to-visible time from 10.7 s
 to 2.8 s in one run, but left 8.1 s in the next: at 2 Mbit/s the handover itself was stuck on the link. With an
