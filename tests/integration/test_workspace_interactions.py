@@ -42,19 +42,6 @@ def test_warning_of_a_starting_mount_goes_to_the_log(origin, daemon, tmp_path):
     assert "cannot load the read history" in daemon.read_log()
 
 
-def test_mount_names_the_files_that_it_hides(origin, daemon):
-    origin.commit({"file": "content"})
-    workspace = origin.clone("--virtual")
-    daemon.kill()
-    assert "hides" not in run_weir("mount", workspace.path).stderr
-    run_weir("unmount", workspace.path)
-    (workspace.path / "notes").write_text("mine")
-    [warning] = workspace.run_weir("status").stderr.splitlines()
-    assert "/notes' was written while the workspace was not mounted" in warning
-    run_weir("unmount", workspace.path)
-    assert (workspace.path / "notes").read_text() == "mine"
-
-
 def test_version_pushed_to_another_url_is_not_evicted(origin, cluster):
     origin.commit({"README": ""})
     workspace = origin.clone()

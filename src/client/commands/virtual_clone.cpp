@@ -23,7 +23,7 @@ void mount_new_clone(const Path& work_tree, const CloneOptions& options, Progres
                      CloneResult& result) {
   configure_git_for_mount({work_tree, work_tree / ".git", work_tree / ".git"},
                           options.output_directories);
-  const VirtualWorkspace workspace = VirtualWorkspace::create(work_tree);
+  const VirtualWorkspace workspace = create_virtual_workspace(work_tree);
   try {
     mount_workspace(workspace);
     if (const Head& head = result.checkout.new_head; head.commit) {

@@ -8,6 +8,7 @@
 
 #include "client/daemon/daemon.pb.h"
 #include "client/daemon/local_socket.h"
+#include "client/location/workspace_id.h"
 #include "util/child_process.h"
 #include "util/clock.h"
 #include "util/environment.h"
@@ -77,6 +78,7 @@ Bytes encode_workspace_request(const Path& work_tree) {
       "GIT_PREFIX=", "GIT_COMMON_DIR=", "GIT_TERMINAL_PROMPT="};
   proto::WorkspaceRequest request;
   request.set_work_tree(work_tree.native());
+  request.set_workspace_id(read_workspace_id(work_tree));
   request.set_umask(::umask(0));
   ::umask(request.umask());
   for (char** variable = environ; *variable != nullptr; ++variable) {

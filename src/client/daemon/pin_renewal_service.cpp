@@ -1,9 +1,12 @@
 #include "client/daemon/pin_renewal_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "client/daemon/daemon_client.h"
+#include "client/location/workspace_id.h"
 #include "util/child_process.h"
 #include "util/schema.h"
 #include "util/text.h"
@@ -34,6 +37,20 @@ std::optional<Milliseconds> run_renewal(const proto::WorkspaceRequest& request,
   return interval_ms ? std::optional(Milliseconds(*interval_ms)) : std::nullopt;
 }
 
+// Like run_renewal(), at the workspace's present path, which it stores in `request`.
+std::optional<Milliseconds> follow_and_renew(proto::WorkspaceRequest& request,
+                                             const std::stop_token& stop_token) {
+  const auto work_tree = search_for_workspace(request.workspace_id(), request.work_tree());
+  if (!work_tree) {
+    spdlog::info("{} has been moved or deleted", quote_text(request.work_tree()));
+    return Milliseconds(0);
+  }
+  request.set_work_tree(work_tree->native());
+  const std::optional<Milliseconds> interval = run_renewal(request, stop_token);
+  // A move during the run makes its result meaningless.
+  return find_workspace(request.workspace_id(), *work_tree) == work_tree ? interval : std::nullopt;
+}
+
 }  // namespace
 
 PinRenewalService::PinRenewalService(LocalServer& server)
@@ -48,7 +65,10 @@ PinRenewalService::PinRenewalService(LocalServer& server)
 void PinRenewalService::add_workspace(const proto::WorkspaceRequest& request) {
   const std::scoped_lock lock(mutex_);
   const Schedule first{request, kFirstDelay, get_deadline_after(kFirstDelay)};
-  schedules_.try_emplace(request.work_tree(), first).first->second.request = request;
+  // A command of release 0.2.0 sends no id.
+  const std::string key =
+      request.workspace_id().empty() ? request.work_tree() : request.workspace_id();
+  schedules_.try_emplace(key, first).first->second.request = request;
 }
 
 bool PinRenewalService::has_work() const {
@@ -59,8 +79,8 @@ bool PinRenewalService::has_work() const {
 void PinRenewalService::add_status(nlohmann::json& status) const {
   nlohmann::json& paths = status["renews_pins_of"] = nlohmann::json::array();
   const std::scoped_lock lock(mutex_);
-  for (const auto& [path, schedule] : schedules_) {
-    paths.push_back(path);
+  for (const auto& [id, schedule] : schedules_) {
+    paths.push_back(schedule.request.work_tree());
   }
 }
 
@@ -73,10 +93,11 @@ void PinRenewalService::renew_due_pins(const std::stop_token& stop_token) {
       ++entry;
       continue;
     }
-    const proto::WorkspaceRequest request = schedule.request;
+    proto::WorkspaceRequest request = schedule.request;
     lock.unlock();
-    const std::optional<Milliseconds> interval = run_renewal(request, stop_token);
+    const std::optional<Milliseconds> interval = follow_and_renew(request, stop_token);
     lock.lock();
+    schedule.request.set_work_tree(request.work_tree());
     schedule.interval =
         std::min<Clock::duration>(interval ? *interval : 2 * schedule.interval, kMaxInterval);
     schedule.next_time = get_deadline_after(schedule.interval);

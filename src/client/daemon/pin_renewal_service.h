@@ -6,7 +6,8 @@
 
 namespace weir::client {
 
-// Renews the pins of mounts, and of other workspaces that hold pins, while their user is away.
+// Renews the pins of mounts, and of other workspaces that hold pins, while their user is away. It
+// follows a workspace that is moved.
 //
 // It runs `weir daemon renew-pins WORK_TREE`, which prints the milliseconds until the next renewal,
 // or 0 if the workspace needs none. The environments hold credentials, so they stay in memory.
@@ -29,7 +30,7 @@ class PinRenewalService final : public DaemonService {
   void renew_due_pins(const std::stop_token& stop_token);
 
   mutable std::mutex mutex_;
-  std::map<std::string, Schedule> schedules_;  // By working tree.
+  std::map<std::string, Schedule> schedules_;  // By workspace id.
   PeriodicTask task_;
 };
 

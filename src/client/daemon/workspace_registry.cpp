@@ -7,6 +7,7 @@
 
 #include "client/daemon/daemon.pb.h"
 #include "client/daemon/daemon_client.h"
+#include "client/location/workspace_id.h"
 #include "client/store/staged_file.h"
 #include "git/hasher.h"
 #include "util/schema.h"
@@ -35,27 +36,38 @@ bool should_record_variable(std::string_view variable) {
   });
 }
 
-Bytes encode_record(const Path& work_tree) {
-  auto request = parse_message<proto::WorkspaceRequest>(encode_workspace_request(work_tree));
-  auto& variables = *request.mutable_environment();
+proto::WorkspaceRequest create_record(const Path& work_tree) {
+  auto record = parse_message<proto::WorkspaceRequest>(encode_workspace_request(work_tree));
+  auto& variables = *record.mutable_environment();
   variables.erase(std::stable_partition(variables.begin(), variables.end(), should_record_variable),
                   variables.end());
-  return Bytes(kHeader) + request.SerializeAsString();
+  return record;
 }
 
-// Returns nullopt for a damaged record, and for a workspace that does not exist. A dead mount does.
-std::optional<RegisteredWorkspace> read_present_workspace(const Path& record_path) {
-  const Bytes content = read_file_if_exists(record_path).value_or("");
-  proto::WorkspaceRequest request;
-  std::error_code error;
-  if (!content.starts_with(kHeader) || !request.ParseFromString(content.substr(kHeader.size())) ||
-      symlink_status(Path(request.work_tree()) / ".git", error).type() ==
-          std::filesystem::file_type::not_found) {
-    return std::nullopt;
+// Release 0.2.0 recorded no id.
+const std::string& get_key(const proto::WorkspaceRequest& record) {
+  return record.workspace_id().empty() ? record.work_tree() : record.workspace_id();
+}
+
+// Returns nullopt for a damaged record.
+std::optional<proto::WorkspaceRequest> read_record(const Path& path) {
+  const Bytes content = read_file_if_exists(path).value_or("");
+  proto::WorkspaceRequest record;
+  return content.starts_with(kHeader) && record.ParseFromString(content.substr(kHeader.size()))
+             ? std::optional(record)
+             : std::nullopt;
+}
+
+// Returns whether the file has changed.
+bool write_record(const Path& path, const proto::WorkspaceRequest& record) {
+  const Bytes content = Bytes(kHeader) + record.SerializeAsString();
+  if (read_file_if_exists(path) == content) {
+    return false;
   }
-  return RegisteredWorkspace{request.work_tree(),
-                             {request.environment().begin(), request.environment().end()},
-                             request.umask()};
+  StagedFile file(path.parent_path(), S_IRUSR | S_IWUSR);
+  file.get_file().write(content);
+  file.rename_to(path);
+  return true;
 }
 
 }  // namespace
@@ -65,38 +77,51 @@ WorkspaceRegistry::WorkspaceRegistry(std::string_view name)
 
 void WorkspaceRegistry::add_workspace(const Path& work_tree) const {
   try {
-    const Bytes record = encode_record(work_tree);
-    const Path path = get_record_path(work_tree);
-    if (read_file_if_exists(path) == record) {
-      return;
+    const proto::WorkspaceRequest record = create_record(work_tree);
+    if (!record.workspace_id().empty() && write_record(get_record_path(get_key(record)), record)) {
+      remove_file(get_record_path(work_tree.native()));
+      remove_absent_workspaces();
     }
-    remove_absent_workspaces();
-    StagedFile file(directory_, S_IRUSR | S_IWUSR);
-    file.get_file().write(record);
-    file.rename_to(path);
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): commands still renew.
   }
 }
 
 void WorkspaceRegistry::remove_workspace(const Path& work_tree) const {
   std::error_code absent;
-  std::filesystem::remove(get_record_path(work_tree), absent);
+  std::filesystem::remove(get_record_path(read_workspace_id(work_tree)), absent);
+  std::filesystem::remove(get_record_path(work_tree.native()), absent);
 }
 
-std::vector<RegisteredWorkspace> WorkspaceRegistry::list_workspaces() const {
+std::vector<RegisteredWorkspace> WorkspaceRegistry::list_workspaces(
+    absl::FunctionRef<void(const Path&)> report_missing) const {
   std::vector<RegisteredWorkspace> workspaces;
   for (const Path& path : list_directory(directory_)) {
-    std::optional<RegisteredWorkspace> workspace = read_present_workspace(path);
-    if (workspace && path == get_record_path(workspace->work_tree)) {
-      workspaces.push_back(std::move(*workspace));
+    std::optional<proto::WorkspaceRequest> record = read_record(path);
+    if (!record || path != get_record_path(get_key(*record))) {
+      continue;
+    }
+    const auto locate = record->is_missing() ? find_workspace : search_for_workspace;
+    const std::optional<Path> work_tree = locate(record->workspace_id(), record->work_tree());
+    if (work_tree) {
+      record->set_work_tree(work_tree->native());
+      workspaces.push_back({*work_tree,
+                            {record->environment().begin(), record->environment().end()},
+                            record->umask()});
+    } else if (!record->is_missing()) {
+      report_missing(record->work_tree());
+    }
+    record->set_is_missing(!work_tree);
+    try {
+      write_record(path, *record);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next call searches again.
     }
   }
   std::ranges::sort(workspaces, {}, &RegisteredWorkspace::work_tree);
   return workspaces;
 }
 
-Path WorkspaceRegistry::get_record_path(const Path& work_tree) const {
-  return directory_ / git::hash_bytes(git::HashAlgorithm::sha1, work_tree.native()).to_hex();
+Path WorkspaceRegistry::get_record_path(std::string_view key) const {
+  return directory_ / git::hash_bytes(git::HashAlgorithm::sha1, key).to_hex();
 }
 
 void WorkspaceRegistry::remove_absent_workspaces() const {
@@ -105,7 +130,9 @@ void WorkspaceRegistry::remove_absent_workspaces() const {
     return;
   }
   for (const Path& path : paths) {
-    if (!is_staged_file_live(path) && !read_present_workspace(path)) {
+    const std::optional<proto::WorkspaceRequest> record = read_record(path);
+    if (!is_staged_file_live(path) &&
+        !(record && find_workspace(record->workspace_id(), record->work_tree()))) {
       remove_file(path);
     }
   }

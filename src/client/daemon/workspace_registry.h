@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "util/file.h"
@@ -15,7 +17,8 @@ struct RegisteredWorkspace {
   mode_t umask = 0;
 };
 
-// A set of working trees on disk. Any number of processes may use it at once.
+// A set of workspaces on disk, by their ids (workspace_id.h). Any number of processes may use it at
+// once.
 class WorkspaceRegistry {
  public:
   static WorkspaceRegistry open_mounts() { return WorkspaceRegistry("mounts"); }
@@ -25,13 +28,16 @@ class WorkspaceRegistry {
   // directory is not writable. Call it while no other thread creates files.
   void add_workspace(const Path& work_tree) const;
   void remove_workspace(const Path& work_tree) const;
-  // Omits those that are absent now, as on a disk that is not attached.
-  std::vector<RegisteredWorkspace> list_workspaces() const;
+  // Returns the workspaces at their present paths. It searches for one that has left its recorded
+  // path, and calls `report_missing` with that path if the search fails. Later calls omit such a
+  // workspace silently until it is back, as on a disk that is attached again.
+  std::vector<RegisteredWorkspace> list_workspaces(
+      absl::FunctionRef<void(const Path&)> report_missing) const;
 
  private:
   explicit WorkspaceRegistry(std::string_view name);
 
-  Path get_record_path(const Path& work_tree) const;
+  Path get_record_path(std::string_view key) const;
   void remove_absent_workspaces() const;
 
   const Path directory_;

@@ -95,7 +95,7 @@ bool StoreDirectory::add_link(const Path& name, const Path& source) {
   // A link takes space once its workspace lets go of the file, so it counts in full.
   count_added_file(error ? 0 : file_size(source, error));
   if (error) {
-    create_symlink(absolute(source), path, error);
+    create_symlink(weakly_canonical(source), path, error);
   }
   return !error;
 }

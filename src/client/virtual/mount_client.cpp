@@ -1,38 +1,57 @@
 #include "client/virtual/mount_client.h"
 
-#include <sys/stat.h>
+#include <algorithm>
 
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/local_socket.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/mount_process.h"
 #include "util/environment.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
-bool is_plain_directory(const Path& path) {
-  struct stat status{};
-  struct stat parent_status{};
-  return !is_mount_dead(path) && ::stat(path.c_str(), &status) == 0 &&
-         ::stat(path.parent_path().c_str(), &parent_status) == 0 &&
-         status.st_dev == parent_status.st_dev;
+// A process that is unmounting answers for a moment after its mounts have gone.
+constexpr std::chrono::seconds kUnmountTimeout{2};
+
+// Returns nullopt if no process serves `workspace`. Throws conflict if one does, and the files at
+// its path are not that process's mount.
+std::optional<Bytes> offer_token(const VirtualWorkspace& workspace) {
+  // Each job of a build agent may have a token of its own, which ends with it.
+  const std::string token = find_environment_variable("WEIR_TOKEN").value_or("");
+  std::optional<Bytes> response;
+  const auto is_consistent = [&] {
+    response = try_call_mount(workspace, kOfferTokenMethod, token);
+    return !response ||
+           (is_mount_live(workspace.work_tree) &&
+            is_mount_live(VirtualStatePaths(workspace.get_outer_git_directory()).control));
+  };
+  if (!poll_until(is_consistent, kUnmountTimeout, Milliseconds(10))) {
+    throw Error(ErrorCode::conflict,
+                "{} is mounted at another path or in another mount namespace, and that mount is "
+                "not visible here; bind its parent directory recursively while it is mounted, as "
+                "'mount --rbind' does, or run 'weir unmount'",
+                quote_text(workspace.work_tree.native()));
+  }
+  return response;
 }
 
-// After a reboot, an editor may save its buffers in the directory before anything mounts it.
-void warn_of_hidden_files(const VirtualWorkspace& workspace) {
-  if (!is_plain_directory(workspace.work_tree)) {
-    return;
+void warn_of_unmounted_writes(const VirtualWorkspace& workspace) {
+  const VirtualStatePaths paths(workspace.get_outer_git_directory());
+  std::vector<std::string> files;
+  for (const Path& directory : list_directory(paths.unmounted_writes)) {
+    std::ranges::copy(list_directory(directory), std::back_inserter(files));
   }
-  for (const Path& path : list_directory(workspace.work_tree)) {
-    if (path.filename() != ".git" && path != workspace.get_inner_git_directory()) {
-      fmt::print(stderr,
-                 "weir: warning: {} was written while the workspace was not mounted, and the mount "
-                 "hides it; run 'weir unmount' and move it elsewhere\n",
-                 quote_text(path.native()));
-    }
+  if (!files.empty()) {
+    std::ranges::sort(files);
+    fmt::print(stderr,
+               "weir: warning: files were written to {} while it was not mounted. A mount hides "
+               "such files, so they are now at these paths; move them back or delete them:{}\n",
+               quote_text(workspace.work_tree.native()), format_list(files));
   }
 }
 
@@ -41,32 +60,35 @@ void warn_of_hidden_files(const VirtualWorkspace& workspace) {
 std::optional<Bytes> try_call_mount(const VirtualWorkspace& workspace, std::string_view method,
                                     ByteView request) {
   try {
-    return try_call(VirtualStatePaths(workspace.get_outer_git_directory()).socket, method, request);
+    return try_call(VirtualStatePaths(workspace.find_git_directory()).socket, method, request);
   } catch (const Disconnection&) {
     return std::nullopt;
   }
 }
 
 bool mount_workspace(const VirtualWorkspace& workspace) {
-  // Each job of a build agent may have a token of its own, which ends with it.
-  const std::string token = find_environment_variable("WEIR_TOKEN").value_or("");
-  if (const std::optional<Bytes> response = try_call_mount(workspace, kOfferTokenMethod, token)) {
-    if (!response->empty()) {
-      call_daemon(kRenewPinsMethod, encode_workspace_request(workspace.work_tree));
-    }
-    return false;
+  const std::optional<Bytes> response = offer_token(workspace);
+  if (!response) {
+    check_fuse_available();
+    call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree));
+    WorkspaceRegistry::open_mounts().add_workspace(workspace.work_tree);
+    WorkspaceRegistry::open_workspaces().add_workspace(workspace.work_tree);
+  } else if (!response->empty()) {
+    call_daemon(kRenewPinsMethod, encode_workspace_request(workspace.work_tree));
   }
-  check_fuse_available();
-  warn_of_hidden_files(workspace);
-  call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree));
-  WorkspaceRegistry::open_mounts().add_workspace(workspace.work_tree);
-  WorkspaceRegistry::open_workspaces().add_workspace(workspace.work_tree);
-  return true;
+  warn_of_unmounted_writes(workspace);
+  return !response;
 }
 
 void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced) {
+  // A dead mount may hide an inner Git directory, or may have none any more.
+  if (is_mount_dead(workspace.work_tree) && !exists(workspace.get_outer_git_directory())) {
+    remove_mount(workspace.work_tree, is_forced);
+  }
   if (try_call_mount(workspace, kOfferTokenMethod)) {
-    flush_mapped_files(workspace.work_tree);
+    if (is_mount_live(workspace.work_tree)) {
+      flush_mapped_files(workspace.work_tree);
+    }
     try_call_mount(workspace, is_forced ? kDetachMethod : kUnmountMethod);
   }
   finish_unmount(workspace);
@@ -74,6 +96,7 @@ void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced) {
 }
 
 bool recover_workspace(const Path& path) {
+  check_not_copy_of_mount(path);
   const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find(path);
   return workspace && mount_workspace(*workspace);
 }

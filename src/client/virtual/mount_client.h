@@ -8,14 +8,17 @@ namespace weir::client {
 
 inline constexpr char kMountMethod[] = "mount";  // Of the daemon. It takes a WorkspaceRequest.
 
-// Does nothing if the workspace is mounted and served. Returns whether it had to mount.
+// Does nothing if the workspace is mounted and served. Returns whether it had to mount. Throws
+// conflict if its process serves a mount that this mount namespace lacks. It warns of files that
+// were written while the workspace was not mounted.
 bool mount_workspace(const VirtualWorkspace& workspace);
 
 // Throws conflict if a process uses the mount, unless `is_forced`.
 void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced);
 
 // If the absolute `path` is in a workspace that is unmounted or whose process has died, mounts that
-// and returns true. For any other path it costs a few system calls.
+// and returns true. For any other path it costs a few system calls. Throws an Error with the remedy
+// if `path` is in a copy or a bind mount that cannot work.
 bool recover_workspace(const Path& path);
 
 // Calls the mount process of the workspace with the Git directory `git_dir`.

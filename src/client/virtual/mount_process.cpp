@@ -1,7 +1,6 @@
 #include "client/virtual/mount_process.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
@@ -12,8 +11,8 @@
 #include "client/virtual/fuse/control_file_system.h"
 #include "client/virtual/fuse/tree_file_system.h"
 #include "client/virtual/read_only_policy.h"
+#include "client/virtual/state/locked_workspace.h"
 #include "util/environment.h"
-#include "util/retry.h"
 #include "util/schema.h"
 #include "util/stop_signal.h"
 #include "util/text.h"
@@ -21,7 +20,7 @@
 namespace weir::client {
 namespace {
 
-constexpr std::chrono::seconds kLockTimeout{30};
+constexpr std::chrono::seconds kSocketCheckInterval{1};
 // Bounds what a power loss undoes, and how long removed files keep their space.
 constexpr std::chrono::seconds kSyncInterval{1};
 constexpr std::chrono::seconds kHistoryInterval{5};
@@ -33,41 +32,17 @@ class LoggedProgress final : public Progress {
   void warn(std::string_view message) override { spdlog::warn("{}", message); }
 };
 
-VirtualStatePaths find_state_paths(const VirtualWorkspace& workspace) {
-  const Path outer = workspace.get_outer_git_directory();
-  return VirtualStatePaths(exists(outer) ? outer : workspace.get_inner_git_directory());
-}
-
-// A mount process holds this lock for its lifetime. Returns nullopt once `should_abort` returns
-// true.
-std::optional<File> lock_workspace(const VirtualWorkspace& workspace,
-                                   absl::FunctionRef<bool()> should_abort) {
-  RetrySchedule schedule(
-      {.timeout = kLockTimeout, .first_delay = Milliseconds(1), .max_delay = Milliseconds(50)});
-  do {
-    // The holder may be moving the directory.
-    auto lock = File::open_if_exists(find_state_paths(workspace).root, O_RDONLY | O_DIRECTORY);
-    if (lock && lock->try_lock()) {
-      return lock;
-    }
-    if (!lock && !exists(find_state_paths(workspace).root)) {
-      throw Error(ErrorCode::not_found, "the Git directory {} of {} is neither in it nor beside it",
-                  workspace.name, quote_text(workspace.work_tree.native()));
-    }
-    if (should_abort()) {
-      return std::nullopt;
-    }
-  } while (schedule.wait_for_next_attempt());
-  throw Error(ErrorCode::conflict, "the mount process of {} does not end",
-              quote_text(workspace.work_tree.native()));
-}
-
 // Git must not get a usable index at any moment at which the files are absent.
-void remove_mounts(const VirtualWorkspace& workspace) {
-  const VirtualStatePaths paths = find_state_paths(workspace);
-  IndexGate::suspend_index(paths);
-  remove_mount(paths.control, /*detaches_if_busy=*/true);
-  remove_mount(workspace.work_tree, /*detaches_if_busy=*/true);
+void unmount_and_move_in(const LockedWorkspace& workspace) {
+  IndexGate::suspend_index(workspace.get_paths());
+  workspace.move_git_directory_in();
+}
+
+// Git reports the path without symbolic links, which a rename would invalidate.
+GitDirectory open_git_directory(const VirtualStatePaths& paths) {
+  GitDirectory directory = GitDirectory::open_without_work_tree(paths.git_dir);
+  directory.git_dir = directory.common_dir = paths.git_dir;
+  return directory;
 }
 
 ObjectStore& limit_caches(ObjectStore& objects) {
@@ -103,15 +78,18 @@ void wait_for_file_clock(FileTime time) {
 
 class Mount {
  public:
-  explicit Mount(VirtualWorkspace workspace) : workspace_(std::move(workspace)) {}
+  explicit Mount(LockedWorkspace& workspace) : workspace_(workspace) {}
 
   void start() {
     const proto::CheckoutState checkout = get_checkout();
     ReadOnlyPolicy policy =
         create_read_only_policy(repository_, catalog_, decode_id(checkout.selection().tree_id()));
     nodes_.run_locked([&] { nodes_.set_read_only_policy(std::move(policy)); });
-    tree_file_system_.emplace(files_, workspace_.work_tree, workspace_.name);
-    control_file_system_.mount(workspace_.name);
+    workspace_.open_mount_point();
+    const VirtualWorkspace location = workspace_.locate();
+    tree_file_system_.emplace(files_, location.work_tree, location.name);
+    control_file_system_.mount(location.name);
+    rescue_hidden_files();
     if (checkout.generation() > 0) {
       prefetcher_.start_checkout({SelectedTree::decode(checkout.selection())});
     }
@@ -119,12 +97,19 @@ class Mount {
     server_.start();
   }
 
-  void stop() {
+  [[noreturn]] void stop_and_exit() {
     server_.stop();
     gate_.set_closed(true);
-    remove_mounts(workspace_);
+    workspace_.remove_mounts();
     nodes_.sync();
     history_.save();
+    // A Git that runs in the detached mount takes the index for absent once the Git directory has
+    // moved. So no request may change a file from then on.
+    nodes_.run_locked([this] {
+      workspace_.move_git_directory_in();
+      std::_Exit(EXIT_SUCCESS);
+    });
+    std::abort();
   }
 
  private:
@@ -141,7 +126,8 @@ class Mount {
       *status.mutable_checkout() = get_checkout();
       return status.SerializeAsString();
     });
-    add(kOfferTokenMethod, [](ByteView token) {
+    add(kOfferTokenMethod, [this](ByteView token) {
+      rescue_hidden_files();
       return Bytes(!token.empty() && replace_token_variable(token) ? "new" : "");
     });
     add(kSwitchTreeMethod, [this](ByteView body) {
@@ -157,6 +143,15 @@ class Mount {
     });
     add(kUnmountMethod, [this](ByteView) { return unmount(false); });
     add(kDetachMethod, [this](ByteView) { return unmount(true); });
+  }
+
+  // After a failure, as on a full disk, the files stay where they are until the next call.
+  void rescue_hidden_files() const {
+    try {
+      workspace_.rescue_hidden_files();
+    } catch (const std::exception& error) {
+      spdlog::warn("{}", error.what());
+    }
   }
 
   proto::CheckoutState get_checkout() {
@@ -220,7 +215,7 @@ class Mount {
   Bytes unmount(bool detaches_if_busy) {
     gate_.set_closed(true);
     absl::Cleanup reopen = [this] { gate_.set_closed(false); };
-    remove_mount(workspace_.work_tree, detaches_if_busy);
+    remove_mount(workspace_.locate().work_tree, detaches_if_busy);
     std::move(reopen).Cancel();
     request_process_stop();
     return {};
@@ -234,11 +229,11 @@ class Mount {
     ::malloc_trim(0);
   }
 
-  const VirtualWorkspace workspace_;
-  const VirtualStatePaths paths_{workspace_.get_outer_git_directory()};
+  LockedWorkspace& workspace_;
+  const VirtualStatePaths paths_ = workspace_.get_paths();
   LoggedProgress progress_;
   // With no working tree, no Git process that this one starts enters the mount.
-  LocalRepository repository_{GitDirectory::open_without_work_tree(paths_.git_dir)};
+  LocalRepository repository_{open_git_directory(paths_)};
   ObjectStore& objects_ = limit_caches(repository_.get_objects());
   ObjectFetcher fetcher_{repository_, progress_};
 
@@ -251,12 +246,12 @@ class Mount {
 
   ChangeLog change_log_;
   NodeTable nodes_{paths_.root, catalog_, read_umask()};
-  FileTree files_{nodes_, blobs_, change_log_, workspace_.format_git_file()};
-  IndexGate gate_{repository_.get_directory(), objects_, workspace_.work_tree, nodes_, change_log_};
+  FileTree files_{nodes_, blobs_, change_log_, workspace_.locate().format_git_file()};
+  IndexGate gate_{repository_.get_directory(), objects_, workspace_, nodes_, change_log_};
   BlobAlternate alternate_{objects_, nodes_, blobs_};
 
   std::optional<TreeFileSystem> tree_file_system_;
-  ControlFileSystem control_file_system_{gate_, alternate_, paths_};
+  ControlFileSystem control_file_system_{gate_, alternate_, workspace_.locate_paths()};
   LocalServer server_{paths_.socket};
   PeriodicTask sync_task_{"sync of the journal", kSyncInterval, [this](auto) { nodes_.sync(); }};
   PeriodicTask history_task_{"maintenance after a sync", kHistoryInterval, [this](auto) {
@@ -270,39 +265,38 @@ class Mount {
 }  // namespace
 
 void run_mount_process(const VirtualWorkspace& workspace, absl::FunctionRef<void()> report_ready) {
-  const std::optional<File> lock = lock_workspace(workspace, [&] {
+  auto locked = LockedWorkspace::lock(workspace, [](const VirtualStatePaths& paths) {
     try {
-      return try_call(find_state_paths(workspace).socket, kMountStatusMethod).has_value();
+      return try_call(paths.socket, kMountStatusMethod).has_value();
     } catch (const Disconnection&) {
       return false;
     }
   });
-  if (!lock) {
+  if (!locked) {
     return;
   }
   catch_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
-  remove_mounts(workspace);
-  workspace.move_git_directory_out();
-  absl::Cleanup undo = [&] {
-    remove_mounts(workspace);
-    workspace.move_git_directory_in();
-  };
-  // The threads of libfuse use it until the process exits.
-  Mount& mount = *new Mount(workspace);
-  mount.start();
-  report_ready();
-  while (!wait_for_stop_signal(std::chrono::hours(1))) {
+  // The threads of libfuse use both objects until the process exits.
+  LockedWorkspace& served = *new LockedWorkspace(std::move(*locked));
+  try {
+    IndexGate::suspend_index(served.get_paths());
+    served.move_git_directory_out();
+    Mount& mount = *new Mount(served);
+    mount.start();
+    report_ready();
+    // Without the socket, as after `rm -rf` of the parent, no command could end this process.
+    while (!wait_for_stop_signal(kSocketCheckInterval) && exists(served.get_paths().socket)) {
+    }
+    mount.stop_and_exit();
+  } catch (const std::exception&) {
+    unmount_and_move_in(served);
+    throw;
   }
-  mount.stop();
-  std::move(undo).Invoke();
-  std::_Exit(EXIT_SUCCESS);
 }
 
 void finish_unmount(const VirtualWorkspace& workspace) {
-  const std::optional<File> lock = lock_workspace(workspace, [] { return false; });
-  remove_mounts(workspace);
-  workspace.move_git_directory_in();
+  unmount_and_move_in(*LockedWorkspace::lock(workspace, [](const auto&) { return false; }));
 }
 
 }  // namespace weir::client

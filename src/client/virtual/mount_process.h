@@ -11,7 +11,8 @@ namespace weir::client {
 
 // The calls on the socket VirtualStatePaths::socket. virtual.proto has their messages.
 inline constexpr char kMountStatusMethod[] = "status";  // Returns a MountStatus.
-// Takes the value of WEIR_TOKEN, if any. The response is empty unless that is a new one.
+// Takes the value of WEIR_TOKEN, if any. The response is empty unless that is a new one. Each
+// command begins with it, so it also rescues the files that the mount hides.
 inline constexpr char kOfferTokenMethod[] = "offer-token";
 inline constexpr char kSwitchTreeMethod[] = "switch";  // Takes a SwitchRequest.
 inline constexpr char kFinishHeadMoveMethod[] = "finish-head-move";
@@ -19,8 +20,9 @@ inline constexpr char kListChangesMethod[] = "list-changes";  // As Git's fsmoni
 inline constexpr char kUnmountMethod[] = "unmount";           // Fails if the mount is busy.
 inline constexpr char kDetachMethod[] = "detach";             // Unmounts it in any case.
 
-// Removes what a killed process has left, mounts, and calls `report_ready`. After an unmount or a
-// stop signal it exits the process. It returns only if another process serves the workspace.
+// Removes what a killed process has left, mounts, and calls `report_ready`. After an unmount, a
+// stop signal or the deletion of its socket it exits the process. It returns only if another
+// process serves the workspace.
 void run_mount_process(const VirtualWorkspace& workspace, absl::FunctionRef<void()> report_ready);
 
 // Waits for the workspace's process to end. Then it removes that one's mounts, and moves the Git

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/daemon/daemon_client.h"
+#include "client/location/workspace_id.h"
 #include "client/virtual/mount_client.h"
 #include "util/child_process.h"
 #include "util/schema.h"
@@ -67,7 +68,9 @@ void MountService::add_status(nlohmann::json& status) const {
   const std::scoped_lock lock(mutex_);
   for (const Supervisor& supervisor : supervisors_) {
     if (const pid_t pid = supervisor.pid) {
-      mounts.push_back({{"path", supervisor.work_tree}, {"pid", pid}});
+      const Path& first_path = supervisor.first_work_tree;
+      const auto path = find_mounted_workspace(supervisor.workspace_id, first_path);
+      mounts.push_back({{"path", path.value_or(first_path)}, {"pid", pid}});
     }
   }
 }
@@ -79,7 +82,7 @@ void MountService::mount_workspace(const proto::WorkspaceRequest& request) {
   {
     const std::scoped_lock lock(mutex_);
     supervisors_.remove_if([](const Supervisor& item) { return item.is_finished.load(); });
-    Supervisor& supervisor = supervisors_.emplace_back(request.work_tree());
+    Supervisor& supervisor = supervisors_.emplace_back(request.workspace_id(), request.work_tree());
     supervisor.thread = std::jthread([this, request, &supervisor, promise = std::move(first_start)](
                                          const std::stop_token& stop_token) mutable {
       supervise(request, supervisor, std::move(promise), stop_token);
@@ -89,7 +92,7 @@ void MountService::mount_workspace(const proto::WorkspaceRequest& request) {
   result.get();
 }
 
-void MountService::supervise(const proto::WorkspaceRequest& request, Supervisor& supervisor,
+void MountService::supervise(proto::WorkspaceRequest request, Supervisor& supervisor,
                              std::promise<void> first_start, const std::stop_token& stop_token) {
   std::unique_ptr<ChildProcess> process;
   try {
@@ -113,6 +116,11 @@ void MountService::supervise(const proto::WorkspaceRequest& request, Supervisor&
         restart_count > kMaxRestartCount) {
       return;
     }
+    const auto work_tree = find_workspace(request.workspace_id(), request.work_tree());
+    if (!work_tree) {
+      return;
+    }
+    request.set_work_tree(work_tree->native());
     spdlog::error("the process of {} ended with status {}; starting it again",
                   quote_text(request.work_tree()), exit_code);
     try {

@@ -23,14 +23,15 @@ class MountService final : public DaemonService {
 
  private:
   struct Supervisor {
-    std::string work_tree;
+    std::string workspace_id;
+    Path first_work_tree;
     std::atomic<pid_t> pid = 0;  // Of the process that serves, or 0.
     std::atomic<bool> is_finished = false;
     std::jthread thread;
   };
 
   void mount_workspace(const proto::WorkspaceRequest& request);
-  void supervise(const proto::WorkspaceRequest& request, Supervisor& supervisor,
+  void supervise(proto::WorkspaceRequest request, Supervisor& supervisor,
                  std::promise<void> first_start, const std::stop_token& stop_token);
 
   PinRenewalService& pins_;

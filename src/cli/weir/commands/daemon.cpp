@@ -45,7 +45,7 @@ void serve_mount(const Path& work_tree, mode_t umask) {
   ::umask(umask);
   limit_allocator_retention();
   try {
-    const auto workspace = client::VirtualWorkspace::find(work_tree);
+    const auto workspace = client::VirtualWorkspace::find_at(work_tree);
     if (!workspace) {
       throw Error(ErrorCode::not_found, "{} is not a virtual workspace",
                   quote_text(work_tree.native()));
@@ -64,13 +64,11 @@ std::optional<client::GitDirectory> find_git_directory(const Path& work_tree) {
   try {
     return client::GitDirectory::open(work_tree);
   } catch (const Error&) {
-    const auto workspace = client::VirtualWorkspace::find(work_tree);
-    if (!workspace || workspace->work_tree != work_tree) {
+    const auto workspace = client::VirtualWorkspace::find_at(work_tree);
+    if (!workspace) {
       return std::nullopt;
     }
-    const Path outer = workspace->get_outer_git_directory();
-    return client::GitDirectory::open_without_work_tree(
-        exists(outer) ? outer : workspace->get_inner_git_directory());
+    return client::GitDirectory::open_without_work_tree(workspace->find_git_directory());
   }
 }
 
@@ -99,7 +97,13 @@ void run_for_each_workspace(const client::WorkspaceRegistry& registry,
   arguments.insert(arguments.begin(), client::get_weir_program_path());
   std::vector<std::string> completed;
   std::vector<std::string> failed;
-  for (const client::RegisteredWorkspace& workspace : registry.list_workspaces()) {
+  const auto report_missing = [&](const Path& work_tree) {
+    console.get_progress().warn(
+        fmt::format("cannot find the workspace that was at {}; if you moved it, run 'weir fetch' "
+                    "in it, or its pins expire",
+                    quote_text(work_tree.native())));
+  };
+  for (const client::RegisteredWorkspace& workspace : registry.list_workspaces(report_missing)) {
     ProcessOptions options{.arguments = arguments, .added_environment = workspace.environment};
     options.arguments.push_back(workspace.work_tree);
     options.added_environment.emplace_back("GIT_TERMINAL_PROMPT=0");

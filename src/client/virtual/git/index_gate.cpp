@@ -73,15 +73,19 @@ void wait_for_next_second(FileTime time) {
 }  // namespace
 
 IndexGate::IndexGate(const GitDirectory& directory, const git::ObjectSource& objects,
-                     Path work_tree, NodeTable& nodes, ChangeLog& change_log)
+                     const LockedWorkspace& workspace, NodeTable& nodes, ChangeLog& change_log)
     : directory_(directory),
       objects_(objects),
       paths_(directory.git_dir),
-      work_tree_(std::move(work_tree)),
+      workspace_(workspace),
       nodes_(nodes),
       change_log_(change_log) {}
 
 Path IndexGate::materialize_index(pid_t caller_pid) {
+  return write_pending_index(caller_pid).lexically_relative(paths_.pending_index.parent_path());
+}
+
+Path IndexGate::write_pending_index(pid_t caller_pid) {
   std::unique_lock lock(mutex_);
   if (is_sync_hook(caller_pid)) {
     return write_hook_index();
@@ -261,7 +265,8 @@ StatData IndexGate::generate_index_file(const proto::CheckoutState& checkout, co
   const auto write_index = [&] {
     staged.emplace(directory_.get_weir_directory() / "locks");
     generate_index(nodes_, checkout, change_log_.get_token(),
-                   read_untracked_cache_scope(directory_, work_tree_), staged->get_file());
+                   read_untracked_cache_scope(directory_, workspace_.locate().work_tree),
+                   staged->get_file());
     staged->get_file().sync();
   };
   const uint64_t commit_count = get_commit_count();

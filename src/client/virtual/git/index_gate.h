@@ -14,7 +14,7 @@
 
 #include <condition_variable>
 
-#include "client/virtual/state/layout.h"
+#include "client/virtual/state/locked_workspace.h"
 #include "client/virtual/tree/change_log.h"
 #include "client/virtual/tree/node_table.h"
 #include "client/workspace/index/stat_data.h"
@@ -25,11 +25,13 @@ namespace weir::client {
 class IndexGate {
  public:
   // The references must outlive it.
-  IndexGate(const GitDirectory& directory, const git::ObjectSource& objects, Path work_tree,
-            NodeTable& nodes, ChangeLog& change_log);
+  IndexGate(const GitDirectory& directory, const git::ObjectSource& objects,
+            const LockedWorkspace& workspace, NodeTable& nodes, ChangeLog& change_log);
 
-  // Makes the index a regular file, and returns its path. Throws conflict if a sync has not moved
-  // HEAD within seconds. A hook of that sync gets a locked copy instead.
+  // Makes the index a regular file, and returns the target for the link in the control file
+  // system. That is relative, so it is right at whichever path the caller sees the Git directory.
+  // Throws conflict if a sync has not moved HEAD within seconds. A hook of that sync gets a locked
+  // copy instead.
   Path materialize_index(pid_t caller_pid);
   // Whether the CheckoutState describes the index: it is pending, or Git has only read it.
   bool is_index_described();
@@ -50,6 +52,7 @@ class IndexGate {
  private:
   proto::CheckoutState get_checkout();
   std::optional<Path> find_saved_index();
+  Path write_pending_index(pid_t caller_pid);
   bool is_sync_hook(pid_t pid);
   Path write_hook_index();
   void absorb_saved_index();
@@ -58,7 +61,7 @@ class IndexGate {
   const GitDirectory directory_;
   const git::ObjectSource& objects_;
   const VirtualStatePaths paths_;
-  const Path work_tree_;
+  const LockedWorkspace& workspace_;
   NodeTable& nodes_;
   ChangeLog& change_log_;
 

@@ -1,0 +1,77 @@
+#include "client/location/mount_table.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <mntent.h>
+#include <sys/mount.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "util/child_process.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+
+std::vector<MountTableEntry> list_mounts() {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"),
+                                                    ::endmntent);
+  std::vector<MountTableEntry> mounts;
+  mntent entry{};
+  std::array<char, 4 * PATH_MAX> buffer{};
+  while (table && ::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    const bool is_working_tree = entry.mnt_type == fmt::format("fuse.{}", kTreeFileSystemType);
+    if (is_working_tree || entry.mnt_type == fmt::format("fuse.{}", kControlFileSystemType)) {
+      mounts.push_back({entry.mnt_dir, entry.mnt_fsname, is_working_tree});
+    }
+  }
+  return mounts;
+}
+
+bool is_mount_live(const Path& path) {
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) == 0 && status.f_type == FUSE_SUPER_MAGIC;
+}
+
+bool is_mount_dead(const Path& path) {
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+void remove_mount(const Path& path, bool detaches_if_busy) {
+  const auto is_mounted = [&] {
+    return std::ranges::count(list_mounts(), path, &MountTableEntry::path) > 0;
+  };
+  if (!is_mounted() ||
+      ::umount2(path.c_str(), UMOUNT_NOFOLLOW | (detaches_if_busy ? MNT_DETACH : 0)) == 0) {
+    return;
+  }
+  if (errno == EPERM) {
+    run_process({.arguments = {"fusermount3", detaches_if_busy ? "-quz" : "-qu", "--", path}});
+  }
+  if (is_mounted()) {
+    throw Error(ErrorCode::conflict,
+                "{} is in use; leave it and close its files, or run 'weir unmount --force'",
+                quote_text(path.native()));
+  }
+}
+
+void check_fuse_available() {
+  if (!FileDescriptor(::open("/dev/fuse", O_RDWR | O_CLOEXEC)).is_open()) {
+    throw Error(ErrorCode::invalid_input,
+                "a virtual workspace needs FUSE, and /dev/fuse cannot be opened: {}\n"
+                "Install the package fuse3 and let every user open the device (mode 0666). Give a "
+                "container '--device /dev/fuse --cap-add SYS_ADMIN'. Or clone without --virtual.",
+                std::generic_category().message(errno));
+  }
+}
+
+void flush_mapped_files(const Path& path) {
+  // An old write error of any file would fail this, but concerns only that file.
+  ::syncfs(File::open(path, O_RDONLY | O_DIRECTORY).get_descriptor());
+}
+
+}  // namespace weir::client

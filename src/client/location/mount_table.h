@@ -1,0 +1,39 @@
+// Weir's FUSE mounts in the mount namespace of this process.
+
+#pragma once
+
+#include <vector>
+
+#include "util/file.h"
+
+namespace weir::client {
+
+inline constexpr std::string_view kTreeFileSystemType = "weir";
+inline constexpr std::string_view kControlFileSystemType = "weir-control";
+
+struct MountTableEntry {
+  Path path;
+  std::string source;
+  bool is_working_tree = false;
+};
+
+// Includes dead mounts. It sends no request to any mount.
+std::vector<MountTableEntry> list_mounts();
+
+// Whether `path` is in a FUSE mount that a process serves.
+bool is_mount_live(const Path& path);
+
+// Whether `path` is in a mount whose process has ended.
+bool is_mount_dead(const Path& path);
+
+// Does nothing unless Weir has a mount at `path`. Throws conflict if it is in use, unless
+// `detaches_if_busy`.
+void remove_mount(const Path& path, bool detaches_if_busy);
+
+// Throws invalid_input, with what to do, if this user cannot mount with FUSE.
+void check_fuse_available();
+
+// Passes the dirty pages of shared mappings in the mount at `path` to its process.
+void flush_mapped_files(const Path& path);
+
+}  // namespace weir::client

@@ -1,0 +1,180 @@
+#include "client/location/virtual_workspace.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "client/location/pinned_directory.h"
+#include "client/store/staged_file.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::string_view kNamePrefix = ".weir-";
+constexpr size_t kNameRandomBytes = 6;
+// Git prints the path when it finds no repository there.
+constexpr std::string_view kMarkerPrefix =
+    "gitdir: /dev/null/this virtual workspace is not mounted; run 'weir mount' /";
+
+bool is_in_fuse_mount(const Path& path) {
+  return is_mount_live(path) || is_mount_dead(path);
+}
+
+bool is_valid_name(std::string_view name) {
+  return name.starts_with(kNamePrefix) && decode_hex(name.substr(kNamePrefix.size()));
+}
+
+// Returns "" unless `directory`/.git is a readable regular file.
+Bytes read_git_file(const Path& directory) {
+  try {
+    return is_regular_file(symlink_status(directory / ".git")) ? read_file(directory / ".git") : "";
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
+// Returns the name of a Git directory if `content` is `prefix`, that name and a line feed.
+std::optional<std::string> parse_name(ByteView content, std::string_view prefix) {
+  if (!content.starts_with(prefix) || !content.ends_with('\n')) {
+    return std::nullopt;
+  }
+  const std::string name(content.substr(prefix.size(), content.size() - prefix.size() - 1));
+  return is_valid_name(name) ? std::optional(name) : std::nullopt;
+}
+
+bool is_git_file_of_mount(ByteView content) {
+  return parse_name(content, "gitdir: ../").has_value();
+}
+
+std::optional<VirtualWorkspace> find_workspace(const Path& path,
+                                               const std::vector<VirtualWorkspace>& mounted) {
+  for (Path directory = path; directory.has_relative_path(); directory = directory.parent_path()) {
+    // A path in a dead mount cannot be resolved, but the parent of its mount point can.
+    std::error_code error;
+    const Path resolved =
+        mounted.empty() ? Path() : canonical(directory.parent_path(), error) / directory.filename();
+    for (const VirtualWorkspace& workspace : mounted) {
+      if (workspace.work_tree == resolved || workspace.work_tree == canonical(directory, error)) {
+        return workspace;
+      }
+    }
+    if (const auto name = parse_name(read_git_file(directory), kMarkerPrefix)) {
+      return VirtualWorkspace{canonical(directory), *name};
+    }
+    // A repository inside a mount, such as a submodule, belongs to that mount.
+    if (mounted.empty() && exists(symlink_status(directory / ".git", error))) {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+// The descriptor keeps the answers consistent while another process mounts or unmounts.
+std::optional<Path> try_find_git_directory(const VirtualWorkspace& workspace) {
+  const PinnedDirectory root(workspace.work_tree);
+  if (::access(root.get_path().c_str(), X_OK) != 0 && errno == EACCES) {
+    throw Error(ErrorCode::permission_denied,
+                "only the user who mounted {} can enter it; run the job with that user's id and "
+                "group, or map them to the job's in a user namespace",
+                quote_text(workspace.work_tree.native()));
+  }
+  const bool is_mounted = !parse_name(read_git_file(root.get_path()), kMarkerPrefix);
+  if (!is_mounted && is_directory(root.get_path() / workspace.name)) {
+    return workspace.get_inner_git_directory();
+  }
+  const Path outer = workspace.get_outer_git_directory();
+  if (!exists(outer / kVirtualStateDirectory)) {
+    return std::nullopt;
+  }
+  std::error_code absent;
+  if (!is_mounted && hard_link_count(outer / kMarkerLink, absent) > 1 && !absent &&
+      !equivalent(outer / kMarkerLink, root.get_path() / ".git", absent)) {
+    throw Error(ErrorCode::conflict,
+                "{} is a copy without a Git directory, and {} belongs to the original; run 'weir "
+                "unmount' on the original, and copy it again",
+                quote_text(workspace.work_tree.native()), quote_text(outer.native()));
+  }
+  return outer;
+}
+
+}  // namespace
+
+VirtualWorkspace VirtualWorkspace::create(const Path& work_tree) {
+  for (const Path& path : list_directory(work_tree)) {
+    if (is_valid_name(path.filename().native())) {
+      remove_file(path);  // The marker of an interrupted call.
+    }
+  }
+  VirtualWorkspace workspace{
+      work_tree, std::string(kNamePrefix) + encode_hex(generate_random_bytes(kNameRandomBytes))};
+  const Path git_dir = work_tree / ".git";
+  const Path marker = workspace.get_inner_git_directory();
+  write_file_atomically(marker, fmt::format("{}{}\n", kMarkerPrefix, workspace.name));
+  if (::renameat2(AT_FDCWD, marker.c_str(), AT_FDCWD, git_dir.c_str(), RENAME_EXCHANGE) != 0) {
+    throw_system_error("exchange a file with", quote_text(git_dir.native()));
+  }
+  sync_directory(work_tree);
+  return workspace;
+}
+
+std::optional<VirtualWorkspace> VirtualWorkspace::find(const Path& path) {
+  // The daemon may be replacing the mount of a process that has crashed.
+  for (std::optional<std::vector<VirtualWorkspace>> previous;;) {
+    const auto mounted = is_in_fuse_mount(path) ? list_mounted() : std::vector<VirtualWorkspace>();
+    if (mounted == previous) {
+      return std::nullopt;
+    }
+    if (auto workspace = find_workspace(path, mounted)) {
+      return workspace;
+    }
+    previous = mounted;
+  }
+}
+
+std::optional<VirtualWorkspace> VirtualWorkspace::find_at(const Path& work_tree) {
+  std::optional<VirtualWorkspace> workspace = find(work_tree);
+  return workspace && workspace->work_tree == work_tree ? workspace : std::nullopt;
+}
+
+std::vector<VirtualWorkspace> VirtualWorkspace::list_mounted() {
+  std::vector<VirtualWorkspace> workspaces;
+  for (const MountTableEntry& mount : list_mounts()) {
+    if (mount.is_working_tree && is_valid_name(mount.source)) {
+      workspaces.push_back({mount.path, mount.source});
+    }
+  }
+  return workspaces;
+}
+
+Path VirtualWorkspace::find_git_directory() const {
+  // The first attempt misses a directory that an unmount moves at that moment.
+  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+    if (std::optional<Path> directory = try_find_git_directory(*this)) {
+      return std::move(*directory);
+    }
+  }
+  throw Error(ErrorCode::not_found,
+              "the Git directory {} of {} is neither in it nor beside it; if you moved the "
+              "workspace, move that directory beside it. A container needs a recursive bind mount "
+              "of the workspace's parent. If it was deleted, run 'weir unmount --force'",
+              name, quote_text(work_tree.native()));
+}
+
+void check_not_copy_of_mount(const Path& path) {
+  Path directory = path;
+  std::error_code error;
+  while (directory.has_relative_path() && !exists(symlink_status(directory / ".git", error))) {
+    directory = directory.parent_path();
+  }
+  if (is_git_file_of_mount(read_git_file(directory)) && !VirtualWorkspace::find(directory)) {
+    throw Error(ErrorCode::invalid_input,
+                "{} is a copy of the files of a mounted workspace, and has no repository; run "
+                "'weir unmount' on the original, and copy it again",
+                quote_text(directory.native()));
+  }
+}
+
+}  // namespace weir::client

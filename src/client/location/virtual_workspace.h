@@ -1,0 +1,51 @@
+// Finds virtual workspaces, and the Git directory that belongs to each.
+//
+// A mount hides what is below it, so the Git directory lies beside the working tree while that is
+// mounted ("outer"), and inside it otherwise ("inner"). The real .git file of the working tree, the
+// marker, names no repository, so Git fails there unless it is mounted.
+//
+// A copy has the same name and marker as its original, so neither identifies a workspace. A working
+// tree owns its inner Git directory. Without one, it owns the outer one if it is the mount, or if
+// that directory has a hard link to no other marker.
+
+#pragma once
+
+#include "client/location/mount_table.h"
+
+namespace weir::client {
+
+// Paths in the Git directory. The second is a hard link to the marker of the owner.
+inline constexpr std::string_view kVirtualStateDirectory = "weir-virtual";
+inline constexpr std::string_view kMarkerLink = "weir-virtual/marker";
+
+// A virtual workspace as one command sees it. It is valid until something is renamed.
+struct VirtualWorkspace {
+  Path work_tree;
+  std::string name;  // Of its Git directory. It never changes.
+
+  // Turns the repository at `work_tree`, which has no other files, into an unmounted workspace, in
+  // one atomic step. Its Git directory must have the state directory.
+  static VirtualWorkspace create(const Path& work_tree);
+  // Returns the workspace at or above the absolute `path`, mounted, dead or unmounted.
+  static std::optional<VirtualWorkspace> find(const Path& path);
+  // The same, but only if `work_tree` is its root.
+  static std::optional<VirtualWorkspace> find_at(const Path& work_tree);
+  // Returns those that are mounted or dead. It sends no request to any mount.
+  static std::vector<VirtualWorkspace> list_mounted();
+
+  // Returns the Git directory that `work_tree` owns. Throws an Error with the remedy if it owns
+  // none. The workspace's own mount process must not call it while it serves.
+  Path find_git_directory() const;
+
+  Path get_outer_git_directory() const { return work_tree.parent_path() / name; }
+  Path get_inner_git_directory() const { return work_tree / name; }
+  // The content of the .git file in the mount.
+  std::string format_git_file() const { return "gitdir: ../" + name + "\n"; }
+
+  bool operator==(const VirtualWorkspace&) const = default;
+};
+
+// Throws invalid_input, with the remedy, if the absolute `path` is in a copy of a mount's files.
+void check_not_copy_of_mount(const Path& path);
+
+}  // namespace weir::client

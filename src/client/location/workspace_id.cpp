@@ -1,0 +1,122 @@
+#include "client/location/workspace_id.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "client/location/virtual_workspace.h"
+#include "util/error.h"
+
+namespace weir::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Bounds the search for each workspace that has been deleted.
+constexpr size_t kMaxSearchedEntryCount = 50'000;
+
+// It starts no automount, and asks no network or FUSE file system.
+std::optional<struct statx> read_cached_status(const Path& path) {
+  struct statx status{};
+  return ::statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+                 STATX_INO | STATX_BTIME, &status) == 0
+             ? std::optional(status)
+             : std::nullopt;
+}
+
+// A device number is no part of an id, because a reboot may change it.
+std::string read_file_id(const Path& path) {
+  const std::optional<struct statx> status = read_cached_status(path);
+  return status ? fmt::format("{}-{}.{:09}", status->stx_ino, status->stx_btime.tv_sec,
+                              status->stx_btime.tv_nsec)
+                : "";
+}
+
+std::optional<std::pair<uint32_t, uint32_t>> read_device(const Path& path) {
+  const std::optional<struct statx> status = read_cached_status(path);
+  return status ? std::optional(std::pair(status->stx_dev_major, status->stx_dev_minor))
+                : std::nullopt;
+}
+
+// Breadth first, over the edges to parents and subdirectories. It enters no other repository.
+std::optional<Path> search_from(const Path& start, const std::string& id) {
+  const auto device = read_device(start);
+  std::deque<Path> queue = {start};
+  Path ancestor = start;  // The highest directory that has been queued.
+  Path previous_ancestor;
+  std::error_code error;
+  for (size_t entry_count = 0; !queue.empty(); queue.pop_front()) {
+    const Path directory = queue.front();
+    if (read_device(directory) != device) {
+      continue;
+    }
+    const bool is_repository = exists(symlink_status(directory / ".git", error));
+    if (is_repository && read_workspace_id(directory) == id) {
+      return directory;
+    }
+    const bool is_ancestor = directory == ancestor;
+    for (fs::directory_iterator entry(directory, error);
+         (is_ancestor || !is_repository) && entry != fs::directory_iterator() &&
+         entry_count < kMaxSearchedEntryCount;
+         entry.increment(error), ++entry_count) {
+      if (!entry->is_symlink(error) && entry->is_directory(error) &&
+          entry->path() != previous_ancestor) {
+        queue.push_back(entry->path());
+      }
+    }
+    if (is_ancestor && directory.has_relative_path()) {
+      previous_ancestor = std::exchange(ancestor, directory.parent_path());
+      queue.push_back(ancestor);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string read_workspace_id(const Path& work_tree) {
+  try {
+    const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find_at(work_tree);
+    return read_file_id(workspace ? workspace->find_git_directory() : work_tree / ".git");
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
+std::optional<Path> find_mounted_workspace(const std::string& id, const Path& last_path) {
+  std::optional<Path> path;
+  // Bind mounts may show it at several paths.
+  for (const VirtualWorkspace& workspace : VirtualWorkspace::list_mounted()) {
+    if (!id.empty() && path != last_path &&
+        read_file_id(workspace.get_outer_git_directory()) == id) {
+      path = workspace.work_tree;
+    }
+  }
+  return path;
+}
+
+std::optional<Path> find_workspace(const std::string& id, const Path& last_path) {
+  if (std::optional<Path> path = find_mounted_workspace(id, last_path)) {
+    return path;
+  }
+  const std::string present_id = read_workspace_id(last_path);
+  // A virtual workspace without its Git directory has no id. The caller's command reports that.
+  const bool is_present = present_id.empty() ? VirtualWorkspace::find_at(last_path).has_value()
+                                             : id.empty() || present_id == id;
+  return is_present ? std::optional(last_path) : std::nullopt;
+}
+
+std::optional<Path> search_for_workspace(const std::string& id, const Path& last_path) {
+  if (std::optional<Path> path = find_workspace(id, last_path); path || id.empty()) {
+    return path;
+  }
+  Path start = last_path.parent_path();
+  while (start.has_relative_path() && !read_cached_status(start)) {
+    start = start.parent_path();
+  }
+  std::error_code removed;
+  return search_from(canonical(start, removed), id);
+}
+
+}  // namespace weir::client

@@ -1,0 +1,24 @@
+// Identifies a workspace, real or virtual, by the inode number and birth time of its Git directory.
+// A rename keeps both. A copy, and another workspace at the same path, have others.
+
+#pragma once
+
+#include "util/file.h"
+
+namespace weir::client {
+
+// Returns "" if the canonical `work_tree` is not the root of a workspace.
+std::string read_workspace_id(const Path& work_tree);
+
+// Returns the path of the workspace `id` if it is mounted or dead. It sends no request to any
+// mount.
+std::optional<Path> find_mounted_workspace(const std::string& id, const Path& last_path);
+
+// Also looks at `last_path`. An empty `id`, as release 0.2.0 sends and records, stands for any
+// workspace there.
+std::optional<Path> find_workspace(const std::string& id, const Path& last_path);
+
+// Also searches a bounded number of directories of that file system, nearest to `last_path` first.
+std::optional<Path> search_for_workspace(const std::string& id, const Path& last_path);
+
+}  // namespace weir::client

@@ -1,0 +1,123 @@
+#include "client/virtual/state/locked_workspace.h"
+
+#include <fcntl.h>
+
+#include "client/store/staged_file.h"
+#include "util/retry.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::chrono::seconds kLockTimeout{30};
+
+void move_durably(const Path& source, const Path& destination) {
+  rename_file(source, destination);
+  sync_directory(destination.parent_path());
+  sync_directory(source.parent_path());
+}
+
+// The holder of the lock may move the directory between the two steps.
+PinnedDirectory open_git_directory(const VirtualWorkspace& workspace) {
+  return retry_on_error(
+      {.max_attempt_count = 3},
+      [](const Error& error) { return error.get_code() == ErrorCode::io_failure; },
+      [&] { return PinnedDirectory(workspace.find_git_directory()); });
+}
+
+}  // namespace
+
+LockedWorkspace::LockedWorkspace(VirtualWorkspace workspace, PinnedDirectory git_directory,
+                                 File lock)
+    : workspace_(std::move(workspace)),
+      git_directory_(std::move(git_directory)),
+      lock_(std::move(lock)) {}
+
+std::optional<LockedWorkspace> LockedWorkspace::lock(
+    const VirtualWorkspace& workspace,
+    absl::FunctionRef<bool(const VirtualStatePaths&)> should_abort) {
+  PinnedDirectory git_directory = open_git_directory(workspace);
+  const VirtualStatePaths paths(git_directory.get_path());
+  File lock = File::open(paths.root, O_RDONLY | O_DIRECTORY);
+  RetrySchedule schedule(
+      {.timeout = kLockTimeout, .first_delay = Milliseconds(1), .max_delay = Milliseconds(50)});
+  while (!lock.try_lock()) {
+    if (should_abort(paths)) {
+      return std::nullopt;
+    }
+    if (!schedule.wait_for_next_attempt()) {
+      throw Error(ErrorCode::conflict, "the mount process of {} does not end",
+                  quote_text(workspace.work_tree.native()));
+    }
+  }
+  return LockedWorkspace(workspace, std::move(git_directory), std::move(lock));
+}
+
+VirtualWorkspace LockedWorkspace::locate() const {
+  return {mount_point_ ? mount_point_->read_location() : workspace_.work_tree, workspace_.name};
+}
+
+VirtualStatePaths LockedWorkspace::locate_paths() const {
+  return VirtualStatePaths(git_directory_.read_location());
+}
+
+void LockedWorkspace::move_git_directory_out() const {
+  const VirtualWorkspace workspace = locate();
+  const Path outer = workspace.get_outer_git_directory();
+  if (git_directory_.read_location() == outer) {
+    return;
+  }
+  if (exists(outer)) {
+    throw Error(ErrorCode::conflict,
+                "{} belongs to a copy of {}, and two copies cannot be mounted in one directory; "
+                "run 'weir unmount' on the other, or move this one to another directory",
+                quote_text(outer.native()), quote_text(workspace.work_tree.native()));
+  }
+  try {
+    move_durably(git_directory_.read_location(), outer);
+  } catch (const Error& error) {
+    throw Error(error.get_code(),
+                "{}; the parent of a virtual workspace must be writable and on the same file "
+                "system, so use a subdirectory of a mount point or of a home directory",
+                error.what());
+  }
+}
+
+void LockedWorkspace::move_git_directory_in() const {
+  remove_mounts();
+  const Path inner = locate().get_inner_git_directory();
+  if (const Path location = git_directory_.read_location(); location != inner) {
+    move_durably(location, inner);
+  }
+}
+
+void LockedWorkspace::open_mount_point() {
+  remove_mounts();
+  mount_point_.emplace(workspace_.work_tree);
+  const Path marker = mount_point_->get_path() / ".git";
+  const Path link = git_directory_.get_path() / kMarkerLink;
+  // A full disk must not prevent the mount, through which the user frees space.
+  if (std::error_code error; !equivalent(marker, link, error)) {
+    remove_file(link);
+    create_hard_link(marker, link, error);
+  }
+}
+
+void LockedWorkspace::rescue_hidden_files() const {
+  const Path directory =
+      get_paths().unmounted_writes /
+      std::to_string(std::chrono::system_clock::now().time_since_epoch().count());
+  for (const Path& path : list_directory(mount_point_->get_path())) {
+    if (path.filename() != ".git") {
+      create_directories_durably(directory);
+      move_durably(path, directory / path.filename());
+    }
+  }
+}
+
+void LockedWorkspace::remove_mounts() const {
+  remove_mount(locate().work_tree, /*detaches_if_busy=*/true);
+  remove_mount(locate_paths().control, /*detaches_if_busy=*/true);
+}
+
+}  // namespace weir::client

@@ -1,0 +1,268 @@
+"""Workspaces that are moved, copied, deleted, or seen at another path from a container."""
+
+import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from support import wait_until
+from support.mounts import get_git_directory, list_mount_points
+from support.programs import run_command, run_weir
+from support.workspaces import Origin, Workspace
+
+pytestmark = pytest.mark.usefixtures("daemon")
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it creates a mount namespace")
+
+FILES = {"edited": "base", "version": "1", "unread": "content"}
+
+
+@pytest.fixture
+def workspace(origin, tmp_path):
+    """It is job/game, has an uncommitted edit, and its index is pending."""
+    origin.commit(FILES)
+    (tmp_path / "job").mkdir()
+    workspace = origin.clone("--virtual", name="job/game")
+    (workspace.path / "edited").write_text("edit")
+    return workspace
+
+
+def check_unchanged(workspace, version="1"):
+    assert (workspace.path / "edited").read_text() == "edit"
+    assert (workspace.path / "version").read_text() == version
+    assert workspace.get_git_status() == [" M edited"]
+
+
+def simulate_reboot(daemon, tmp_path):
+    daemon.kill()
+    for path in list_mount_points(tmp_path):
+        run_command(["fusermount3", "-uz", path])
+
+
+def get_weir_error(path, *arguments):
+    result = run_weir("-C", path, *arguments, check=False)
+    assert result.returncode != 0
+    return result.stderr
+
+
+def run_in_container(tmp_path, bind_option, source, script):
+    """Runs `script` with `source` bound to `container`, and without the host's path of the workspace."""
+    (tmp_path / "container").mkdir(exist_ok=True)
+    setup = f"mount {bind_option} {source} container && mount -t tmpfs none job && cd container"
+    command = ["unshare", "--mount", "sh", "-c", f"{setup} || exit 99; {script}"]
+    result = run_command(command, cwd=tmp_path, check=False)
+    assert result.returncode != 99, result.stderr
+    return result
+
+
+def test_mount_follows_a_rename_of_its_parent(origin, workspace, daemon, git, tmp_path):
+    (tmp_path / "job").rename(tmp_path / "renamed")
+    moved = Workspace(git, tmp_path / "renamed/game")
+    (tmp_path / "job").mkdir()
+    successor = origin.clone("--virtual", name="job/game")
+    moved.run("clean", "-qfd")
+    check_unchanged(moved)
+    assert (moved.path / "unread").read_text() == "content"
+
+    origin.commit({"version": "2"})
+    moved.run_weir("sync")
+    check_unchanged(moved, "2")
+
+    def get_pids():
+        return {Path(mount["path"]): mount["pid"] for mount in daemon.get_status()["mounts"]}
+
+    old_pids = get_pids()
+    os.kill(old_pids[moved.path], signal.SIGKILL)
+    wait_until(lambda: get_pids().get(moved.path) not in (None, old_pids[moved.path]), "a restart")
+    check_unchanged(moved, "2")
+
+    run_weir("unmount", moved.path)
+    assert os.listdir(tmp_path / "renamed") == ["game"]
+    assert get_pids() == {successor.path: old_pids[successor.path]}
+    origin.check_workspace(successor, "main~")
+
+
+@pytest.mark.parametrize("is_parent_copied", [False, True])
+def test_copy_of_a_mount_has_no_repository(origin, workspace, git, tmp_path, is_parent_copied):
+    copy = tmp_path / ("backup/game" if is_parent_copied else "job/copy")
+    paths = (workspace.path.parent, copy.parent) if is_parent_copied else (workspace.path, copy)
+    run_command(["cp", "-a", *paths])
+    origin.commit({"version": "2"})
+    assert "copy it again" in get_weir_error(copy, "sync", "--force")
+    assert run_weir("unmount", copy, check=False).returncode != 0
+    # GIT-IN-COPY
+    assert (copy / "edited").read_text() == "edit"
+    check_unchanged(workspace)
+
+
+def test_copy_of_an_unmounted_workspace_is_independent(origin, workspace, git, tmp_path):
+    run_weir("unmount", workspace.path)
+    run_command(["cp", "-a", workspace.path, tmp_path / "job/copy"])
+    run_weir("mount", workspace.path)
+    origin.commit({"version": "2"})
+    assert "move this one to another directory" in get_weir_error(tmp_path / "job/copy", "sync")
+    run_weir("unmount", tmp_path / "job/copy")
+    check_unchanged(workspace)
+
+    copy = Workspace(git, (tmp_path / "job/copy").rename(tmp_path / "copy"))
+    copy.run_weir("sync", "--force")
+    origin.check_workspace(copy, "main")
+    check_unchanged(workspace)
+
+
+def test_git_directory_follows_its_owner_after_a_reboot(workspace, daemon, git, tmp_path):
+    simulate_reboot(daemon, tmp_path)
+    run_command(["cp", "-a", workspace.path, tmp_path / "job/copy"])
+    assert "belongs to the original" in get_weir_error(tmp_path / "job/copy", "status")
+    assert run_weir("unmount", tmp_path / "job/copy", check=False).returncode != 0
+    shutil.rmtree(tmp_path / "job/copy")
+
+    workspace.path.rename(tmp_path / "alone")
+    assert "move that directory beside it" in get_weir_error(tmp_path / "alone", "status")
+    (tmp_path / "alone").rename(tmp_path / "job/renamed")
+    for option in ("-a", "-r"):
+        run_command(["cp", option, tmp_path / "job", tmp_path / f"job{option}"])
+    for name in ("job", "job-a", "job-r"):
+        run_weir("mount", tmp_path / name / "renamed")
+        check_unchanged(Workspace(git, tmp_path / name / "renamed"))
+
+
+@pytest.mark.parametrize("is_process_killed", [False, True])
+def test_unmount_after_removal_of_the_parent(workspace, daemon, tmp_path, is_process_killed):
+    if is_process_killed:
+        daemon.kill()
+    run_command(["rm", "-rf", tmp_path / "job"], check=False)
+    run_weir("unmount", "--force", workspace.path, check=False)
+    assert list_mount_points(tmp_path) == []
+    run_command(["rm", "-rf", tmp_path / "job"])
+
+
+@needs_root
+def test_recursive_bind_mount_of_the_parent_works(origin, workspace, tmp_path):
+    origin.commit({"version": "2"})
+    script = "cd game && git clean -qfd && weir -q sync && git commit -q --allow-empty -m Empty"
+    result = run_in_container(tmp_path, "--rbind", "job", script)
+    assert result.returncode == 0, result.stderr
+    assert workspace.get_output("ls-tree", "--name-only", "HEAD").split() == sorted(FILES)
+    check_unchanged(workspace, "2")
+
+
+@needs_root
+@pytest.mark.parametrize(
+    ("bind_option", "source", "directory"),
+    [("--bind", "job", "game"), ("--bind", "job/game", "."), ("--rbind", "job/game", ".")],
+)
+def test_other_bind_mounts_fail_with_the_remedy(
+    origin, workspace, tmp_path, bind_option, source, directory
+):
+    origin.commit({"version": "2"})
+    script = f"cd {directory}; git clean -qfd; echo $?; weir sync --force"
+    result = run_in_container(tmp_path, bind_option, source, script)
+    assert result.stdout == "128\n"
+    assert result.returncode != 0 and "recursive" in result.stderr
+    check_unchanged(workspace)
+
+
+def test_writes_without_a_mount_are_kept_and_reported(workspace, daemon):
+    daemon.kill()
+    assert run_weir("mount", workspace.path).stderr == ""
+    run_weir("unmount", workspace.path)
+    (workspace.path / "edited").write_text("while unmounted")
+    directory = os.open(workspace.path, os.O_RDONLY)
+    with open(workspace.path / "open", "w") as open_file:
+        run_weir("mount", workspace.path)
+        open_file.write("after the mount")
+    # As by a shell that was in the directory before the mount.
+    with open(os.open("below", os.O_WRONLY | os.O_CREAT, dir_fd=directory), "w") as file:
+        file.write("below the mount")
+    os.close(directory)
+
+    paths = list_rescued_files(workspace)
+    assert {path.name: path.read_text() for path in paths} == {
+        "edited": "while unmounted",
+        "open": "after the mount",
+        "below": "below the mount",
+    }
+    check_unchanged(workspace)
+    for path in paths:
+        path.unlink()
+    assert workspace.run_weir("status").stderr == ""
+
+
+def list_rescued_files(workspace):
+    lines = workspace.run_weir("status").stderr.splitlines()
+    return [Path(line.strip()) for line in lines if line.startswith("  /")]
+
+
+def test_no_save_is_lost_during_restarts_of_the_mount(workspace, daemon):
+    directory = get_git_directory(workspace) / "weir-virtual/unmounted-writes"
+    saved_names = []
+    for restart_index in range(3):
+        [pid] = daemon.list_mount_pids()
+        os.kill(pid, signal.SIGKILL)
+        has_failed = False
+        for save_index in range(10**7):
+            name = f"{restart_index}-{save_index}"
+            try:
+                (workspace.path / name).write_text(name)
+            except OSError:
+                has_failed = True
+                continue
+            saved_names.append(name)
+            if has_failed and os.path.ismount(workspace.path):
+                break
+        wait_until(lambda: daemon.list_mount_pids() not in ([], [pid]), "a new mount process")
+    warning = workspace.run_weir("status").stderr
+    rescued = {path.name: path for path in directory.glob("*/*")}
+    assert bool(rescued) == ("while it was not mounted" in warning)
+    for name in saved_names:
+        assert rescued.get(name, workspace.path / name).read_text() == name
+
+
+@pytest.mark.parametrize("kind", ["real", "unmounted", "mounted"])
+def test_pins_follow_a_moved_workspace(git, start_cluster, daemon, tmp_path, kind):
+    cluster = start_cluster(voters=1)
+    repository = cluster.create_repository()
+    origin = Origin(git, tmp_path, cluster.get_url(repository))
+    commit = origin.commit({"file": "topic"}, branch="topic", parent=origin.commit(FILES))
+    (tmp_path / "job").mkdir()
+    options = [] if kind == "real" else ["--virtual"]
+    workspace = origin.clone("--branch", "topic", *options, name="job/game")
+    os.utime(get_git_directory(workspace) / "weir/pins-renewed", (0, 0))
+    deleted = origin.clone(name="deleted")
+    daemon.stop() if kind == "unmounted" else daemon.kill()
+    (tmp_path / "archive").mkdir()
+    (tmp_path / "job").rename(tmp_path / "archive/old")
+    (tmp_path / "job").mkdir()
+    successor = origin.clone(name="job/game")
+    shutil.rmtree(deleted.path)
+    origin.push(":topic")
+
+    results = [run_weir("--json", "daemon", "renew-pins") for _ in range(2)]
+
+    expected_paths = [str(tmp_path / "archive/old/game"), str(successor.path)]
+    assert [json.loads(result.stdout)["workspaces"] for result in results] == [expected_paths] * 2
+    assert [str(deleted.path) in result.stderr for result in results] == [True, False]
+    pins = run_weir("admin", "--url", cluster.nodes[0].url, "pin", "list", repository).stdout
+    assert commit in pins
+
+
+def test_daemon_follows_a_moved_workspace_with_pins(git, start_cluster, daemon, tmp_path):
+    cluster = start_cluster(voters=1, retention="16s")
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    commit = origin.commit({"file": "topic"}, branch="topic", parent=origin.commit(FILES))
+    origin.push(":topic")
+    workspace = origin.clone("--revision", commit)
+    os.utime(workspace.path / ".git/weir/pins-renewed", (0, 0))
+    workspace.run_weir("fetch")
+    assert daemon.get_status()["renews_pins_of"] == [str(workspace.path)]
+    moved = workspace.path.rename(tmp_path / "moved")
+    wait_until(lambda: daemon.get_status()["renews_pins_of"] == [str(moved)], "the new path")
+
+
+def test_moved_mount_is_restored_after_a_reboot(workspace, daemon, git, tmp_path):
+    simulate_reboot(daemon, tmp_path)
+    (tmp_path / "job").rename(tmp_path / "renamed")
+    run_weir("daemon", "restore-mounts")
+    check_unchanged(Workspace(git, tmp_path / "renamed/game"))
