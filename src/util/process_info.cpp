@@ -4,6 +4,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <csignal>
+#include <cstdlib>
+
 #include "util/error.h"
 #include "util/text.h"
 
@@ -37,6 +40,15 @@ std::vector<std::string> read_process_arguments(std::string_view pid) {
   std::vector<std::string> words = absl::StrSplit(read_process_file(pid, "cmdline"), '\0');
   words.pop_back();  // Each word ends with a NUL.
   return words;
+}
+
+// For any fatal signal, the kernel makes SIGKILL pending in each thread of the process.
+bool has_fatal_signal(pid_t thread_id) {
+  constexpr std::string_view kLabel = "\nSigPnd:";
+  const Bytes status = read_process_file(std::to_string(thread_id), "status");
+  const size_t start = status.find(kLabel);
+  return start != Bytes::npos &&
+         (std::strtoull(&status[start + kLabel.size()], nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
 }
 
 // A line of /proc/locks is such as "1: FLOCK ADVISORY WRITE PID MAJOR:MINOR:INODE 0 EOF".

@@ -14,6 +14,10 @@ Bytes read_process_file(std::string_view pid, std::string_view name);
 // With the program's name first. Empty in the same cases.
 std::vector<std::string> read_process_arguments(std::string_view pid);
 
+// Whether a signal is ending the thread's process, although the thread may still wait in the
+// kernel. False if the thread is unknown.
+bool has_fatal_signal(pid_t thread_id);
+
 // Whether an ancestor of the process holds a flock(2) on `file`. The process may be "self".
 bool is_locked_by_ancestor(const File& file, const std::string& descendant_pid);
 

@@ -1,6 +1,7 @@
 #include "client/virtual/content/blob_reader.h"
 
 #include "client/large_files/range_reader.h"
+#include "client/virtual/content/cancellation.h"
 #include "git/hasher.h"
 #include "wire/protocol.h"
 
@@ -11,6 +12,10 @@ constexpr uint64_t kSmallBlobCacheBytes = 32 * kMebibyte;
 constexpr uint64_t kMaxOpenLargeBlobs = 8;
 // What a large blob counts in its cache, which is bounded by number.
 constexpr uint64_t kLargeBlobCost = kMebibyte;
+
+git::ObjectId compute_id(const MountedBlob& blob, ByteView content) {
+  return git::hash_object(blob.id.get_algorithm(), git::ObjectType::blob, content);
+}
 
 void check_blob(const MountedBlob& blob, const git::ObjectId& actual_id, uint64_t actual_size) {
   if (actual_size != blob.size) {
@@ -41,6 +46,24 @@ Bytes MountedBlobReader::read_range(const MountedBlob& blob, uint64_t offset, si
     return {};
   }
   size = std::min<uint64_t>(size, blob.size - offset);
+  if (std::optional<Bytes> content =
+          size == blob.size ? try_read_from_memory(blob) : std::nullopt) {
+    return std::move(*content);
+  }
+  return run_cancellably(std::bind_front(&MountedBlobReader::load_range, this, blob, offset, size));
+}
+
+std::optional<Bytes> MountedBlobReader::try_read_from_memory(const MountedBlob& blob) {
+  const std::shared_ptr<const Bundle> bundle = bundles_.find_bundle(find_bundle_key(blob));
+  std::optional<Bytes> content = bundle ? bundle->try_inflate(blob.id) : std::nullopt;
+  if (!content || content->size() != blob.size || compute_id(blob, *content) != blob.id) {
+    return std::nullopt;
+  }
+  record_read(blob);
+  return content;
+}
+
+Bytes MountedBlobReader::load_range(const MountedBlob& blob, uint64_t offset, size_t size) {
   if (blob.size < wire::kLargeBlobBytes) {
     return size == blob.size ? load_small_blob(blob) : read_small_range(blob, offset, size);
   }
@@ -71,13 +94,9 @@ Bytes MountedBlobReader::read_small_range(const MountedBlob& blob, uint64_t offs
 }
 
 Bytes MountedBlobReader::load_small_blob(const MountedBlob& blob) {
-  const auto compute_id = [&](const Bytes& content) {
-    return git::hash_object(objects_.get_algorithm(), git::ObjectType::blob, content);
-  };
-  const std::vector<git::ObjectId>& trees = blob.enclosing_trees;
-  const BundleKey key = bundles_.find_key(trees.empty() ? git::ObjectId() : trees.front(), blob.id);
+  const BundleKey key = find_bundle_key(blob);
   std::optional<Bytes> content = find_content(blob, key);
-  if (content && compute_id(*content) == blob.id) {
+  if (content && compute_id(blob, *content) == blob.id) {
     check_blob(blob, blob.id, content->size());
     return std::move(*content);
   }
@@ -86,13 +105,22 @@ Bytes MountedBlobReader::load_small_blob(const MountedBlob& blob) {
   }
   // The fetcher tries other nodes after wrong bytes, and says why a blob is absent.
   content = fetcher_.read_object(blob.id).data;
-  check_blob(blob, compute_id(*content), content->size());
+  check_blob(blob, compute_id(blob, *content), content->size());
   return std::move(*content);
+}
+
+BundleKey MountedBlobReader::find_bundle_key(const MountedBlob& blob) {
+  const std::vector<git::ObjectId>& trees = blob.enclosing_trees;
+  return bundles_.find_key(trees.empty() ? git::ObjectId() : trees.front(), blob.id);
+}
+
+bool MountedBlobReader::record_read(const MountedBlob& blob) {
+  return !blob.path.empty() && history_.record_read(blob.path);
 }
 
 std::optional<Bytes> MountedBlobReader::find_content(const MountedBlob& blob,
                                                      const BundleKey& key) {
-  const bool was_read_before = !blob.path.empty() && history_.record_read(blob.path);
+  const bool was_read_before = record_read(blob);
   std::shared_ptr<const Bundle> bundle = bundles_.find_bundle(key);
   if (!bundle) {
     if (objects_.try_read_header(blob.id)) {

@@ -21,7 +21,7 @@ class MountedBlobReader {
                     Prefetcher& prefetcher, ReadHistory& history, Path temporary_directory);
 
   // Returns verified bytes, fewer than `size` only at the end of the blob. Throws corruption if the
-  // blob does not have the size that the server has stated.
+  // blob does not have the size that the server has stated. It may throw RequestCancelled.
   Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size);
 
   // Frees the buffers and files of the large blobs that were not read since the last call.
@@ -37,8 +37,15 @@ class MountedBlobReader {
     mutable std::atomic<uint64_t> served_bytes = 0;
   };
 
+  // Returns the verified content if the blob's bundle is in memory. It never waits.
+  std::optional<Bytes> try_read_from_memory(const MountedBlob& blob);
+  // The range lies within the blob.
+  Bytes load_range(const MountedBlob& blob, uint64_t offset, size_t size);
   Bytes read_small_range(const MountedBlob& blob, uint64_t offset, size_t size);
   Bytes load_small_blob(const MountedBlob& blob);
+  BundleKey find_bundle_key(const MountedBlob& blob);
+  // Returns whether the read history had the blob's path already.
+  bool record_read(const MountedBlob& blob);
   // Returns unverified content, or nullopt if the object fetcher is to get the blob.
   std::optional<Bytes> find_content(const MountedBlob& blob, const BundleKey& key);
   std::shared_ptr<const RangeSource> open_large_blob(const MountedBlob& blob);

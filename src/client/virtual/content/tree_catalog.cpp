@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "client/virtual/content/cancellation.h"
 #include "util/algorithm.h"
 #include "util/schema.h"
 #include "util/threads.h"
@@ -129,6 +130,10 @@ SizesPointer TreeCatalog::find_sizes(const git::ObjectId& tree) {
 }
 
 void TreeCatalog::fetch_sizes(std::vector<git::ObjectId> trees) {
+  run_cancellably(std::bind_front(&TreeCatalog::fetch_absent_sizes, this, std::move(trees)));
+}
+
+void TreeCatalog::fetch_absent_sizes(std::vector<git::ObjectId> trees) {
   std::unique_lock bulk_lock(bulk_fetch_mutex_, std::defer_lock);
   if (trees.size() > 1) {
     bulk_lock.lock();

@@ -64,7 +64,7 @@ class TreeCatalog {
 
   // Returns null if the sizes have not been fetched.
   SizesPointer find_sizes(const git::ObjectId& tree);
-  // Fetches the sizes that are absent.
+  // Fetches the sizes that are absent. It may throw RequestCancelled.
   void fetch_sizes(std::vector<git::ObjectId> trees);
   // The same for every directory of `selection`. It also forgets the sizes of other trees, once
   // they are the great majority.
@@ -77,6 +77,7 @@ class TreeCatalog {
   void visit_directories(const SelectedTree& selection, DirectoryVisitor visit) const;
 
  private:
+  void fetch_absent_sizes(std::vector<git::ObjectId> trees);
   // Returns the number of trees from the start of `trees` that the server has answered for.
   size_t request_sizes(std::span<const git::ObjectId> trees);
   // Returns false unless the repository has every blob of `tree`.

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "client/virtual/content/cancellation.h"
 #include "client/virtual/fuse/fuse_support.h"
 #include "client/virtual/git/git_process.h"
 #include "util/text.h"
@@ -26,6 +27,19 @@ ControlFileSystem& get_file_system() {
   return *static_cast<ControlFileSystem*>(fuse_get_context()->private_data);
 }
 
+// Returns 0 or the negated error number.
+int serve(absl::FunctionRef<void()> operation) {
+  const auto is_interrupted = [] { return fuse_interrupted() != 0; };
+  return -run_killable_operation(fuse_get_context()->pid, is_interrupted, operation);
+}
+
+// The gate and the alternate hold their mutexes while they download sizes, so every call to them is
+// cancellable as a whole.
+template <typename Method, typename... Arguments>
+auto call_cancellably(Method method, Arguments... arguments) {
+  return run_cancellably(std::bind_front(method, std::move(arguments)...));
+}
+
 AlternateFile* get_open_file(const fuse_file_info& file) {
   return reinterpret_cast<AlternateFile*>(file.fh);  // NOLINT(performance-no-int-to-ptr)
 }
@@ -41,14 +55,15 @@ std::optional<uint8_t> parse_fan_out(std::string_view path) {
 
 // For "/objects/XX/REST" and "/objects/pack/NAME".
 AlternateFile get_file(std::string_view path) {
-  BlobAlternate& alternate = get_file_system().alternate;
+  BlobAlternate* alternate = &get_file_system().alternate;
   std::string hex(path.starts_with(kObjectsPrefix) ? path.substr(kObjectsPrefix.size()) : "");
   std::erase(hex, '/');
   std::optional<AlternateFile> file;
   if (const std::optional<git::ObjectId> id = git::ObjectId::try_parse_hex(hex)) {
-    file = alternate.find_loose_object(*id);
+    file = call_cancellably(&BlobAlternate::find_loose_object, alternate, *id);
   } else if (path.starts_with(kPackDirectory)) {
-    file = alternate.find_pack_file(path.substr(path.rfind('/') + 1));
+    file = call_cancellably(&BlobAlternate::find_pack_file, alternate,
+                            std::string(path.substr(path.rfind('/') + 1)));
   }
   if (!file) {
     throw_error_number(ENOENT);
@@ -74,7 +89,7 @@ void* initialize(fuse_conn_info* connection, fuse_config* config) {
 }
 
 int get_status(const char* c_path, struct stat* status, fuse_file_info* file) {
-  return -run_operation([&] {
+  return serve([&] {
     const std::string_view path = c_path;
     *status = {.st_nlink = 1, .st_uid = ::geteuid(), .st_gid = ::getegid()};
     if (path == "/" || path == "/pending" || path == "/objects" || path == kPackDirectory ||
@@ -91,16 +106,17 @@ int get_status(const char* c_path, struct stat* status, fuse_file_info* file) {
 }
 
 int read_link(const char* /*path*/, char* buffer, size_t size) {
-  const int error_number = run_operation([&] {
-    const Path index = get_file_system().gate.materialize_index(fuse_get_context()->pid);
+  const int result = serve([&] {
+    const Path index = call_cancellably(&IndexGate::materialize_index, &get_file_system().gate,
+                                        fuse_get_context()->pid);
     *fmt::format_to_n(buffer, size - 1, "{}", index.native()).out = '\0';
   });
   // Git would take ENOENT for an empty index.
-  return error_number == ENOENT ? -EIO : -error_number;
+  return result == -ENOENT ? -EIO : result;
 }
 
 int open_file(const char* path, fuse_file_info* file) {
-  return -run_operation([&] {
+  return serve([&] {
     auto opened = std::make_unique<AlternateFile>(get_file(path));
     // Git maps the file, where a failure to fetch would be SIGBUS.
     opened->read_range(0, std::min(kKibibyte, opened->size));
@@ -109,12 +125,12 @@ int open_file(const char* path, fuse_file_info* file) {
 }
 
 int read_file(const char* /*path*/, char* buffer, size_t size, off_t offset, fuse_file_info* file) {
-  const int error_number = run_operation([&] {
+  const int result = serve([&] {
     const AlternateFile& opened = *get_open_file(*file);
     size = std::min<uint64_t>(size, opened.size - std::min<uint64_t>(offset, opened.size));
     size = size > 0 ? opened.read_range(offset, size).copy(buffer, size) : 0;
   });
-  return error_number != 0 ? -error_number : static_cast<int>(size);
+  return result != 0 ? result : static_cast<int>(size);
 }
 
 int close_file(const char* /*path*/, fuse_file_info* file) {
@@ -124,14 +140,16 @@ int close_file(const char* /*path*/, fuse_file_info* file) {
 
 int list_directory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off_t /*offset*/,
                    fuse_file_info* /*file*/, fuse_readdir_flags /*flags*/) {
-  return -run_operation([&] {
+  return serve([&] {
+    BlobAlternate* alternate = &get_file_system().alternate;
     const std::optional<uint8_t> first_byte = parse_fan_out(path);
     if (first_byte && !does_caller_read_all_objects()) {
-      for (const git::ObjectId& id : get_file_system().alternate.list_blobs(*first_byte)) {
+      for (const git::ObjectId& id :
+           call_cancellably(&BlobAlternate::list_blobs, alternate, *first_byte)) {
         add_entry(buffer, id.to_hex().c_str() + kFanOutDigits, nullptr, 0, {});
       }
     } else if (path == kPackDirectory && does_caller_write_trees()) {
-      if (const auto name = get_file_system().alternate.find_pack_index_name()) {
+      if (const auto name = call_cancellably(&BlobAlternate::find_pack_index_name, alternate)) {
         add_entry(buffer, name->c_str(), nullptr, 0, {});
       }
     }

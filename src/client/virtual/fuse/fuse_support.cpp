@@ -4,15 +4,17 @@
 
 #include <thread>
 
+#include "client/virtual/content/cancellation.h"
 #include "util/error.h"
+#include "util/process_info.h"
 #include "util/stop_signal.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
-// A request that waits for the network holds a thread.
-constexpr unsigned kMaxThreadCount = 256;
+// A request that waits for the network holds a thread, and an interrupt needs a free one.
+constexpr unsigned kMaxThreadCount = 4096;
 constexpr unsigned kMaxIdleThreadCount = 16;
 
 }  // namespace
@@ -27,6 +29,23 @@ int run_operation(absl::FunctionRef<void()> operation) {
     spdlog::error("{}", error.what());
     return EIO;
   }
+}
+
+int run_killable_operation(pid_t caller_id, absl::FunctionRef<bool()> is_interrupted,
+                           absl::FunctionRef<void()> operation) {
+  const auto is_killed = [&] { return is_interrupted() && has_fatal_signal(caller_id); };
+  const CancellationScope scope(is_killed);
+  return run_operation([&] {
+    while (true) {
+      try {
+        operation();
+        return;
+      } catch (const RequestCancelled&) {
+        // The request may only have shared the download of a cancelled one.
+        scope.check_not_cancelled();
+      }
+    }
+  });
 }
 
 FuseArguments::FuseArguments(std::string_view source, std::string_view type,

@@ -18,6 +18,15 @@ namespace weir::client {
 // the number alone does not explain.
 int run_operation(absl::FunctionRef<void()> operation);
 
+// As run_operation(), for a request of the thread `caller_id`. It returns EINTR if that thread is
+// killed while `operation` is in run_cancellably(), before which `operation` must change nothing.
+// `is_interrupted` says whether the kernel has reported a signal for the request.
+//
+// A signal with a handler does not end the request, as on a local disk: the kernel would not
+// restart the call, so stat(2) would fail at a timer's signal, and a page fault would raise SIGBUS.
+int run_killable_operation(pid_t caller_id, absl::FunctionRef<bool()> is_interrupted,
+                           absl::FunctionRef<void()> operation);
+
 // The arguments with which libfuse mounts as `source` with the type fuse.`type`.
 class FuseArguments {
  public:

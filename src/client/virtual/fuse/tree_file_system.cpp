@@ -16,7 +16,9 @@ constexpr size_t kStaleEntriesPerThread = 2000;
 // Calls `operation`, which replies unless it throws.
 void serve(fuse_req_t request, absl::FunctionRef<void(FileTree&)> operation) {
   FileTree& tree = *static_cast<FileTree*>(fuse_req_userdata(request));
-  if (const int error_number = run_operation([&] { operation(tree); })) {
+  const auto is_interrupted = [request] { return fuse_req_interrupted(request) != 0; };
+  if (const int error_number = run_killable_operation(fuse_req_ctx(request)->pid, is_interrupted,
+                                                      [&] { operation(tree); })) {
     fuse_reply_err(request, error_number);
   }
 }
@@ -49,8 +51,9 @@ void serve_entry(fuse_req_t request, absl::FunctionRef<NodeStatus(FileTree&)> op
 void initialize(void* /*tree*/, fuse_conn_info* connection) {
   connection->want |=
       connection->capable & (FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA);
-  // Without an open request, O_TRUNC has to arrive as a change of size.
-  connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+  // Without an open request, O_TRUNC has to arrive as a change of size. An asynchronous direct
+  // read could not be interrupted.
+  connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                         FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_SPLICE_READ);
   connection->max_background = kMaxBackgroundRequests;
   connection->congestion_threshold = kMaxBackgroundRequests;
@@ -202,6 +205,15 @@ void get_space(fuse_req_t request, fuse_ino_t /*id*/) {
   });
 }
 
+int expire_entry(fuse_session* session, fuse_ino_t directory, const std::string& name) {
+#if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 16)
+  return fuse_lowlevel_notify_expire_entry(session, directory, name.c_str(), name.size());
+#else
+  return fuse_lowlevel_notify_expire_entry(session, directory, name.c_str(), name.size(),
+                                           FUSE_LL_EXPIRE_ONLY);
+#endif
+}
+
 // Without handlers for locks, the kernel keeps them itself.
 constexpr fuse_lowlevel_ops kOperations = {
     .init = initialize,
@@ -249,9 +261,7 @@ void TreeFileSystem::invalidate_caches(const SwitchPlan& plan) const {
     for (size_t index = thread_index * count / thread_count;
          index < (thread_index + 1) * count / thread_count; ++index) {
       const auto& [directory, name, needs_eviction] = plan.stale_entries[index];
-      if (needs_eviction ||
-          fuse_lowlevel_notify_expire_entry(session_, directory, name.c_str(), name.size(),
-                                            FUSE_LL_EXPIRE_ONLY) == -ENOSYS) {
+      if (needs_eviction || expire_entry(session_, directory, name) == -ENOSYS) {
         fuse_lowlevel_notify_inval_entry(session_, directory, name.c_str(), name.size());
       }
     }
