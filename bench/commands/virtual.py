@@ -155,8 +155,7 @@ def measure_build(context: Context, server: WeirCluster, directory: Path) -> Non
     rebuilt_targets = set()
     for side in [*SIDES] * context.options.runs:
         with create_client(context, side) as client:
-            has_link = side == "virtual" and not context.options.outputs_in_mount
-            output = ["--output-directory=build"] if has_link else []
+            output = ["--output-directory=build"] if side == "virtual" else []
             client.clone(url, "--revision", first, *output)
 
             def build() -> tuple[str, ...]:
@@ -215,7 +214,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--files", type=int, default=2_000_000, help="of the case wide")
     parser.add_argument("--commits", type=int, default=1, help="of the case wide")
     parser.add_argument("--targets", nargs="+", default=["all"], help="of the case build")
-    parser.add_argument("--outputs-in-mount", action="store_true", help="of the case build")
     parser.add_argument("--size", type=int, default=4 * 10**9, help="of the case large, in bytes")
 
 

@@ -106,6 +106,9 @@ def test_a_forced_sync_resets_and_replaces_submodules(origin, library):
         (workspace.path / name).write_text("edited")
     workspace.run_weir("sync", "--force", "--clean", "main")
     assert workspace.get_git_status() == []
+    (workspace.path / "lib/.gitignore").write_text("*\n")
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored", "main")
+    assert not (workspace.path / "lib/.gitignore").exists()
     origin.commit({".gitmodules": None, "lib": None, "lib/file": "vendored"})
     workspace.run_weir("sync", "--force", "--clean", "main")
     origin.check_workspace(workspace, "main")

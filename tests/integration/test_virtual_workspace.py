@@ -352,20 +352,6 @@ def test_part_of_a_large_file_fetches_only_its_chunks(origin, tmp_path):
     assert (workspace.path / "large").read_bytes() == content + b"end"
 
 
-def test_output_directory_is_on_the_real_disk(origin):
-    origin.commit({"src/file": "source", ".gitignore": "out/\n"})
-    workspace = origin.clone("--virtual", "--output-directory", "out/debug")
-    outputs = workspace.path / "out/debug"
-    assert outputs.stat().st_dev != workspace.path.stat().st_dev
-    origin.commit({"new/file": "new"})
-    workspace.run_weir("sync", "--force", "--clean", "main")
-    run_command(["cp", "../../src/file", "../../new", ".", "-rL"], cwd=outputs)
-    assert sorted(os.listdir(outputs)) == ["file", "new"] and workspace.get_git_status() == []
-    workspace.run("clean", "-qfdx")
-    workspace.run_weir("sync")
-    assert os.listdir(outputs) == []
-
-
 def test_lockable_file_is_read_only_until_it_is_locked(origin):
     origin.commit({".gitattributes": "*.psd lockable\n", "art/a.psd": "a", "art/b.psd": "b"})
     workspace = origin.clone("--virtual")

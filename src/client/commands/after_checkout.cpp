@@ -9,7 +9,7 @@ namespace {
 struct SubmoduleUpdate {
   bool initializes = false;  // Otherwise only the active submodules are updated.
   bool is_forced = false;
-  bool removes_untracked_files = false;
+  CleanMode clean_mode = CleanMode::none;
 };
 
 void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update) {
@@ -41,8 +41,9 @@ void update_submodules(const LocalRepository& repository, const SubmoduleUpdate&
     arguments.insert(arguments.end(), {"--force", "--checkout"});
   }
   run_submodule_command(std::move(arguments));
-  if (update.removes_untracked_files) {
-    run_submodule_command({"foreach", "--recursive", "git", "clean", "-ffdq"});
+  if (update.clean_mode != CleanMode::none) {
+    const char* flags = update.clean_mode == CleanMode::ignored_too ? "-ffdqx" : "-ffdq";
+    run_submodule_command({"foreach", "--recursive", "git", "clean", flags});
   }
 }
 
@@ -75,7 +76,7 @@ void finish_sync(const LocalRepository& repository, const CheckoutResult& result
       (options.is_forced && recurses_submodules != false)) {
     update_submodules(repository, {.initializes = recurses_submodules == true,
                                    .is_forced = options.is_forced,
-                                   .removes_untracked_files = options.removes_untracked_files});
+                                   .clean_mode = options.clean_mode});
   }
   // On the current branch a sync is a `git pull`, and otherwise a `git checkout`.
   if (!branch || branch != result.old_head.branch) {

@@ -83,11 +83,10 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
   if (moves_branch && !options.is_forced) {
     check_merge_settings(repository, *branch);
   }
-  CheckoutResult result =
-      open_working_tree(repository, fetcher)
-          ->check_out(target, {.selection = options.selection,
-                               .is_forced = options.is_forced,
-                               .removes_untracked_files = options.removes_untracked_files});
+  CheckoutResult result = open_working_tree(repository, fetcher)
+                              ->check_out(target, {.selection = options.selection,
+                                                   .is_forced = options.is_forced,
+                                                   .clean_mode = options.clean_mode});
   if (branch && !target.branch_base) {
     set_upstream_of_new_branch(repository, *branch);
   }

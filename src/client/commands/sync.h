@@ -13,7 +13,7 @@ struct SyncOptions {
   bool fetches_refs = true;            // False uses the refs as they were last fetched.
   // Ends at the remote's value of the revision, and discards the local work that is in the way.
   bool is_forced = false;
-  bool removes_untracked_files = false;
+  CleanMode clean_mode = CleanMode::none;
 };
 
 struct SyncResult : CheckoutResult {

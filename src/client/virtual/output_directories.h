@@ -1,7 +1,5 @@
-// Directories of a mount that are on the real disk, where small writes cost a tenth as much.
-//
-// Only root can bind a directory, so each is a symbolic link into the state directory. There its
-// ancestors hold links back to the mount's other entries, so that "../src" still leads to them.
+// Directories of a mount for the files that builds write. They are plain directories, so ".." is
+// the workspace. Git ignores them, and of all syncs only one with --clean-ignored empties them.
 
 #pragma once
 
@@ -11,9 +9,10 @@ namespace weir::client {
 
 inline constexpr char kOutputDirectoryKey[] = "weir.outputDirectory";
 
-// Makes the links for the configured directories, and has Git ignore them. A link that the user has
-// removed comes back with an empty directory. A name that is taken is left alone. Throws
-// invalid_input for a path that is not below the root.
-void link_output_directories(const LocalRepository& repository);
+// Returns the configured paths. Throws invalid_input for one that is not below the root.
+std::vector<Path> list_output_directories(const Config& config);
+
+// Creates those that are absent, and has Git ignore them. It leaves a name that is taken.
+void create_output_directories(const LocalRepository& repository);
 
 }  // namespace weir::client

@@ -12,6 +12,7 @@
 #include "client/virtual/mount_client.h"
 #include "client/virtual/mount_process.h"
 #include "client/virtual/output_directories.h"
+#include "client/virtual/output_migration.h"
 #include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/move_head.h"
 #include "client/workspace/checkout/preconditions.h"
@@ -293,6 +294,8 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     remove_file(Path(repository_.get_index_path()).concat(".lock"));
     complete_interrupted_checkout();
   }
+  const std::vector<Path> output_directories = list_output_directories(repository_.get_config());
+  migrate_linked_outputs(repository_, fetcher_.get_progress());
   const auto [intent, tree, old_cone] =
       prepare_checkout(repository_, fetcher_, target, options.selection, options.is_forced);
   const std::optional<git::ObjectId>& old_commit = intent.old_head.commit;
@@ -322,14 +325,14 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   }
   std::filesystem::remove_all(VirtualStatePaths(directory.git_dir).incoming);
   fetcher_.get_progress().finish_phase("switch");
-  if (options.removes_untracked_files) {
+  if (options.clean_mode != CleanMode::none) {
     // Only a forced switch lists the untracked paths, and only a forced sync cleans.
-    remove_untracked_files(directory, intent.sparse.cone,
+    remove_untracked_files(directory, options.clean_mode, output_directories, intent.sparse.cone,
                            std::vector<std::string>(response.untracked_paths().begin(),
                                                     response.untracked_paths().end()));
     fetcher_.get_progress().finish_phase("clean");
   }
-  link_output_directories(repository_);
+  create_output_directories(repository_);
   return tree_switch.get_result();
 }
 

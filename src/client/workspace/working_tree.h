@@ -3,6 +3,7 @@
 #include <span>
 
 #include "client/store/local_repository.h"
+#include "client/workspace/files/untracked_files.h"
 #include "client/workspace/sparse/selection.h"
 
 namespace weir::client {
@@ -19,8 +20,7 @@ struct CheckoutOptions {
   // Discards edits, staged changes, index flags, stopped operations and the
   // untracked files that are in the way.
   bool is_forced = false;
-  // Afterwards removes the untracked files and nested repositories that Git does not ignore.
-  bool removes_untracked_files = false;
+  CleanMode clean_mode = CleanMode::none;  // Any other needs `is_forced`.
 };
 
 struct CheckoutResult {

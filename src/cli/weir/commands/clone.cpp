@@ -60,7 +60,7 @@ void add_clone_command(CLI::App& app, Console& console) {
                         "Mount the files, and download each when it is first read");
   command
       ->add_option("--output-directory", arguments->clone.output_directories,
-                   "Keep this directory of the mount on the real disk; repeatable")
+                   "Create this directory, which Git ignores and --clean keeps; repeatable")
       ->type_name("PATH")
       ->allow_extra_args(false)
       ->needs(is_virtual);

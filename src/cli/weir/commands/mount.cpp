@@ -5,6 +5,7 @@
 #include "client/virtual/file_monitor_hook.h"
 #include "client/virtual/mount_client.h"
 #include "client/virtual/output_directories.h"
+#include "client/virtual/output_migration.h"
 #include "util/environment.h"
 #include "util/text.h"
 
@@ -52,7 +53,8 @@ void run_mount(const std::string& directory, Console& console) {
   client::LocalRepository repository(client::GitDirectory::open(workspace.work_tree));
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const client::WorkspaceLock lock(repository, fetcher);  // Completes an interrupted sync.
-  client::link_output_directories(repository);
+  client::migrate_linked_outputs(repository, console.get_progress());
+  client::create_output_directories(repository);
   console.print_result({{"path", workspace.work_tree}, {"mounted", true}},
                        fmt::format("{} is mounted.", quote_text(workspace.work_tree.native())));
 }

@@ -23,11 +23,17 @@ Examples:
 struct Arguments {
   client::SyncOptions sync;
   SelectionOptions selection;
+  bool cleans = false;
+  bool cleans_ignored = false;
   std::optional<bool> recurses_submodules;
 };
 
 void run_sync(Arguments& arguments, Console& console) {
   arguments.sync.selection = arguments.selection.read_selection();
+  if (arguments.cleans) {
+    arguments.sync.clean_mode =
+        arguments.cleans_ignored ? client::CleanMode::ignored_too : client::CleanMode::untracked;
+  }
   client::LocalRepository repository = client::LocalRepository::discover();
   client::ObjectFetcher fetcher(repository, console.get_progress());
   if (arguments.sync.is_forced) {
@@ -63,10 +69,14 @@ void add_sync_command(CLI::App& app, Console& console) {
                      "End at the server's value. Discards edits, local commits of the branch, "
                      "stopped operations and Git's lock files, and runs no hooks")
           ->excludes(no_fetch);
+  CLI::Option* clean = command
+                           ->add_flag("--clean", arguments->cleans,
+                                      "Also remove the untracked files that are not ignored")
+                           ->needs(force);
   command
-      ->add_flag("--clean", arguments->sync.removes_untracked_files,
-                 "Also remove the untracked files that are not ignored")
-      ->needs(force);
+      ->add_flag("--clean-ignored", arguments->cleans_ignored,
+                 "Also remove the ignored files, and empty the output directories")
+      ->needs(clean);
   command->add_flag_function(
       "--recurse-submodules,!--no-recurse-submodules",
       [arguments](int64_t count) { arguments->recurses_submodules = count > 0; },

@@ -18,8 +18,8 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
   }
   CheckoutResult result =
       client::check_out(repository_, fetcher_, target, options.selection, options.is_forced);
-  if (options.removes_untracked_files) {
-    remove_untracked_files(repository_.get_directory());
+  if (options.clean_mode != CleanMode::none) {
+    remove_untracked_files(repository_.get_directory(), options.clean_mode, result.sparse.cone);
     fetcher_.get_progress().finish_phase("clean");
   }
   return result;

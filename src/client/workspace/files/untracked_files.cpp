@@ -5,7 +5,9 @@
 
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
+#include "client/store/staged_file.h"
 #include "util/error.h"
+#include "util/path_text.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -16,18 +18,27 @@ namespace fs = std::filesystem;
 // Bounds the command line, and Git's matching of each file against each path.
 constexpr size_t kMaxScopePathCount = 1000;
 
-// Paths that hold no tracked file. If it is empty, the whole working tree.
-using CleanScope = std::span<const std::string>;
+struct CleanScope {
+  CleanMode mode = CleanMode::untracked;
+  std::span<const Path> ignored_directories;
+  // They hold no tracked file. If there is none, the scope is the whole working tree.
+  std::span<const std::string> paths;
+};
 
 // Neither command trusts a cache to say that a directory is unchanged.
 GitCommand create_command(const GitDirectory& directory, const std::vector<std::string>& arguments,
-                          CleanScope scope) {
+                          const CleanScope& scope) {
   GitCommand command{
       {"--literal-pathspecs", "-c", "core.fsmonitor=false", "-c", "core.untrackedCache=false"}};
   command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
-  if (!scope.empty()) {
+  if (scope.mode != CleanMode::ignored_too) {
+    for (const Path& path : scope.ignored_directories) {
+      command.arguments.push_back("--exclude=/" + path.native());
+    }
+  }
+  if (!scope.paths.empty()) {
     command.arguments.emplace_back("--");
-    command.arguments.insert(command.arguments.end(), scope.begin(), scope.end());
+    command.arguments.insert(command.arguments.end(), scope.paths.begin(), scope.paths.end());
     // Git takes an absent index for an empty one.
     command.added_environment = {"GIT_INDEX_FILE=" +
                                  (directory.git_dir / "weir-absent-index").native()};
@@ -35,35 +46,23 @@ GitCommand create_command(const GitDirectory& directory, const std::vector<std::
   return command;
 }
 
-void make_directories_writable(const Path& root) {
-  std::error_code error;
-  const auto make_writable = [&](const Path& path) {
-    if (is_directory(fs::symlink_status(path, error))) {
-      fs::permissions(path, fs::perms::owner_all, fs::perm_options::add, error);
-      return true;
-    }
-    return false;
-  };
-  if (make_writable(root)) {
-    for (fs::recursive_directory_iterator entry(root, error); entry != end(entry);
-         entry.increment(error)) {
-      make_writable(entry->path());
-    }
+std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
+                                              const CleanScope& scope) {
+  std::vector<std::string> arguments = {
+      "ls-files", "-z", "--others", "--directory", "--no-empty-directory", "--sparse"};
+  if (scope.mode != CleanMode::ignored_too) {
+    arguments.emplace_back("--exclude-standard");
   }
+  return absl::StrSplit(run_git(directory, create_command(directory, arguments, scope)), '\0',
+                        absl::SkipEmpty());
 }
 
-std::vector<std::string> list_untracked_paths(const GitDirectory& directory, CleanScope scope) {
-  return absl::StrSplit(
-      run_git(directory, create_command(directory,
-                                        {"ls-files", "-z", "--others", "--exclude-standard",
-                                         "--directory", "--no-empty-directory", "--sparse"},
-                                        scope)),
-      '\0', absl::SkipEmpty());
-}
-
-void remove_untracked_files(const GitDirectory& directory, CleanScope scope) {
-  const GitCommand clean =
-      create_command(directory, {"clean", "--quiet", "-d", "--force", "--force"}, scope);
+void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
+  std::vector<std::string> arguments = {"clean", "--quiet", "-d", "--force", "--force"};
+  if (scope.mode == CleanMode::ignored_too) {
+    arguments.emplace_back("-x");
+  }
+  const GitCommand clean = create_command(directory, arguments, scope);
   GitResult result = try_run_git(directory, clean);
   // Removing an untracked .gitignore exposes the files that it hid.
   constexpr int kMaxPassCount = 8;
@@ -80,6 +79,32 @@ void remove_untracked_files(const GitDirectory& directory, CleanScope scope) {
   }
   throw Error(ErrorCode::io_failure, "cannot remove the untracked files: {}",
               escape_lines(result.error_output));
+}
+
+// Git leaves the empty directories outside the cone, since the index has entries below them.
+void remove_empty_sparse_directories(const Path& work_tree, const git::SparseProfile& cone,
+                                     const std::string& path) {
+  const git::Coverage coverage = cone.get_coverage(path);
+  if (coverage == git::Coverage::full) {
+    return;
+  }
+  for (const Path& entry : list_directory(work_tree / path)) {
+    if (is_directory(fs::symlink_status(entry)) && entry.filename() != ".git") {
+      remove_empty_sparse_directories(work_tree, cone, join_path(path, entry.filename().native()));
+    }
+  }
+  if (coverage == git::Coverage::none) {
+    std::error_code not_empty;
+    fs::remove(work_tree / path, not_empty);
+  }
+}
+
+void clean_scope(const GitDirectory& directory, const git::SparseProfile& cone,
+                 const CleanScope& scope) {
+  run_git_clean(directory, scope);
+  if (scope.mode == CleanMode::ignored_too) {
+    remove_empty_sparse_directories(directory.work_tree, cone, "");
+  }
 }
 
 std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
@@ -114,15 +139,19 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory) {
   return list_untracked_paths(directory, CleanScope());
 }
 
-void remove_untracked_files(const GitDirectory& directory) {
-  remove_untracked_files(directory, CleanScope());
+void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
+                            const git::SparseProfile& cone) {
+  clean_scope(directory, cone, {.mode = mode});
 }
 
-void remove_untracked_files(const GitDirectory& directory, const git::SparseProfile& cone,
+void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
+                            std::span<const Path> ignored_directories,
+                            const git::SparseProfile& cone,
                             std::span<const std::string> topmost_paths) {
-  const std::vector<std::string> paths = topmost_paths.empty()
-                                             ? std::vector<std::string>()
-                                             : omit_ignored_paths(directory, topmost_paths);
+  std::vector<std::string> paths(topmost_paths.begin(), topmost_paths.end());
+  if (mode != CleanMode::ignored_too && !paths.empty()) {
+    paths = omit_ignored_paths(directory, paths);
+  }
   if (paths.empty()) {
     return;
   }
@@ -130,7 +159,26 @@ void remove_untracked_files(const GitDirectory& directory, const git::SparseProf
                                std::ranges::none_of(paths, [&](const std::string& path) {
                                  return needs_whole_tree(directory.work_tree, cone, path);
                                });
-  remove_untracked_files(directory, is_scope_usable ? CleanScope(paths) : CleanScope());
+  clean_scope(
+      directory, cone,
+      {mode, ignored_directories, std::span(paths).first(is_scope_usable ? paths.size() : 0)});
+}
+
+void make_directories_writable(const Path& root) {
+  std::error_code error;
+  const auto make_writable = [&](const Path& path) {
+    if (is_directory(fs::symlink_status(path, error))) {
+      fs::permissions(path, fs::perms::owner_all, fs::perm_options::add, error);
+      return true;
+    }
+    return false;
+  };
+  if (make_writable(root)) {
+    for (fs::recursive_directory_iterator entry(root, error); entry != end(entry);
+         entry.increment(error)) {
+      make_writable(entry->path());
+    }
+  }
 }
 
 }  // namespace weir::client

@@ -1,4 +1,4 @@
-// Files that are neither in the index nor ignored. Git decides which these are.
+// Files that are not in the index. Git decides which of them are ignored.
 
 #pragma once
 
@@ -10,15 +10,27 @@
 
 namespace weir::client {
 
-// Returns sorted paths. A directory with no tracked file is one path that ends with '/'.
+// What a forced checkout removes afterwards, nested repositories and read-only directories
+// included.
+enum class CleanMode : uint8_t { none, untracked, ignored_too };
+
+// Returns the sorted paths that are not ignored. A directory with no tracked file is one path that
+// ends with '/'.
 std::vector<std::string> list_untracked_paths(const GitDirectory& directory);
 
-// Removes them, with nested repositories and read-only directories. Throws io_failure.
-void remove_untracked_files(const GitDirectory& directory);
+// `mode` is not `none`. Throws io_failure.
+void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
+                            const git::SparseProfile& cone);
 
 // The same, for a caller that knows the topmost paths that hold no tracked file, ignored or not.
-// It then usually reads no other directory, and not the index.
-void remove_untracked_files(const GitDirectory& directory, const git::SparseProfile& cone,
+// It then usually reads no other directory, and not the index. `ignored_directories` count as
+// ignored, whatever a .gitignore says.
+void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
+                            std::span<const Path> ignored_directories,
+                            const git::SparseProfile& cone,
                             std::span<const std::string> topmost_paths);
+
+// Lets the owner remove everything below `root`. It follows no symbolic link, and ignores errors.
+void make_directories_writable(const Path& root);
 
 }  // namespace weir::client

@@ -1,0 +1,131 @@
+"""Output directories of a virtual workspace, and `weir sync --clean-ignored`."""
+
+import os
+import re
+import shutil
+
+import pytest
+from support.mounts import get_git_directory
+from support.programs import PROJECT_ROOT, run_command, run_weir
+from support.workspaces import read_working_tree
+from test_upgrade import RELEASE_DIRECTORY, needs_release
+
+pytestmark = pytest.mark.usefixtures("daemon")
+both_kinds = pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+
+
+def write_files(root, *paths):
+    for path in paths:
+        (root / path).parent.mkdir(parents=True, exist_ok=True)
+        (root / path).write_text(path)
+
+
+def test_parent_of_an_output_directory_is_the_workspace(origin):
+    origin.commit({"config.mk": "version 1"})
+    workspace = origin.clone("--virtual", "--output-directory", "out/debug")
+    outputs = workspace.path / "out/debug"
+    run_command(["sed", "-i", "s/1/edited/", "../../config.mk"], cwd=outputs)
+    assert workspace.get_git_status() == [" M config.mk"]
+    assert run_command(["git", "rev-parse", "--show-prefix"], cwd=outputs).stdout == "out/debug/\n"
+
+    run_weir("unmount", workspace.path)
+    moved = workspace.path.rename(workspace.path.with_name("moved"))
+    origin.clone("--virtual")
+    run_weir("mount", moved)
+    assert (moved / "out/debug/../../config.mk").read_text() == "version edited"
+
+
+@pytest.mark.parametrize("ignore_rules", ["", "!/out/debug\n"])
+def test_only_clean_ignored_empties_an_output_directory(origin, ignore_rules):
+    origin.commit({"file": "1", ".gitignore": ignore_rules})
+    workspace = origin.clone("--virtual", "--output-directory", "out/debug")
+    write_files(workspace.path, "out/debug/main.o", "out/untracked")
+    origin.commit({"file": "2"})
+    workspace.run_weir("sync", "--force", "--clean")
+    assert set(read_working_tree(workspace.path / "out")) == {"debug", "debug/main.o"}
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
+    assert set(read_working_tree(workspace.path / "out")) == {"debug"}
+    assert workspace.get_git_status() == []
+
+
+def test_renamed_output_directory_keeps_its_files(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone("--virtual", "--output-directory", "build")
+    write_files(workspace.path, "build/game.pdb")
+    assert workspace.get_git_status() == []
+    (workspace.path / "build").rename(workspace.path / "build.old")
+    workspace.run_weir("sync")
+    assert os.listdir(workspace.path / "build") == []
+    assert workspace.get_git_status() == ["?? build.old/game.pdb"]
+
+
+@needs_release
+def test_linked_outputs_of_the_previous_release_move_into_the_mount(origin, monkeypatch):
+    origin.commit({"config.mk": "1", "out/readme": "tracked"})
+    options = [f"--output-directory={path}" for path in ("out/debug", "build", "renamed")]
+    with monkeypatch.context() as patch:
+        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+        workspace = origin.clone("--virtual", *options)
+        root = workspace.path
+        assert (root / "build").is_symlink()
+        write_files(root, "build/a/main.o", "out/debug/game", "renamed/game.pdb")
+        (root / "out/debug/game").chmod(0o755)
+        (root / "build/hard").hardlink_to(root / "build/a/main.o")
+        (root / "build/config.mk").symlink_to(root / "config.mk")
+        (root / "build/a").chmod(0o555)
+        (root / "renamed").rename(root / "renamed.old")
+        # This edit replaces a link in the state directory, and does not reach the workspace.
+        run_command(["sed", "-i", "s/1/edited/", "../config.mk"], cwd=root / "build")
+
+        def describe_outputs():
+            times = [(root / path).stat().st_mtime_ns for path in ("build/a/main.o", "build/a")]
+            return times, read_working_tree(root / "build"), read_working_tree(root / "out/debug")
+
+        expected = describe_outputs()
+        run_weir("daemon", "stop")
+
+    result = run_weir("mount", root)
+    assert describe_outputs() == expected
+    assert (root / "build/hard").samefile(root / "build/a/main.o")
+    assert (root / "build/..").samefile(root) and (root / "out/debug/../..").samefile(root)
+    assert workspace.get_git_status() == ["?? renamed.old"]
+    assert (root / "renamed.old/game.pdb").read_text() == "renamed/game.pdb"
+    remainder = get_git_directory(workspace) / "weir-virtual/outputs"
+    assert set(read_working_tree(remainder)) == {"config.mk", "renamed", "renamed/game.pdb"}
+    assert (remainder / "config.mk").read_text() == "edited" and str(remainder) in result.stderr
+    shutil.rmtree(remainder)
+    assert "outputs" not in workspace.run_weir("sync", "--force", "--clean").stderr
+    assert describe_outputs() == expected
+
+
+@both_kinds
+@pytest.mark.parametrize("directories", [None, ["src"]], ids=["full", "sparse"])
+def test_clean_ignored_leaves_the_files_of_a_fresh_clone(origin, options, directories):
+    files = {"src/main.c": "1", "src/tracked.o": "1", "art/a.psd": "1", "old/file": "1"}
+    origin.commit({**files, ".gitignore": "*.o\ncache/\n"})
+    sparse = ["--sparse-file", origin.write_sparse_file(*directories)] if directories else []
+    workspace = origin.clone(*options, *sparse)
+    ignored = ["a.o", "src/main.o", "art/a.o", "old/a.o", "cache/module/file", "private/file"]
+    write_files(workspace.path, *ignored, "src/tracked.o", "untracked")
+    (workspace.path / "private/.gitignore").write_text("*\n")
+    workspace.run("init", "-q", "cache/repository")
+    (workspace.path / "cache/module").chmod(0o555)
+    origin.commit({"old/file": None})
+
+    assert workspace.run_weir("sync", "--force", "--clean-ignored", check=False).returncode == 2
+    workspace.run_weir("sync", "--force", "--clean")
+    assert all((workspace.path / path).exists() for path in ignored)
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
+    origin.check_workspace(workspace, "main", directories)
+
+
+@both_kinds
+def test_documented_recipe_for_a_job_without_old_outputs(origin, tmp_path, options):
+    page = (PROJECT_ROOT / "docs/users/build-agents.md").read_text()
+    [script] = re.findall(r"```sh\n(#!/bin/sh\n# Usage: fresh-checkout.sh.*?)```", page, re.DOTALL)
+    path = tmp_path / "agent"
+    for content in ("first", "second"):
+        commit = origin.commit({"main.c": content, ".gitignore": "*.o\n"})
+        run_command(["sh", "-s", origin.url, path, commit, *options], stdin=script)
+        assert read_working_tree(path) == origin.read_git_checkout(commit)
+        write_files(path, "main.c", "main.o", "log")
