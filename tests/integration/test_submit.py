@@ -43,7 +43,9 @@ def test_stock_git_learns_the_new_ids_and_lands_each_commit_once(alice, bob):
     alice.clone.run("fsck", "--strict")
 
 
-def test_repeat_after_a_revert_lands_nothing_and_after_a_force_push_lands(alice, bob, run_admin):
+def test_repeat_lands_nothing_after_a_revert_and_needs_reapply_after_a_force_push(
+    alice, bob, run_admin
+):
     land(bob, {"src/other.c": "v1"}, "Other")
     alice.clone.commit_files({HERO: "v2"}, "Edit")
     alice.push(SUBMIT)
@@ -52,8 +54,85 @@ def test_repeat_after_a_revert_lands_nothing_and_after_a_force_push_lands(alice,
     assert list_subjects(bob) == ["Revert", "Edit", "Other", "Change files"]
     run_admin("ref", "unprotect", "HEAD")
     bob.push("--force", "HEAD~2:main")
-    alice.push(SUBMIT)
+    edit = alice.clone.resolve_revision()
+    assert f"commit {edit[:12]}, which was removed from main" in alice.get_push_error(SUBMIT)
+    alice.push("-o", "reapply", SUBMIT)
     assert list_subjects(bob) == ["Edit", "Other", "Change files"]
+
+
+def run_suggested_rebase(user, error):
+    user.clone.run("fetch", "-q")
+    user.clone.run(*re.search(r"'git (rebase .*?)'", error)[1].split())
+
+
+@pytest.mark.parametrize("is_fast_forward", [False, True])
+def test_commits_of_the_default_branch_do_not_land_on_another(alice, run_admin, is_fast_forward):
+    run_admin("ref", "unprotect", "HEAD")
+    alice.switch("release")
+    if not is_fast_forward:
+        alice.clone.commit_files({"version": "1"}, "Version")
+    alice.push()
+    before = list_subjects(alice, "release")
+    land(alice, {"feature": "1"}, "Feature 1")
+    land(alice, {"feature": "2"}, "Feature 2")
+    feature = alice.clone.resolve_revision()
+    land(alice, {"feature": "3"}, "Feature 3")
+    alice.switch("fix", feature)
+    alice.clone.commit_files({HERO: "fix"}, "Fix")
+    result = alice.run_weir("submit", "release", check=False)
+    assert result.returncode == 3
+    assert f"commit {feature[:12]}, which belongs to branch main" in result.stderr
+    run_suggested_rebase(alice, result.stderr)
+    alice.run_weir("submit", "release")
+    assert list_subjects(alice, "release") == ["Fix", *before]
+
+    alice.switch("all")
+    alice.run_weir("submit", "--reapply", "release")
+    assert list_subjects(alice, "release")[:3] == ["Feature 3", "Feature 2", "Feature 1"]
+
+
+def test_refusal_follows_the_protected_branches_and_spares_topics_and_merges(alice, bob, run_admin):
+    bob.switch("topic")
+    bob.clone.commit_files({"topic": "1"}, "Topic")
+    bob.push("HEAD", "HEAD:refs/heads/stable/1")
+    alice.switch("work", "origin/topic")
+    alice.push(SUBMIT)
+
+    bob.clone.commit_files({"topic": "2"}, "Before the protection")
+    bob.push("HEAD:stable/1")
+    run_admin("ref", "protect", "refs/heads/stable/*")
+    assert "belongs to branch stable/1" in bob.get_push_error(SUBMIT)
+    bob.clone.commit_files({"topic": "3"}, "After the protection")
+    bob.push("HEAD:refs/heads/stable/2")
+    assert "belongs to branch stable/2" in bob.get_push_error(SUBMIT)
+
+    alice.switch("main")
+    alice.clone.run("merge", "-q", "--no-ff", "-m", "Merge", "origin/stable/1")
+    alice.push(SUBMIT)
+    assert list_subjects(alice)[0] == "Merge"
+    run_admin("ref", "unprotect", "refs/heads/stable/*")
+    bob.push(SUBMIT)
+    assert list_subjects(alice)[0] == "After the protection"
+
+
+@pytest.mark.parametrize("is_fast_forward", [False, True])
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_removed_commit_does_not_land_again(alice, bob, run_admin, is_replayed, is_fast_forward):
+    land(bob, {"src/other.c": "v1"}, "Other")
+    if not is_replayed:
+        alice.switch("main")
+    secret = alice.clone.commit_files({"secret.key": "key"}, "Secret")
+    alice.push(SUBMIT)
+    run_admin("ref", "restore", "main")
+    if not is_fast_forward:
+        land(bob, {"src/other.c": "v2"}, "Later")
+    before = list_subjects(alice)
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    error = alice.get_weir_error("submit", "main")
+    assert f"commit {secret[:12]}, which was removed from main" in error
+    run_suggested_rebase(alice, error)
+    alice.run_weir("submit", "main")
+    assert list_subjects(alice) == ["Edit", *before]
 
 
 @pytest.mark.parametrize(

@@ -40,7 +40,10 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
       .skips_tags = true,
       .shows_progress = options.shows_progress};
   if (options.unlocks_edited_files) {
-    command.options.server_options = {"unlock"};
+    command.options.server_options.emplace_back("unlock");
+  }
+  if (options.reapplies_commits) {
+    command.options.server_options.emplace_back(wire::kReapplyOption);
   }
   const PushSummary pushed = push(repository, command);
   for (const PushedRef& ref : pushed.refs) {

@@ -7,6 +7,8 @@ namespace weir::client {
 struct SubmitOptions {
   std::optional<std::string> branch;  // Unset for the upstream of the current branch.
   bool unlocks_edited_files = false;
+  // Also lands commits of another protected branch, and commits that the branch has dropped.
+  bool reapplies_commits = false;
   bool skips_hook = false;
   bool shows_progress = false;
 };

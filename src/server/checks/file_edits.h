@@ -64,9 +64,10 @@ class StoredHistory final : public git::ObjectSource {
   std::vector<DatedCommit> list_commits(std::span<const git::ObjectId> included,
                                         std::span<const git::ObjectId> excluded) const;
 
- private:
+  // The graph position of each of `ids` that is a stored commit, in the same order.
   graph::CommitList get_positions(std::span<const git::ObjectId> ids) const;
 
+ private:
   const storage::ObjectReader& reader_;
   graph::HistoryIndex& history_;
 };

@@ -3,6 +3,7 @@
 #include "util/error.h"
 #include "util/suggestion.h"
 #include "util/text.h"
+#include "wire/submit.h"
 
 namespace weir::server {
 
@@ -16,8 +17,11 @@ ParsedPushOptions parse_push_options(std::span<const std::string> options) {
       result.unlocked_paths.push_back(option.substr(kUnlockPathPrefix.size()));
     } else if (option == "import") {
       result.is_import = true;
-    } else if (const std::string suggestion = suggest_name(
-                   option.substr(0, option.find_first_of("=-_: ")), {"unlock", "import"});
+    } else if (option == wire::kReapplyOption) {
+      result.reapplies_commits = true;
+    } else if (const std::string suggestion =
+                   suggest_name(option.substr(0, option.find_first_of("=-_: ")),
+                                {"unlock", "import", std::string(wire::kReapplyOption)});
                !suggestion.empty()) {
       throw Error(ErrorCode::invalid_input, "unknown push option {}{}", quote_text(option),
                   suggestion);

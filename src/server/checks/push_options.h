@@ -11,6 +11,7 @@ struct ParsedPushOptions {
   bool unlocks_edited_files = false;        // unlock
   std::vector<std::string> unlocked_paths;  // unlock=PATH
   bool is_import = false;                   // import
+  bool reapplies_commits = false;           // reapply
   std::vector<std::string> ignored_options;
 };
 

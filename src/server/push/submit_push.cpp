@@ -21,6 +21,7 @@ proto::SubmitRequest make_submit_request(const Repository& repository, const Pus
   const std::vector<std::string>& paths = request.options.unlocked_paths;
   submit.mutable_unlocked_paths()->Assign(paths.begin(), paths.end());
   submit.set_is_import(request.options.is_import);
+  submit.set_reapplies_commits(request.options.reapplies_commits);
   return submit;
 }
 

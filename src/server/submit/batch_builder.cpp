@@ -10,6 +10,7 @@
 #include "server/checks/rule_check.h"
 #include "server/submit/replay.h"
 #include "util/text.h"
+#include "wire/submit.h"
 
 namespace weir::server {
 namespace {
@@ -33,6 +34,10 @@ void throw_if_refused(const std::string& refusal) {
   }
 }
 
+std::string format_branch(std::string_view name) {
+  return escape_text(name.substr(std::string_view("refs/heads/").size()));
+}
+
 std::string describe_conflicts(const ReplayConflicts& conflicts) {
   std::vector<std::string> paths;
   std::ranges::transform(conflicts.paths, std::back_inserter(paths), quote_text);
@@ -44,9 +49,10 @@ std::string describe_conflicts(const ReplayConflicts& conflicts) {
 }  // namespace
 
 BatchBuilder::BatchBuilder(const Snapshot& snapshot, graph::HistoryIndex& history,
-                           const std::string& branch)
+                           BranchIndex& branches, const std::string& branch)
     : snapshot_(snapshot),
       stored_(snapshot.objects, history),
+      branches_(branches),
       branch_(branch),
       rules_(get_rules(*snapshot.state, snapshot.record.id)),
       objects_(stored_),
@@ -100,10 +106,17 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
     throw Error(ErrorCode::invalid_input, "an earlier copy of the submit was refused");
   }
 
+  IdList commits = list_unlanded_commits(submitted_tip, new_commits, request.nonce());
+  if (!request.reapplies_commits()) {
+    check_origins(commits);
+  }
   const bool is_fast_forward = tip_ == stored_tip_ && list_commits(tip_, {submitted_tip}).empty();
-  const IdList commits = is_fast_forward
-                             ? IdList{submitted_tip}
-                             : list_unlanded_commits(submitted_tip, new_commits, request.nonce());
+  if (is_fast_forward) {
+    commits = {submitted_tip};
+  } else {
+    check_replayable(commits);
+    std::ranges::reverse(commits);
+  }
   replication::CommitPush step =
       make_step(request, is_fast_forward ? tip_ : list_parents(commits.front()).front());
   ObjectOverlay objects(static_cast<const git::ObjectSource&>(objects_));
@@ -130,29 +143,57 @@ BatchBuilder::IdList BatchBuilder::list_unlanded_commits(const ObjectId& tip,
                                                          uint64_t nonce) const {
   const absl::flat_hash_set<ObjectId> new_ids(new_commits.begin(), new_commits.end());
   IdList commits;
-  IdList merges;
-  ObjectId id = tip;
-  while (new_ids.contains(id) && !find_landed_id(id, nonce)) {
-    const IdList parents = list_parents(id);
-    if (parents.empty()) {
-      throw Error(ErrorCode::invalid_input,
-                  "the commits have no history in common with the branch");
-    }
-    if (commits.size() == kMaxReplayedCommitCount) {
-      throw Error(ErrorCode::limit_exceeded, "the submit has more than {} commits to replay",
-                  kMaxReplayedCommitCount);
-    }
-    commits.push_back(id);
-    if (parents.size() > 1) {
-      merges.push_back(id);
-    }
-    id = parents.front();
+  for (IdList parents = {tip}; !parents.empty() && new_ids.contains(parents.front()) &&
+                               !find_landed_id(parents.front(), nonce);
+       parents = list_parents(commits.back())) {
+    commits.push_back(parents.front());
   }
-  for (const ObjectId& merge : merges) {
-    check_merge(merge, id, commits);
-  }
-  std::ranges::reverse(commits);
   return commits;
+}
+
+// A submit lands every commit that the branch lacks, not only those that its sender wrote.
+void BatchBuilder::check_origins(const IdList& commits) const {
+  const auto throw_refusal = [&](const ObjectId& commit, std::string_view cause) {
+    throw Error(
+        ErrorCode::invalid_input,
+        "it would land commit {0:.12}, which {1}. Fetch, and move the commits after it with "
+        "'git rebase --onto origin/{2} {0:.12}'. To land it too, use 'weir submit --{3}' or "
+        "'git push -o {3}'",
+        commit, cause, format_branch(branch_), wire::kReapplyOption);
+  };
+  if (const auto match = branches_.find_protected_commit(snapshot_, branch_, commits)) {
+    throw_refusal(match->commit, "belongs to branch " + format_branch(match->branch));
+  }
+  // The branch had a replayed commit under another id.
+  IdList former_ids;
+  for (const ObjectId& id : commits) {
+    former_ids.push_back(id);
+    if (const auto record =
+            find_landed_commit(*snapshot_.state, snapshot_.record.id, branch_, id)) {
+      former_ids.push_back(ObjectId::from_bytes(record->landed_id()));
+    }
+  }
+  if (const auto match = branches_.find_dropped_commit(snapshot_, branch_, former_ids)) {
+    const auto position = std::ranges::find(former_ids, match->commit);
+    throw_refusal(std::ranges::count(commits, *position) > 0 ? *position : *std::prev(position),
+                  fmt::format("was removed from {}", format_branch(branch_)));
+  }
+}
+
+void BatchBuilder::check_replayable(const IdList& commits) const {
+  const IdList base = list_parents(commits.back());
+  if (base.empty()) {
+    throw Error(ErrorCode::invalid_input, "the commits have no history in common with the branch");
+  }
+  if (commits.size() > kMaxReplayedCommitCount) {
+    throw Error(ErrorCode::limit_exceeded, "the submit has more than {} commits to replay",
+                kMaxReplayedCommitCount);
+  }
+  for (const ObjectId& id : commits) {
+    if (list_parents(id).size() > 1) {
+      check_merge(id, base.front(), commits);
+    }
+  }
 }
 
 // A merge is replayed with a new first parent, and its other parents keep their ids. That is
@@ -227,7 +268,8 @@ replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& requ
   return step;
 }
 
-// After a force-push has dropped the landed commit, a new submit lands it again.
+// A landed commit that a force-push has dropped counts only for a copy of the submit that landed
+// it.
 std::optional<ObjectId> BatchBuilder::find_landed_id(const ObjectId& id, uint64_t nonce) const {
   if (const auto landed = landed_ids_.find(id); landed != landed_ids_.end()) {
     return landed->second;

@@ -3,6 +3,7 @@
 #include "replication/model/submits.h"
 #include "server/checks/push_context.h"
 #include "server/repository/repository.h"
+#include "server/submit/branch_index.h"
 #include "server/submit/object_overlay.h"
 #include "wire/submit.pb.h"
 
@@ -12,8 +13,9 @@ namespace weir::server {
 // does no I/O but reading objects. For one thread.
 class BatchBuilder {
  public:
-  // `snapshot` has the objects of every submit. It and `history` must outlive the builder.
-  BatchBuilder(const Snapshot& snapshot, graph::HistoryIndex& history, const std::string& branch);
+  // `snapshot` has the objects of every submit. The references must outlive the builder.
+  BatchBuilder(const Snapshot& snapshot, graph::HistoryIndex& history, BranchIndex& branches,
+               const std::string& branch);
 
   // The result holds once get_command() has taken effect, or if that has no steps.
   proto::SubmitResult add_submit(const proto::SubmitRequest& request);
@@ -27,9 +29,12 @@ class BatchBuilder {
 
   // These throw invalid_input or limit_exceeded with the reason for a refusal.
   proto::SubmitResult land_submit(const proto::SubmitRequest& request);
-  // The commits to replay, oldest first.
+  // `tip` and its first parents among `new_commits`, down to one that has landed. Newest first.
   IdList list_unlanded_commits(const git::ObjectId& tip, const IdList& new_commits,
                                uint64_t nonce) const;
+  // These take the result of list_unlanded_commits().
+  void check_origins(const IdList& commits) const;
+  void check_replayable(const IdList& commits) const;
   void check_merge(const git::ObjectId& merge, const git::ObjectId& base,
                    const IdList& replayed_commits) const;
   // Returns the new id of each of `commits`.
@@ -47,6 +52,7 @@ class BatchBuilder {
 
   const Snapshot& snapshot_;
   const StoredHistory stored_;
+  BranchIndex& branches_;
   const std::string branch_;
   const proto::RuleSet rules_;
   ObjectOverlay objects_;

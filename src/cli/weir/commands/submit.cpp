@@ -40,6 +40,9 @@ void add_submit_command(CLI::App& app, Console& console) {
   command->add_option("branch", options->branch, "The server's branch; default: the upstream");
   command->add_flag("--unlock", options->unlocks_edited_files,
                     "Release your locks on the files that the commits edit");
+  command->add_flag(
+      "--reapply", options->reapplies_commits,
+      "Also land commits of another protected branch, or that were removed from this one");
   command->add_flag("--no-verify", options->skips_hook, "Skip the pre-push hook");
   command->footer(kExamples);
   command->callback([options, &console] { run_submit(*options, console); });
