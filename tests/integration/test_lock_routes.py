@@ -99,6 +99,7 @@ def test_patterns_expand_and_unknown_paths_are_refused(alice, bob):
     alice.clone.run("add", "--all")
     alice.run_weir("lock", "art/*.psd", "**/*.c")
     assert set(bob.list_locks()) == {HERO, "art/tree.psd", "art/[draft].psd", "src/main.c"}
+    alice.clone.run("rm", "-qf", ":(literal)art/[draft].psd")
     alice.run_weir("unlock", "art/t*", "art/[draft].psd")
     assert set(bob.list_locks()) == {HERO, "src/main.c"}
 

@@ -211,6 +211,65 @@ def test_a_late_unlock_request_does_not_release_a_newer_lock(start_cluster, git,
     assert second.list_locks() == {HERO: "alice"}
 
 
+def edit_file(user, path=HERO):
+    (user.clone.path / path).write_text("edited")
+
+
+def commit_edit(user):
+    user.clone.commit_files({HERO: "edited"})
+
+
+@pytest.mark.parametrize(
+    "make_edit, git_commands, location",
+    [
+        (edit_file, [], "uncommitted"),
+        (edit_file, [["add", HERO]], "uncommitted"),
+        (lambda user: (user.clone.path / HERO).unlink(), [], "uncommitted"),
+        (lambda user: edit_file(user, "art/new.psd"), [], "uncommitted"),
+        (edit_file, [["stash"]], "refs/stash"),
+        (commit_edit, [], "refs/heads/main"),
+        (commit_edit, [["branch", "draft"], ["reset", "--hard", "HEAD~"]], "refs/heads/draft"),
+    ],
+    ids=["modified", "staged", "deleted", "new", "stashed", "committed", "other_branch"],
+)
+def test_unlock_refuses_an_unsubmitted_edit_unless_forced(alice, make_edit, git_commands, location):
+    alice.run_weir("lock", "--new", HERO, "art/new.psd", "art/tree.psd")
+    make_edit(alice)
+    for command in git_commands:
+        alice.clone.run(*command)
+    for arguments in (["--all"], ["art/*"]):
+        result = alice.run_weir("unlock", *arguments, check=False)
+        assert result.returncode == 3 and result.stderr.count(f".psd ({location})") == 1
+    assert len(alice.list_locks()) == 3
+    alice.run_weir("unlock", "art/tree.psd")
+    alice.run_weir("unlock", "--all", "--force")
+    assert alice.list_locks() == {}
+
+
+@pytest.mark.parametrize("destination", ["refs/heads/topic", "refs/submit/main"])
+def test_unlock_accepts_an_edit_that_the_server_has(alice, bob, destination):
+    alice.run_weir("lock", HERO)
+    commit_edit(alice)
+    bob.clone.commit_files({"src/main.c": "v2"})
+    bob.push()
+    alice.push(f"HEAD:{destination}")
+    alice.clone.run("fetch")
+    alice.clone.commit_files({"art/tree.psd": "not locked"})
+    alice.run_weir("unlock", HERO)
+
+
+def test_force_passes_an_own_edit_or_breaks_a_lock_but_not_both(alice, bob):
+    alice.run_weir("lock", HERO)
+    bob.run_weir("lock", "art/tree.psd")
+    edit_file(alice)
+    error = alice.get_weir_error("unlock", "--force", "art/*")
+    assert f"{HERO} (uncommitted)" in error and "art/tree.psd (bob)" in error
+    alice.run_weir("unlock", "--force", HERO)
+    assert alice.list_locks() == {"art/tree.psd": "bob"}
+    assert "art/tree.psd (bob)" in alice.run_weir("unlock", "--force", "art/*").stderr
+    assert alice.list_locks() == {}
+
+
 def test_only_a_maintainer_overrides_a_lock(git, tmp_path):
     with Cluster(tmp_path / "cluster", voters=1, has_authentication=True) as cluster:
         env = {"GIT_SSL_CAINFO": str(cluster.tls_directory / "ca.pem")}

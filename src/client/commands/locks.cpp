@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "client/commands/unsubmitted_edits.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/files/lockable.h"
@@ -91,18 +92,32 @@ std::string get_server_branch(const LocalRepository& repository,
       .value_or(*current);
 }
 
+proto::LockResponse send_lock_request(ObjectFetcher& fetcher, const proto::LockRequest& request) {
+  try {
+    return send_message(fetcher, wire::kChangeLocksEndpoint, request);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::unavailable && error.get_code() != ErrorCode::overloaded) {
+      throw;
+    }
+    throw Error(
+        error.get_code(),
+        "{}\nThe request can still take effect, until the next 'weir lock' or 'weir unlock' "
+        "in this workspace gets an answer.",
+        error.what());
+  }
+}
+
 // The wall clock numbers the requests. If it has gone back, or if another copy or another command
 // came first, the server names the number to exceed.
 proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fetcher,
                                  proto::LockRequest request, const LockOptions& options) {
   request.set_branch(get_server_branch(repository, options.branch));
   request.set_workspace_id(get_workspace_id(repository));
-  request.set_is_forced(options.is_forced);
   uint64_t min_number = 1;
   for (int attempt = 0; attempt < kMaxSupersededCount; ++attempt) {
     const auto now = std::chrono::system_clock::now().time_since_epoch();
     request.set_request_number(std::max<uint64_t>(min_number, now / std::chrono::microseconds(1)));
-    proto::LockResponse response = send_message(fetcher, wire::kChangeLocksEndpoint, request);
+    proto::LockResponse response = send_lock_request(fetcher, request);
     if (response.superseding_number() == 0) {
       return response;
     }
@@ -118,6 +133,45 @@ std::vector<std::string> list_paths(const proto::LockResponse& response) {
     paths.push_back(lock.path());
   }
   return paths;
+}
+
+// Checks the release of `locks`, and returns a line for each that is someone else's. One flag
+// forces two things, so a call that needs both is refused: the flag may be meant for only one.
+std::vector<std::string> check_release(LocalRepository& repository, ObjectFetcher& fetcher,
+                                       const std::vector<HeldLock>& locks,
+                                       const LockOptions& options) {
+  std::set<std::string> own_paths;
+  std::vector<std::string> foreign_lines;
+  for (const HeldLock& lock : locks) {
+    if (lock.is_own) {
+      own_paths.insert(lock.path);
+    } else {
+      foreign_lines.push_back(fmt::format("{} ({})", lock.path, lock.owner));
+    }
+  }
+  if (own_paths.empty() || (options.is_forced && foreign_lines.empty())) {
+    return foreign_lines;
+  }
+  std::vector<std::string> edit_lines;
+  for (const auto& [path, location] : find_unsubmitted_edits(
+           repository, fetcher, own_paths, get_server_branch(repository, options.branch))) {
+    edit_lines.push_back(fmt::format("{} ({})", path, location));
+  }
+  if (edit_lines.empty()) {
+    return foreign_lines;
+  }
+  if (options.is_forced) {
+    throw Error(ErrorCode::conflict,
+                "nothing was unlocked: --force would release your locks on unsubmitted edits:{}\n"
+                "and also the locks of others:{}\nName each group in a command of its own.",
+                format_list(edit_lines), format_list(foreign_lines));
+  }
+  throw Error(
+      ErrorCode::conflict,
+      "nothing was unlocked: these files have unsubmitted edits:{}\nPublish them with 'weir "
+      "submit --unlock', or discard them. If they have landed, fetch first. --force "
+      "unlocks them as they are.",
+      format_list(edit_lines));
 }
 
 bool is_glob(std::string_view pattern) {
@@ -215,6 +269,7 @@ void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                 const std::vector<std::string>& paths, const LockOptions& options) {
   proto::LockRequest request;
   request.mutable_acquired_paths()->Assign(paths.begin(), paths.end());
+  request.set_is_forced(options.is_forced);
   for (const git::ObjectId& base : list_bases(repository)) {
     request.add_bases(Bytes(base.get_bytes()));
   }
@@ -256,12 +311,18 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
       paths.insert(pattern);
     }
   }
+  std::vector<std::string> all_paths(paths.begin(), paths.end());
+  std::vector<HeldLock> locks = find_locks(repository, fetcher, all_paths, options.branch);
+  std::erase_if(locks, [&](const HeldLock& lock) { return !paths.contains(lock.path); });
+  const std::vector<std::string> foreign_lines = check_release(repository, fetcher, locks, options);
   proto::LockRequest request;
   request.mutable_released_paths()->Assign(paths.begin(), paths.end());
-  std::vector<std::string> all_paths(paths.begin(), paths.end());
-  for (const std::string& path :
-       list_paths(change_locks(repository, fetcher, std::move(request), options))) {
+  request.set_is_forced(options.is_forced && !foreign_lines.empty());
+  for (const std::string& path : list_paths(change_locks(repository, fetcher, request, options))) {
     paths.erase(path);
+  }
+  if (request.is_forced()) {
+    fetcher.get_progress().warn("released the locks of others:" + format_list(foreign_lines));
   }
   record_held_locks(repository, all_paths, /*is_held=*/false);
   // After a retry, an attempt whose answer was lost may have released them.
@@ -273,7 +334,9 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
   return all_paths;
 }
 
-std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher) {
+std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                          const LockOptions& options) {
+  check_release(repository, fetcher, list_locks(fetcher, "", /*is_own_only=*/true), options);
   proto::LockRequest request;
   request.set_releases_all(true);
   std::vector<std::string> paths = list_paths(change_locks(repository, fetcher, request, {}));
@@ -291,14 +354,15 @@ std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path
 }
 
 std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fetcher,
-                                 const std::vector<std::string>& paths) {
+                                 const std::vector<std::string>& paths,
+                                 const std::optional<std::string>& branch) {
   if (paths.empty()) {
     return {};
   }
   proto::LockQuery query;
   const size_t count = std::min(paths.size(), wire::kMaxPathsPerLockRequest);
   query.mutable_paths()->Assign(paths.begin(), paths.begin() + static_cast<ptrdiff_t>(count));
-  query.set_branch(get_server_branch(repository, std::nullopt));
+  query.set_branch(get_server_branch(repository, branch));
   return query_locks(fetcher, query);
 }
 

@@ -17,7 +17,8 @@ struct HeldLock {
 struct LockOptions {
   // The server's branch whose scope the locks belong to. Unset for that of the current branch.
   std::optional<std::string> branch;
-  // Locks without the latest edits, or releases the locks of others.
+  // Locks without the latest edits. Releases either the locks of others, or own locks on files with
+  // unsubmitted edits, but never both in one call.
   bool is_forced = false;
 };
 
@@ -33,18 +34,21 @@ void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                 const std::vector<std::string>& paths, const LockOptions& options);
 
 // Releases the locks on `patterns`, which are paths or globs, and returns their paths. Throws
-// conflict, and unlocks nothing, if someone else holds one and the call is not forced. Throws
-// not_found, after unlocking the others, if one was not locked.
+// conflict, and unlocks nothing, if one is someone else's or its file has an unsubmitted edit,
+// unless the call is forced. Throws not_found, after unlocking the others, if one was not locked.
 std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                                       const std::vector<std::string>& patterns,
                                       const LockOptions& options);
-// Releases the caller's locks in every scope, and returns their paths.
-std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher);
+// Releases the caller's locks in every scope, and returns their paths. Throws conflict for an
+// unsubmitted edit, as unlock_paths() does.
+std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                                          const LockOptions& options);
 
 // The locks of every scope at or below `path`, in path order.
 std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path, bool is_own_only);
-// The locks on `paths` in the current branch's scope.
+// The locks on `paths` in the scope of `branch`, which is as in LockOptions.
 std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fetcher,
-                                 const std::vector<std::string>& paths);
+                                 const std::vector<std::string>& paths,
+                                 const std::optional<std::string>& branch = {});
 
 }  // namespace weir::client

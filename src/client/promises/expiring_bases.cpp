@@ -39,7 +39,8 @@ IdSet list_unshared_commits(const ObjectStore& objects, std::span<const LocalRef
   return {commits.begin(), commits.end()};
 }
 
-// Walks from `tip` through local commits, and returns the first commits from the server.
+// Walks from `tip` through local commits, and returns the first commits that are shared or came
+// from the server.
 std::vector<git::ObjectId> find_bases(const ObjectStore& objects,
                                       const PromisorObjects& promisor_objects,
                                       const IdSet& unshared, const git::ObjectId& tip) {
@@ -49,10 +50,10 @@ std::vector<git::ObjectId> find_bases(const ObjectStore& objects,
   while (!pending.empty()) {
     const git::ObjectId id = pending.back();
     pending.pop_back();
-    if (!unshared.contains(id) || !visited.insert(id).second) {
+    if (!visited.insert(id).second) {
       continue;
     }
-    if (promisor_objects.contains(id)) {
+    if (!unshared.contains(id) || promisor_objects.contains(id)) {
       bases.push_back(id);
     } else if (const std::optional<git::Object> commit = objects.try_read(id)) {
       std::ranges::copy(git::parse_commit(objects.get_algorithm(), commit->data).parents,
@@ -77,6 +78,22 @@ std::vector<LocalRef> list_local_work(const LocalRepository& repository, bool in
   return refs;
 }
 
+std::vector<UnpushedWork> list_unpushed_work(LocalRepository& repository,
+                                             std::span<const LocalRef> refs,
+                                             std::span<const git::ObjectId> remote_tips) {
+  const ObjectStore& objects = repository.get_objects();
+  const PromisorObjects promisor_objects(objects);
+  const IdSet unshared = list_unshared_commits(objects, refs, remote_tips);
+  std::vector<UnpushedWork> work;
+  for (const LocalRef& ref : refs) {
+    std::vector<git::ObjectId> bases = find_bases(objects, promisor_objects, unshared, ref.id);
+    if (bases != std::vector{ref.id}) {
+      work.push_back({ref, std::move(bases)});
+    }
+  }
+  return work;
+}
+
 std::vector<ExpiringBase> find_expiring_bases(LocalRepository& repository,
                                               std::span<const LocalRef> refs,
                                               std::span<const git::ObjectId> remote_tips) {
@@ -86,7 +103,9 @@ std::vector<ExpiringBase> find_expiring_bases(LocalRepository& repository,
   std::map<git::ObjectId, ExpiringBase> bases;
   for (const LocalRef& ref : refs) {
     for (const git::ObjectId& commit : find_bases(objects, promisor_objects, unshared, ref.id)) {
-      bases.try_emplace(commit, ExpiringBase{commit}).first->second.refs.push_back(ref.name);
+      if (unshared.contains(commit)) {
+        bases.try_emplace(commit, ExpiringBase{commit}).first->second.refs.push_back(ref.name);
+      }
     }
   }
   if (bases.empty()) {

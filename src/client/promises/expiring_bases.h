@@ -23,6 +23,16 @@ struct ExpiringBase {
 // The local branches. With `includes_all_work`, also a detached HEAD and the newest stash.
 std::vector<LocalRef> list_local_work(const LocalRepository& repository, bool includes_all_work);
 
+struct UnpushedWork {
+  LocalRef ref;
+  std::vector<git::ObjectId> bases;  // The newest commits of the remote that it reaches.
+};
+
+// Those of `refs` whose commit neither came from the remote nor is reached by `remote_tips`.
+std::vector<UnpushedWork> list_unpushed_work(LocalRepository& repository,
+                                             std::span<const LocalRef> refs,
+                                             std::span<const git::ObjectId> remote_tips);
+
 // Returns the newest commits from the server that `refs` reach and `remote_tips` do not, sorted.
 // It makes no request.
 std::vector<ExpiringBase> find_expiring_bases(LocalRepository& repository,

@@ -33,7 +33,7 @@ class WeirLockClient(WeirClient):
             with self.record_push(update, action="push", path=path):
                 self.run_weir("push", f"HEAD:{ART_REF}")
         with self.record(Kind.UNLOCK, action="unlock", path=path):
-            self.run_weir("unlock", "--all")
+            self.run_weir("unlock", "--all", "--force")
 
     def _push_and_unlock(self, update: Update, path: str, is_locked: bool) -> None:
         """The lock is released if the push takes effect, and only then."""

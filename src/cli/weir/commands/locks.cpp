@@ -70,7 +70,7 @@ void run_unlock(const Arguments& arguments, Console& console) {
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const std::vector<std::string> paths =
       arguments.is_own_only
-          ? client::unlock_all_paths(repository, fetcher)
+          ? client::unlock_all_paths(repository, fetcher, arguments.options)
           : client::unlock_paths(repository, fetcher, collect_paths(repository, arguments),
                                  arguments.options);
   console.print_result({{"unlocked", paths}}, "Unlocked " + format_count(paths.size(), "file"));
@@ -128,8 +128,9 @@ void add_lock_commands(CLI::App& app, Console& console) {
   add_paths(unlock);
   unlock->add_flag("--all", arguments->is_own_only, "Release all of your locks")
       ->excludes("paths", "--stdin", "--branch");
-  unlock->add_flag("--force", arguments->options.is_forced,
-                   "Release others' locks (maintainers only)");
+  unlock->add_flag(
+      "--force", arguments->options.is_forced,
+      "Release your locks despite unsubmitted edits, or others' locks (maintainers only)");
   unlock->footer("Example:\n  weir unlock art/hero.psd");
 
   CLI::App* locks = add_command("locks", "List locks", run_locks);
