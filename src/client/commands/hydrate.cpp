@@ -1,11 +1,14 @@
 #include "client/commands/hydrate.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <ranges>
 
 #include "client/commands/evict.h"
 #include "client/commands/maintenance.h"
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
+#include "client/promises/former_names.h"
 #include "client/promises/survey.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
@@ -60,11 +63,18 @@ class TreePairs {
     for (const git::ObjectId& id :
          drop_cut_commits(find_divergence(repository_.get_objects(), snapshots_, {}).only_left)) {
       const auto [tree, parents] = read_commit(id);
+      CommitTrees& commit = history_.emplace_back(CommitTrees{tree});
+      for (const git::ObjectId& parent : parents) {
+        commit.parent_trees.push_back(read_commit_tree(repository_, fetcher_, parent));
+      }
       pairs_.push_back({parents.empty() ? git::ObjectId(repository_.get_algorithm())
-                                        : read_commit_tree(repository_, fetcher_, parents.front()),
+                                        : commit.parent_trees.front(),
                         tree});
     }
   }
+
+  // The commits of add_history().
+  const std::vector<CommitTrees>& get_history() const { return history_; }
 
   // Fetches the trees if the filter has left them out.
   std::vector<RootTreePair> finish() {
@@ -137,11 +147,10 @@ class TreePairs {
   const bool is_shallow_ = repository_.is_shallow();
   std::vector<git::ObjectId> snapshots_;
   std::vector<RootTreePair> pairs_;
+  std::vector<CommitTrees> history_;
 };
 
-AbsentBlobs select_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
-                         const HydrateOptions& options) {
-  TreePairs pairs(repository, fetcher);
+void add_revisions(TreePairs& pairs, const HydrateOptions& options) {
   for (const std::string& revision : options.revisions) {
     pairs.add_revision(revision);
   }
@@ -153,14 +162,23 @@ AbsentBlobs select_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
   if (options.includes_history) {
     pairs.add_history();
   }
+}
+
+PathScope make_scope(LocalRepository& repository, const HydrateOptions& options) {
   PathScope scope{read_sparse_state(repository).value_or(SparseState()).cone, options.paths};
+  sort_and_deduplicate(scope.paths);
   if (!scope.profile.is_full()) {
     // An offline sync reads the profiles again.
     std::vector<std::string> directories = scope.profile.get_directories();
     directories.emplace_back(kProfileDirectory);
     scope.profile = git::SparseProfile::from_directories(std::move(directories));
   }
-  AbsentBlobs absent = find_absent_blobs(repository.get_objects(), pairs.finish(), scope);
+  return scope;
+}
+
+AbsentBlobs select_blobs(const ObjectStore& objects, std::span<const RootTreePair> pairs,
+                         const PathScope& scope) {
+  AbsentBlobs absent = find_absent_blobs(objects, pairs, scope);
   if (std::vector<std::string>& paths = absent.unmatched_paths; !paths.empty()) {
     std::ranges::transform(paths, paths.begin(), quote_text);
     throw Error(ErrorCode::not_found,
@@ -211,17 +229,18 @@ HydrateResult fetch_versions(LocalRepository& repository, ObjectFetcher& fetcher
   return result;
 }
 
-}  // namespace
-
-HydrateResult hydrate(LocalRepository& repository, ObjectFetcher& fetcher,
-                      const HydrateOptions& options) {
-  AbsentBlobs absent = select_blobs(repository, fetcher, options);
-  HydrateResult result;
+// Adds the blobs to the counts of `result`.
+void fetch_blobs(LocalRepository& repository, ObjectFetcher& fetcher, const HydrateOptions& options,
+                 AbsentBlobs absent, HydrateResult& result) {
+  HydrateResult measured;
   if (!absent.blobs.empty() && (options.is_dry_run || options.max_blob_bytes)) {
-    measure_blobs(repository, fetcher, options.max_blob_bytes, absent, result);
+    measure_blobs(repository, fetcher, options.max_blob_bytes, absent, measured);
   }
+  result.skipped_count += measured.skipped_count;
   if (options.is_dry_run) {
-    return result;
+    result.blob_count += measured.blob_count;
+    result.content_bytes += measured.content_bytes;
+    return;
   }
   const HydrateResult versions = fetch_versions(repository, fetcher, absent);
   BlobRequest request;
@@ -233,9 +252,41 @@ HydrateResult hydrate(LocalRepository& repository, ObjectFetcher& fetcher,
   const BlobFetchResult fetched = fetch_named_blobs(repository, fetcher, request, paths);
   mark_large_blobs_hydrated(repository);
   set_eviction_suspended(repository.get_directory(), true);
-  result.blob_count = versions.blob_count + fetched.blob_count;
-  result.content_bytes = versions.content_bytes + fetched.content_bytes;
-  return result;
+  result.blob_count += versions.blob_count + fetched.blob_count;
+  result.content_bytes += versions.content_bytes + fetched.content_bytes;
+}
+
+}  // namespace
+
+HydrateResult hydrate(LocalRepository& repository, ObjectFetcher& fetcher,
+                      const HydrateOptions& options) {
+  const ObjectStore& objects = repository.get_objects();
+  TreePairs revisions(repository, fetcher);
+  add_revisions(revisions, options);
+  const std::vector<RootTreePair> pairs = revisions.finish();
+  PathScope scope = make_scope(repository, options);
+
+  HydrateResult result;
+  absl::flat_hash_set<git::ObjectId> counted_ids;  // A dry run or a size limit leaves them absent.
+  const auto load_blobs = [&](AbsentBlobs absent) {
+    std::erase_if(absent.blobs,
+                  [&](const auto& blob) { return !counted_ids.insert(blob.second).second; });
+    fetch_blobs(repository, fetcher, options, std::move(absent), result);
+  };
+  load_blobs(select_blobs(objects, pairs, scope));
+  if (scope.paths.empty() && scope.profile.is_full()) {
+    return result;
+  }
+  absl::flat_hash_set<std::string> followed_names;
+  while (true) {
+    scope.paths = find_former_names(objects, revisions.get_history(), scope, load_blobs);
+    std::erase_if(scope.paths,
+                  [&](const std::string& name) { return !followed_names.insert(name).second; });
+    if (scope.paths.empty()) {
+      return result;
+    }
+    load_blobs(find_absent_blobs(objects, pairs, scope));
+  }
 }
 
 }  // namespace weir::client

@@ -11,9 +11,21 @@
 namespace weir::client {
 namespace {
 
-bool is_at_or_below(std::string_view path, std::string_view directory) {
-  return directory.empty() || (path.starts_with(directory) &&
-                               (path.size() == directory.size() || path[directory.size()] == '/'));
+// The indexes of those of the sorted `paths` that are `path`, one of its directories or the root.
+std::vector<size_t> find_covering_paths(const std::vector<std::string>& paths,
+                                        std::string_view path) {
+  std::vector<size_t> indexes;
+  while (true) {
+    if (const auto match = std::ranges::lower_bound(paths, path);
+        match != paths.end() && *match == path) {
+      indexes.push_back(match - paths.begin());
+    }
+    if (path.empty()) {
+      return indexes;
+    }
+    const size_t slash = path.rfind('/');
+    path = path.substr(0, slash == std::string_view::npos ? 0 : slash);
+  }
 }
 
 class BlobCollector {
@@ -24,9 +36,12 @@ class BlobCollector {
   // Returns whether to descend. Thread-safe.
   bool visit(const git::TreeChange& change) {
     if (change.is_tree()) {
-      return may_hold_selected_file(change.path);
+      return scope_.may_include_below(change.path);
     }
-    if (select_file(change.path)) {
+    if (scope_.includes_file(change.path)) {
+      for (const size_t index : find_covering_paths(scope_.paths, change.path)) {
+        is_matched_[index] = true;
+      }
       for (const git::TreeEntry* entry : {change.old_entry, change.new_entry}) {
         if (entry != nullptr && entry->is_blob() && !objects_.contains(entry->id)) {
           paths_.emplace(entry->id, change.path);
@@ -51,26 +66,6 @@ class BlobCollector {
   }
 
  private:
-  bool may_hold_selected_file(std::string_view directory) const {
-    if (scope_.paths.empty()) {
-      return scope_.profile.get_coverage(directory) != git::Coverage::none;
-    }
-    return std::ranges::any_of(scope_.paths, [&](const std::string& path) {
-      return is_at_or_below(directory, path) || is_at_or_below(path, directory);
-    });
-  }
-
-  bool select_file(std::string_view path) {
-    bool is_selected = scope_.paths.empty() && scope_.profile.includes_file(path);
-    for (size_t index = 0; index < scope_.paths.size(); ++index) {
-      if (is_at_or_below(path, scope_.paths[index])) {
-        is_matched_[index] = true;
-        is_selected = true;
-      }
-    }
-    return is_selected;
-  }
-
   const ObjectStore& objects_;
   const PathScope& scope_;
   std::vector<std::atomic<bool>> is_matched_;
@@ -78,6 +73,19 @@ class BlobCollector {
 };
 
 }  // namespace
+
+bool PathScope::includes_file(std::string_view path) const {
+  return paths.empty() ? profile.includes_file(path) : !find_covering_paths(paths, path).empty();
+}
+
+bool PathScope::may_include_below(std::string_view directory) const {
+  if (paths.empty()) {
+    return profile.get_coverage(directory) != git::Coverage::none;
+  }
+  const std::string prefix = std::string(directory) + '/';
+  const auto next = std::ranges::lower_bound(paths, prefix);
+  return (next != paths.end() && next->starts_with(prefix)) || includes_file(directory);
+}
 
 AbsentBlobs find_absent_blobs(const ObjectStore& objects, std::span<const RootTreePair> pairs,
                               const PathScope& scope) {

@@ -21,7 +21,10 @@ struct RootTreePair {
 // The files of `profile` if `paths` is empty, and otherwise those at or below one of `paths`.
 struct PathScope {
   git::SparseProfile profile;
-  std::vector<std::string> paths;
+  std::vector<std::string> paths;  // Sorted and distinct.
+
+  bool includes_file(std::string_view path) const;
+  bool may_include_below(std::string_view directory) const;
 };
 
 struct AbsentBlobs {
