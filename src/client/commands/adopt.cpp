@@ -13,7 +13,7 @@ void adopt(LocalRepository& repository, ObjectFetcher& fetcher) {
     throw Error(error.get_code(), "cannot use remote {} as a Weir repository: {}",
                 quote_text(remote_name), error.what());
   }
-  std::vector<ConfigChange> settings = get_helper_settings(remote_name);
+  std::vector<ConfigChange> settings = get_workspace_settings(repository.get_config(), remote_name);
   settings.push_back({fmt::format("remote.{}.promisor", remote_name), {"true"}});
   update_config(repository.get_directory(), settings);
 }

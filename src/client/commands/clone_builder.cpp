@@ -70,13 +70,10 @@ void CloneBuilder::create_repository(const Path& work_tree) {
   if (!options_.filter.empty()) {
     settings.push_back({get_key("partialclonefilter"), {options_.filter}});
   }
-  std::ranges::move(get_helper_settings(remote_name), std::back_inserter(settings));
+  std::ranges::move(get_workspace_settings(user_config_, remote_name),
+                    std::back_inserter(settings));
   // Weir merges packs itself. At Git's default of 50, `git gc --auto` would rewrite all of them.
   settings.push_back({"gc.autoPackLimit", {"200"}});
-  // Even `git status` replaces the index. Unless Git syncs it, a power loss can leave it empty.
-  if (!user_config_.get_string("core.fsync")) {
-    settings.push_back({"core.fsync", {"index"}});
-  }
   update_config(directory, settings);
   write_file_atomically(directory.git_dir / kUnfinishedMarker, describe_clone(options_));
   is_new_ = true;

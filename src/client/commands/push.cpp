@@ -119,7 +119,7 @@ std::vector<std::string> list_git_options(const LocalRepository& repository,
   // A clone by stock Git has no helper configured.
   if (remote == repository.get_remote_name() && !repository.get_remote_setting("vcs") &&
       repository.get_remote_url().starts_with("http")) {
-    for (const ConfigChange& setting : get_helper_settings(remote)) {
+    for (const ConfigChange& setting : get_workspace_settings(repository.get_config(), remote)) {
       arguments.insert(arguments.end(), {"-c", setting.key + '=' + setting.values.front()});
     }
   }

@@ -5,12 +5,29 @@
 #include <unistd.h>
 
 #include "client/commands/open_working_tree.h"
+#include "client/remote_helper/setup.h"
 #include "client/store/lock_file.h"
 #include "client/store/pack_writer.h"
 #include "util/process_info.h"
 #include "util/text.h"
 
 namespace weir::client {
+namespace {
+
+// For a workspace of an earlier release. A full or read-only disk must not fail the command.
+void add_missing_settings(LocalRepository& repository, ObjectFetcher& fetcher) {
+  const std::vector<ConfigChange> settings = get_fsync_settings(repository.get_config());
+  if (settings.empty() || repository.get_remote_setting("vcs") != "weir") {
+    return;
+  }
+  try {
+    update_config(repository.get_directory(), settings);
+  } catch (const Error& error) {
+    fetcher.get_progress().warn(fmt::format("cannot set core.fsync: {}", error.what()));
+  }
+}
+
+}  // namespace
 
 // The lock is on the directory itself, so taking it needs no free disk space.
 WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -34,6 +51,7 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
   }
   remove_stale_locks(repository.get_directory());
   remove_stale_pack_files(repository.get_objects());
+  add_missing_settings(repository, fetcher);
   if (purpose == LockPurpose::force_checkout) {
     return;
   }

@@ -21,11 +21,23 @@ std::string make_fallback_alias() {
 
 }  // namespace
 
-std::vector<ConfigChange> get_helper_settings(std::string_view remote_name) {
-  return {{get_vcs_key(remote_name), {"weir"}},
-          {"alias.remote-weir", {make_fallback_alias()}},
-          // Git refuses unknown helpers in commands that no user typed, such as submodule updates.
-          {"protocol.weir.allow", {"always"}}};
+std::vector<ConfigChange> get_workspace_settings(const Config& config,
+                                                 std::string_view remote_name) {
+  std::vector<ConfigChange> settings = {
+      {get_vcs_key(remote_name), {"weir"}},
+      {"alias.remote-weir", {make_fallback_alias()}},
+      // Git refuses unknown helpers in commands that no user typed, such as submodule updates.
+      {"protocol.weir.allow", {"always"}}};
+  std::ranges::move(get_fsync_settings(config), std::back_inserter(settings));
+  return settings;
+}
+
+// Even `git status` replaces the index. Unless Git syncs it, a power loss can leave it empty.
+std::vector<ConfigChange> get_fsync_settings(const Config& config) {
+  if (config.get_string("core.fsync")) {
+    return {};
+  }
+  return {{"core.fsync", {"index"}}};
 }
 
 ConfigChange get_helper_removal(std::string_view remote_name) {
