@@ -7,6 +7,7 @@
 #include <boost/sort/spreadsort/integer_sort.hpp>
 
 #include "git/checksummed_writer.h"
+#include "git/pack_format.h"
 #include "util/codec.h"
 
 namespace weir::git {
@@ -105,6 +106,40 @@ void write_pack_index(Sink& output, std::span<PackIndexEntry> entries,
   }
   writer.write(pack_checksum.get_bytes());
   writer.finish();
+}
+
+std::optional<Bytes> convert_old_pack_index(HashAlgorithm algorithm, ByteView index,
+                                            ByteView pack) {
+  if (index.starts_with(kSignatureAndVersion.substr(0, 4))) {
+    return std::nullopt;
+  }
+  const size_t hash_size = get_hash_size(algorithm);
+  Decoder decoder(index, "pack index", ErrorCode::corruption);
+  decoder.read_raw(sizeof(uint32_t) * (kFanoutCount - 1));
+  std::vector<PackIndexEntry> entries;
+  for (auto count = decoder.read_fixed<uint32_t>(); count > 0; --count) {
+    const auto offset = decoder.read_fixed<uint32_t>();
+    entries.push_back({.id = ObjectId::from_bytes(decoder.read_raw(hash_size)), .offset = offset});
+  }
+  const ObjectId pack_checksum = ObjectId::from_bytes(decoder.read_raw(hash_size));
+  const ObjectId checksum = hash_bytes(algorithm, index.substr(0, index.size() - hash_size));
+  if (decoder.get_remaining() != checksum.get_bytes() ||
+      !pack.ends_with(pack_checksum.get_bytes())) {
+    decoder.fail("a checksum does not match");
+  }
+  pack.remove_suffix(hash_size);
+  std::ranges::sort(entries, std::greater(), &PackIndexEntry::offset);
+  for (PackIndexEntry& entry : entries) {
+    if (entry.offset >= pack.size()) {
+      decoder.fail("an offset is outside the pack");
+    }
+    entry.crc = compute_entry_crc(pack.substr(entry.offset));
+    pack = pack.substr(0, entry.offset);
+  }
+  Bytes converted;
+  MemorySink sink(converted);
+  write_pack_index(sink, entries, pack_checksum);
+  return converted;
 }
 
 PackIndex::PackIndex(HashAlgorithm algorithm, ByteView data) : algorithm_(algorithm), data_(data) {

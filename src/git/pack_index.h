@@ -19,6 +19,11 @@ struct PackIndexEntry {
 void write_pack_index(Sink& output, std::span<PackIndexEntry> entries,
                       const ObjectId& pack_checksum);
 
+// Returns nullopt unless `index` is of version 1, which Git writes under pack.indexVersion=1, and
+// otherwise the same index in version 2. That needs each entry's CRC, so it reads all of `pack`.
+// Throws corruption.
+std::optional<Bytes> convert_old_pack_index(HashAlgorithm algorithm, ByteView index, ByteView pack);
+
 // A view of an index, whose bytes must outlive it. Positions count entries in the order of their
 // ids. Thread-safe.
 class PackIndex {

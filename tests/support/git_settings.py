@@ -77,7 +77,6 @@ VARIED = [
 # With one of these, a sync exits with 2 and names the setting. docs/users/client.md lists them.
 REFUSED = [
     "attr.tree=HEAD",
-    "core.preferSymlinkRefs=true",
     "core.splitIndex=true",
     "merge.verifySignatures=true",
 ]
@@ -86,7 +85,8 @@ REFUSED = [
 TESTED_SEPARATELY = """
     branch.<name>.merge branch.<name>.pushRemote branch.<name>.rebase branch.<name>.remote
     clone.defaultRemoteName clone.filterSubmodules core.askPass core.bare core.commitGraph
-    core.ignoreCase core.repositoryFormatVersion core.sparseCheckout core.sparseCheckoutCone
+    core.ignoreCase core.preferSymlinkRefs core.repositoryFormatVersion core.sparseCheckout
+    core.sparseCheckoutCone
     core.worktree credential.* extensions.* filter.* hook.* http.* includeIf.* maintenance.auto
     protocol.allow protocol.<name>.allow remote.<name>.partialclonefilter remote.<name>.promisor
     remote.<name>.proxy* remote.<name>.pushurl remote.<name>.url remote.<name>.vcs

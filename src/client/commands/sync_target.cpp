@@ -29,6 +29,13 @@ std::optional<std::string> qualify_name(std::string_view name, std::string_view 
              : std::nullopt;
 }
 
+// A branch may be a symbolic ref to another, such as master to main.
+std::optional<std::string> find_branch_name(const RefStore& refs, std::string_view name) {
+  const std::optional<std::string> branch = qualify_name(name, kBranchPrefix);
+  return branch ? qualify_name(refs.read_symbolic(*branch).value_or(*branch), kBranchPrefix)
+                : std::nullopt;
+}
+
 class TargetFinder {
  public:
   TargetFinder(LocalRepository& repository, ObjectFetcher& fetcher, const SyncOptions& options)
@@ -39,7 +46,7 @@ class TargetFinder {
         head_(repository.read_head()),
         revision_(options.revision.value_or(head_.branch.value_or("HEAD"))),
         name_(get_revision_base(revision_)),
-        branch_(qualify_name(name_, kBranchPrefix)),
+        branch_(find_branch_name(refs_, name_)),
         tag_(qualify_name(name_, kTagPrefix)) {}
 
   SyncTarget find() {

@@ -65,9 +65,9 @@ GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algo
     throw Error(ErrorCode::conflict, "{} already exists", quote_text(git_dir.native()));
   }
   create_directories_durably(root);
-  GitCommand command{
-      .arguments = {"init", "--quiet", fmt::format("--object-format={}", to_string(algorithm))},
-      .added_environment = list_location_variables()};
+  GitCommand command{.arguments = {"-c", "core.preferSymlinkRefs=false", "init", "--quiet",
+                                   fmt::format("--object-format={}", to_string(algorithm))},
+                     .added_environment = list_location_variables()};
   command.added_environment.emplace_back("GIT_DEFAULT_REF_FORMAT=files");
   try {
     run_git(root, command);

@@ -41,9 +41,6 @@ Config check_support(const GitDirectory& directory, Config config) {
       fail(fmt::format("the environment variable {}", name));
     }
   }
-  if (config.get_bool("core.preferSymlinkRefs") == true) {
-    fail("core.preferSymlinkRefs");
-  }
   return config;
 }
 

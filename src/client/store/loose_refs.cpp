@@ -60,6 +60,10 @@ Path get_loose_ref_path(const GitDirectory& directory, std::string_view name) {
 std::optional<LooseRef> read_loose_ref(const GitDirectory& directory, std::string_view name) {
   const Path path = get_loose_ref_path(directory, name);
   std::error_code error;
+  // Git writes a symbolic ref in this form under core.preferSymlinkRefs.
+  if (const std::string target = read_symlink(path, error); git::is_valid_ref_name(target)) {
+    return LooseRef{.target = target};
+  }
   const auto content = is_regular_file(path, error) ? read_file_if_exists(path) : std::nullopt;
   if (!content) {
     return std::nullopt;

@@ -11,25 +11,19 @@ namespace {
 
 std::atomic<uint64_t> next_serial_number = 0;
 
-git::PackIndex open_index(const Path& path, git::HashAlgorithm algorithm, ByteView data) {
-  try {
-    return {algorithm, data};
-  } catch (const Error& error) {
-    throw Error(error.get_code(), "{}: {}", quote_text(path.native()), error.what());
-  }
-}
-
 }  // namespace
 
-Pack::Pack(Path path, git::HashAlgorithm algorithm)
-    : path_(std::move(path)),
+Pack::Pack(const Path& path, git::HashAlgorithm algorithm)
+    : Pack(File::open(path, O_RDONLY), algorithm) {}
+
+Pack::Pack(const File& file, git::HashAlgorithm algorithm)
+    : path_(file.get_path()),
       serial_number_(next_serial_number++),
       index_file_(Path(path_).replace_extension(".idx")),
-      index_(open_index(path_, algorithm, index_file_.get_data())),
+      pack_file_(file),
+      index_(open_index(algorithm)),
       is_promisor_(exists(Path(path_).replace_extension(".promisor"))) {
   const git::ObjectId checksum = index_.get_pack_checksum();
-  const File file = File::open(path_, O_RDONLY);
-  pack_file_ = MappedFile(file);
   data_ = pack_file_.get_data();
   // Every pack is read at both ends. A page fault there would read megabytes from a cold disk.
   const auto has_bytes_at = [&](uint64_t offset, ByteView expected) {
@@ -47,6 +41,16 @@ Pack::Pack(Path path, git::HashAlgorithm algorithm)
                 quote_text(path_.native()));
   }
   data_.remove_suffix(checksum.get_bytes().size());
+}
+
+git::PackIndex Pack::open_index(git::HashAlgorithm algorithm) {
+  try {
+    converted_index_ =
+        git::convert_old_pack_index(algorithm, index_file_.get_data(), pack_file_.get_data());
+    return {algorithm, converted_index_ ? *converted_index_ : index_file_.get_data()};
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "{}: {}", quote_text(path_.native()), error.what());
+  }
 }
 
 void Pack::mark_as_promisor() const {

@@ -14,7 +14,7 @@ namespace weir::client {
 class Pack {
  public:
   // `path` names the .pack file. Throws io_failure, or corruption if the two files do not match.
-  Pack(Path path, git::HashAlgorithm algorithm);
+  Pack(const Path& path, git::HashAlgorithm algorithm);
 
   const Path& get_path() const { return path_; }
   // No other Pack of this process ever has the same number.
@@ -31,10 +31,14 @@ class Pack {
   void mark_as_promisor() const;
 
  private:
+  Pack(const File& file, git::HashAlgorithm algorithm);
+  git::PackIndex open_index(git::HashAlgorithm algorithm);
+
   Path path_;
   uint64_t serial_number_;
   MappedFile index_file_;
   MappedFile pack_file_;
+  std::optional<Bytes> converted_index_;  // Replaces an index file of version 1.
   git::PackIndex index_;
   ByteView data_;
   mutable std::atomic<bool> is_promisor_;

@@ -33,14 +33,20 @@ std::optional<git::ObjectId> RefStore::resolve(std::string_view name) const {
   if (!is_local_ref_name(name)) {
     return std::nullopt;
   }
+  const auto [last_name, loose_id] = follow_chain(name);
+  return loose_id ? loose_id : PackedRefs(directory_).find(last_name);
+}
+
+std::pair<std::string, std::optional<git::ObjectId>> RefStore::follow_chain(
+    std::string_view name) const {
   std::string current(name);
   for (int depth = 0; depth <= kMaxSymbolicDepth; ++depth) {
     const std::optional<LooseRef> loose = read_loose_ref(directory_, current);
     if (!loose) {
-      return PackedRefs(directory_).find(current);
+      return {current, std::nullopt};
     }
     if (loose->target.empty()) {
-      return loose->id;
+      return {current, loose->id};
     }
     current = loose->target;
   }
@@ -50,7 +56,8 @@ std::optional<git::ObjectId> RefStore::resolve(std::string_view name) const {
 
 std::optional<std::string> RefStore::read_symbolic(std::string_view name) const {
   const auto loose = is_local_ref_name(name) ? read_loose_ref(directory_, name) : std::nullopt;
-  return loose && !loose->target.empty() ? std::optional(loose->target) : std::nullopt;
+  return loose && !loose->target.empty() ? std::optional(follow_chain(loose->target).first)
+                                         : std::nullopt;
 }
 
 std::vector<LocalRef> RefStore::list(std::string_view prefix) const {

@@ -35,7 +35,8 @@ class RefStore {
 
   // Follows symbolic refs. Returns nullopt for an absent ref, an unborn branch or an invalid name.
   std::optional<git::ObjectId> resolve(std::string_view name) const;
-  // Returns the ref that `name` points to, or nullopt unless it is symbolic (a detached HEAD).
+  // Returns the last ref of the chain that `name` points to, as `git symbolic-ref` does, or nullopt
+  // unless `name` is symbolic (a detached HEAD).
   std::optional<std::string> read_symbolic(std::string_view name) const;
   // The refs that start with `prefix`, sorted by name, without symbolic and per-worktree ones.
   std::vector<LocalRef> list(std::string_view prefix = "refs/") const;
@@ -58,6 +59,9 @@ class RefStore {
   void remove_empty_refs() const;
 
  private:
+  // The first ref of the chain from `name` that is not symbolic, and the id in its loose file.
+  std::pair<std::string, std::optional<git::ObjectId>> follow_chain(std::string_view name) const;
+
   GitDirectory directory_;
   const ReflogWriter* reflog_ = nullptr;
   const Hooks* hooks_ = nullptr;

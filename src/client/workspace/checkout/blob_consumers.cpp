@@ -13,6 +13,16 @@ namespace {
 // Each holds a descriptor. Further large blobs are written from their packs.
 constexpr size_t kMaxUnnamedFileCount = 256;
 
+// A new file inherits its group and access control list from the directory in which it is opened,
+// and so do the directories that will be created between that one and `path`.
+std::string_view find_existing_parent(const Directory& root, std::string_view path) {
+  std::string_view prefix = get_parent_prefix(path);
+  while (!prefix.empty() && !root.open_below(prefix)) {
+    prefix = get_parent_prefix(prefix.substr(0, prefix.size() - 1));
+  }
+  return prefix;
+}
+
 }  // namespace
 
 std::optional<File> open_regular_file(const Directory& root, std::string_view path) {
@@ -48,7 +58,8 @@ std::optional<File> ChangeConsumer::open_base_file(size_t index) {
 std::unique_ptr<BlobStream> ChangeConsumer::open_stream(size_t index, uint64_t /*size*/) {
   FileChange& change = get_change(index);
   return unnamed_file_count_++ < kMaxUnnamedFileCount
-             ? open_unnamed_file(work_tree_, change.get_new_permissions(), change.new_file)
+             ? open_unnamed_file(work_tree_ / find_existing_parent(root_, change.get_path()),
+                                 change.get_new_permissions(), change.new_file)
              : nullptr;
 }
 
