@@ -94,3 +94,25 @@ records its branch for the path. The check no longer reads all unmerged work.
 `Art\Hero.psd` and `art/hero.psd` each got a lock beside `Art/Hero.psd`. Folding the key would need the same Unicode tables
 on every node, or states diverge. The submitter puts the folded path into the command, and refuses a spelling that the
 tree has differently, since enforcement stays byte for byte.
+
+## Unlocking a file with an edit
+
+`weir unlock --all` released the locks of a committed and of an uncommitted edit without a word. The server cannot see either, so the client checks.
+A commit counts by its net change against the server's commits below it, and not if the upstream has the same version, because a submit with stock
+Git leaves the local commit with another id. An edit on a pushed topic does not count: the check for the latest edit protects it.
+
+`--force` already meant "break another owner's lock". A maintainer who adds it to `weir unlock 'art/*'` to pass their own edit would release everyone's.
+
+| Option | Against |
+|---|---|
+| A second flag for edits | `git lfs unlock --force` covers both, so people type `--force` anyway |
+| A warning that lists the broken locks | It comes after the harm |
+| **One flag, refused if a command needs both meanings** | Two commands in that rare case |
+
+The request carries the flag only if the client saw another owner's lock, and then the command lists what it broke.
+
+## A request with no answer
+
+No design tells a client without an answer whether its lock will be granted, so the error now says that it can be, and what ends that. The remedy had
+a gap, found by reading: an unlock read the locks and then logged its number, so a delayed lock could land between the two, and the unlock
+answered "not locked" for a path that was. It now logs the number before its own first. That is one more log entry for each unlock.

@@ -162,6 +162,15 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   return {};
 }
 
+void LockTransaction::supersede_earlier_requests() {
+  if (caller_.request_number > 1) {
+    const auto ticket = admission_.admit(CostClass::push);
+    replication::ChangeLocks command = make_command();
+    command.change.set_request_number(caller_.request_number - 1);
+    submit(command);
+  }
+}
+
 void LockTransaction::release_locks(const std::vector<LockRecord>& locks, bool is_forced) {
   const auto ticket = admission_.admit(CostClass::push);
   replication::ChangeLocks command = make_command();

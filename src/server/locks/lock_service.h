@@ -38,6 +38,10 @@ class LockTransaction {
                                                      const std::vector<git::ObjectId>& bases,
                                                      bool is_forced);
 
+  // Keeps the workspace's earlier requests from taking effect after this call. A release calls it
+  // before it reads the locks, or it could miss one that a delayed request is about to acquire.
+  void supersede_earlier_requests();
+
   // Releases all of `locks` or none. Throws conflict for another owner's lock, or, with
   // `is_forced`, permission_denied unless the caller may break locks.
   void release_locks(const std::vector<replication::LockRecord>& locks, bool is_forced);

@@ -74,6 +74,7 @@ proto::LockResponse change_locks(const LockExchange& exchange, const proto::Lock
                               exchange.response);
   std::vector<LockRecord> locks;
   if (query.acquired_paths().empty()) {
+    transaction.supersede_earlier_requests();
     locks = list_released_locks(exchange, query);
     transaction.release_locks(locks, query.is_forced());
   } else {
