@@ -78,3 +78,16 @@ idle or unmounted workspace was never covered.
 
 There are two units because one that stays active, as the mounts need, cannot be started by a timer. The tests run the units' commands; the units
 passed `systemd-analyze verify`, and were not run under systemd. A machine that is off for a whole retention period is still not covered.
+
+## History across renames
+
+`weir hydrate --history src` fetched the versions of the paths below `src`, and an offline `git blame` failed at the first rename.
+
+| Option | Against |
+|---|---|
+| Ask `git diff-tree -M` | It lazily fetches every added and deleted file of the commit, whatever `--max-size` and `--dry-run` say |
+| Follow every file that was deleted where a selected one was added | Each of those was added somewhere too, so the set can grow to most of the deleted art |
+| Follow only unchanged content | A move with an edited include line is the usual case |
+| **Fetch the deleted files' last versions, which Git reads anyway, and follow those that share a third of their lines** | An estimate beside Git's. Git needs half, so an error should cost bytes, and at worst one lazy fetch |
+
+Each step of a chain of renames is one more pass over the history, limited to the new names.

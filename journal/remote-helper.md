@@ -49,3 +49,17 @@ the base of a local branch after the retention period. The helper now renews the
 in which it listed refs. It takes the tips from the server, since Git keeps the tracking refs of deleted
 branches. For a branch that Git did not fetch it uses the tracking ref; otherwise each `git ls-remote`
 could pin `main`.
+
+## A fetch by URL
+
+Jenkins runs `git fetch URL REFSPEC`. Git then makes up a remote named after the URL, which has no `vcs` and no filter, so it downloads every new blob
+and never starts the helper. Run with Git 2.39 and 2.56 unless marked otherwise:
+
+| Option | Result |
+|---|---|
+| `remote.URL.promisor` and `remote.URL.partialclonefilter` | The filter applies. `git remote` lists the URL, which breaks scripts such as `git push $(git remote)` |
+| Those and `remote.URL.vcs` | The helper runs on 2.56. On 2.39 the fetch brought nothing |
+| `url.weir::URL.insteadOf` (not run) | It rewrites `origin` too, for libgit2 and IDEs, which have no such transport |
+| The server filters unasked (not run) | Git would not mark the pack as a promisor's, so its connectivity check would fail |
+
+The first is right on an agent and a surprise in 9,000 developers' workspaces, and without it the fetch is slow but correct. So it is a recipe, not a default.

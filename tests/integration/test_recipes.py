@@ -1,0 +1,123 @@
+"""Runs the scripts of the users' pages as they are printed."""
+
+import json
+import random
+import re
+
+import pytest
+from support.git import Git, find_git_program
+from support.programs import PROJECT_ROOT, run_command
+from support.users import HERO
+from support.workspaces import Workspace
+
+
+def read_script(page, heading):
+    """Returns the first shell block below `heading`."""
+    text = (PROJECT_ROOT / "docs/users" / page).read_text()
+    return re.search(rf"^#+ {heading}\n.*?^```sh\n(.*?)^```", text, re.MULTILINE | re.DOTALL)[1]
+
+
+def run_script(page, heading, *arguments, **options):
+    return run_command(["sh", "-ec", read_script(page, heading), "script", *arguments], **options)
+
+
+@pytest.fixture
+def base_commit(origin):
+    return origin.commit({".weir/profiles/code": "src\n", "src/file": "0", "art/file": "0"})
+
+
+def test_shallow_agent_merges_a_change_as_a_full_clone_does(origin, base_commit, tmp_path):
+    for number in range(100):
+        fork = origin.commit({"src/old": str(number)})
+    origin.commit({"src/change": "1"}, "topic", fork)
+    change = origin.commit({"src/change": "2", "art/file": "1"}, "topic")
+    for number in range(40):
+        target = origin.commit({"src/file": str(number)})
+    arguments = [origin.url, tmp_path / "agent", "code", target]
+    run_script("build-agents.md", "Build agents", *arguments)
+    agent = Workspace(origin.git, tmp_path / "agent")
+    for _ in range(2):
+        run_script("build-agents.md", "Testing a merge", agent.path, target, change)
+        expected_tree = origin.source.get_output("merge-tree", "--write-tree", target, change)
+        assert agent.resolve_revision("HEAD^{tree}") == expected_tree
+        assert (agent.path / "src/change").read_text() == "2"
+        assert agent.get_output("rev-parse", "--is-shallow-repository") == "true"
+        target = origin.commit({"src/file": target})
+    conflicting = origin.commit({"src/file": "conflict"}, "conflicting", fork)
+    arguments = [agent.path, target, conflicting]
+    result = run_script("build-agents.md", "Testing a merge", *arguments, check=False)
+    assert result.returncode == 1 and "CONFLICT" in result.stdout
+    run_script("build-agents.md", "Testing a merge", agent.path, target, change)
+
+
+def test_second_fresh_job_downloads_no_file_again(origin, base_commit, tmp_path):
+    content = random.Random(1).randbytes(2 << 20)
+    commit = origin.commit({"src/data": content})
+    received_bytes = []
+    for name in ("first", "second"):
+        job = tmp_path / name
+        job.mkdir()
+        arguments = [origin.url, "workspace", "code", commit, tmp_path / "cache"]
+        env = {"HOME": str(job), "GIT_CONFIG_GLOBAL": str(job / "config")}
+        heading = "A fresh container for each job"
+        result = run_script("build-agents.md", heading, *arguments, cwd=job, env=env)
+        assert (job / "workspace/src/data").read_bytes() == content
+        received_bytes.append(json.loads(result.stdout)["transfer"]["received_bytes"])
+        run_command(["rm", "-rf", job])
+    assert received_bytes[0] > len(content) > 100 * received_bytes[1]
+
+
+@pytest.mark.parametrize("version", ["packaged", "newest"])
+def test_runner_that_fetches_by_url_keeps_the_filter(origin, base_commit, tmp_path, version):
+    path = tmp_path / "agent"
+    run_script("build-agents.md", "A runner that calls Git", origin.url, path, "code")
+    agent = Workspace(Git(find_git_program(version)), path)
+    commit = origin.commit({"src/file": "1", "art/file": "new art"})
+    agent.run("config", "remote.origin.url", origin.url)
+    agent.run("fetch", "--tags", "--force", "--", origin.url, "+refs/heads/*:refs/remotes/origin/*")
+    agent.run("checkout", "-f", commit)
+    assert (path / "src/file").read_text() == "1"
+    blob = origin.source.resolve_revision("main:art/file")
+    assert f"?{blob}" in agent.get_output("rev-list", "--objects", "--missing=print", "HEAD")
+    agent.check_integrity()
+
+
+def land_edit(user, path):
+    user.run_weir("sync")
+    user.clone.commit_files({path: "theirs"})
+    user.run_weir("submit")
+
+
+def test_artist_catches_up_with_an_unsubmitted_commit(alice, bob):
+    alice.clone.commit_files({"art/tree.psd": "committed"})
+    (alice.clone.path / "src/main.c").write_text("uncommitted")
+    land_edit(bob, HERO)
+    assert "lacks the latest edit" in alice.get_weir_error("lock", HERO)
+    assert alice.run_weir("sync", check=False).returncode == 3
+    run_script("artists.md", "Get the latest work before you submit", cwd=alice.clone.path)
+    alice.run_weir("lock", HERO)
+    assert (alice.clone.path / "art/tree.psd").read_text() == "committed"
+    assert (alice.clone.path / "src/main.c").read_text() == "uncommitted"
+
+
+def test_artist_gives_up_a_committed_edit(alice, bob):
+    alice.run_weir("lock", HERO)
+    alice.clone.commit_files({HERO: "unsatisfactory", "art/tree.psd": "good"})
+    land_edit(bob, "src/main.c")
+    alice.run_weir("fetch")
+    run_script("artists.md", "Give up an edit", cwd=alice.clone.path)
+    assert alice.list_locks() == {}
+    alice.clone.run("commit", "-qm", "The rest")
+    alice.run_weir("submit")
+    contents = [(alice.clone.path / path).read_text() for path in (HERO, "art/tree.psd", "src/main.c")]
+    assert contents == ["v1", "good", "theirs"]
+
+
+def test_artist_undoes_a_submit(alice, bob):
+    alice.clone.commit_files({HERO: "mistake"})
+    commit = json.loads(alice.run_weir("--json", "submit").stdout)["landed"]
+    land_edit(bob, "src/main.c")
+    script = read_script("artists.md", "Undo a submit").replace("COMMIT", commit)
+    run_command(["sh", "-ec", script], alice.clone.path)
+    bob.run_weir("sync")
+    assert (bob.clone.path / HERO).read_text() == "v1" and bob.list_locks() == {}
