@@ -1,5 +1,7 @@
 #include "git/sparse_profile.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <set>
 
@@ -42,7 +44,34 @@ std::string normalize_directory(std::string_view directory) {
   return normalized;
 }
 
+// Returns the size of the C string literal at the start of `line`, or 0 if there is none.
+size_t get_quoted_size(std::string_view line) {
+  for (size_t index = 1; line.starts_with('"') && index < line.size(); ++index) {
+    if (line[index] == '"') {
+      return index + 1;
+    }
+    index += line[index] == '\\' ? 1 : 0;
+  }
+  return 0;
+}
+
+std::string parse_quoted_directory(std::string_view line) {
+  const std::string directory = unquote_c_string(line);
+  // A Windows path such as "src\tools" has an invalid escape, or that of a control character.
+  if (get_quoted_size(line) != line.size() || directory == line || directory.empty() ||
+      std::ranges::any_of(directory, absl::ascii_iscntrl)) {
+    throw Error(ErrorCode::invalid_input,
+                "{} is not one path in Git's quoted form; remove the quotes, or use '/' between "
+                "the names",
+                quote_text(line));
+  }
+  return normalize_directory(directory);
+}
+
 std::string parse_profile_line(std::string_view line) {
+  if (line.starts_with('"')) {
+    return parse_quoted_directory(line);
+  }
   if (line.starts_with('!') || line.find_first_of("*?") != kNone) {
     throw Error(ErrorCode::invalid_input, "{} is a pattern, but a profile lists directories",
                 quote_text(line));
@@ -85,6 +114,27 @@ std::optional<std::string> parse_cone_pattern(std::string_view line, std::string
 
 }  // namespace
 
+std::string_view strip_profile_comment(std::string_view line) {
+  if (line.starts_with('#')) {
+    return {};
+  }
+  for (size_t index = line.find('#', get_quoted_size(line)); index != kNone;
+       index = line.find('#', index + 1)) {
+    const char next = index + 1 < line.size() ? line[index + 1] : ' ';
+    if (!absl::ascii_isblank(line[index - 1]) || absl::ascii_isdigit(next)) {
+      continue;
+    }
+    if (!absl::ascii_isblank(next) && next != '#') {
+      throw Error(ErrorCode::invalid_input,
+                  "{} is ambiguous; put a space after '#' for a comment, or double quotes around a "
+                  "path that contains it",
+                  quote_text(line));
+    }
+    return line.substr(0, line.find_last_not_of(" \t", index - 1) + 1);
+  }
+  return line;
+}
+
 SparseProfile SparseProfile::from_directories(std::vector<std::string> directories) {
   if (directories.size() > kMaxProfileDirectories) {
     throw Error(ErrorCode::limit_exceeded, "a profile lists {} directories; the limit is {}",
@@ -111,11 +161,10 @@ SparseProfile SparseProfile::parse(std::string_view text) {
   size_t line_number = 0;
   for (const std::string_view line : split_trimmed_lines(text)) {
     ++line_number;
-    if (line.empty() || line.starts_with('#')) {
-      continue;
-    }
     try {
-      directories.push_back(parse_profile_line(line));
+      if (const std::string_view content = strip_profile_comment(line); !content.empty()) {
+        directories.push_back(parse_profile_line(content));
+      }
     } catch (const Error& error) {
       throw Error(error.get_code(), "line {}: {}", line_number, error.what());
     }

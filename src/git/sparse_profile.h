@@ -17,6 +17,11 @@ enum class Coverage : uint8_t {
   full,     // Everything below it is included.
 };
 
+// Returns a trimmed `line` of a user's profile without its comment, which is the whole line or
+// starts with a '#' between blanks. As in "Level #2", one before a digit is part of a name. Throws
+// invalid_input for another '#' after a blank, unless it is within double quotes.
+std::string_view strip_profile_comment(std::string_view line);
+
 // A set of directories. It includes everything below them, and the files directly inside each of
 // their ancestors and the root. Thread-safe.
 class SparseProfile {
@@ -29,9 +34,9 @@ class SparseProfile {
   // empty component or a control character, and limit_exceeded past kMaxProfileDirectories.
   static SparseProfile from_directories(std::vector<std::string> directories);
 
-  // Parses a user's file: one directory a line, '#' comments, '/' or '\' as the separator. A byte
-  // order mark, CRLF, blank lines and surrounding spaces make no difference.
-  // Throws invalid_input, naming the line, also for a glob or a negation.
+  // Parses a user's file: one directory a line, with '/' or '\' as the separator or quoted as Git
+  // prints it. Comments, a byte order mark, CRLF, blank lines and surrounding spaces make no
+  // difference. Throws invalid_input, naming the line, also for a glob or a negation.
   static SparseProfile parse(std::string_view text);
 
   // Reads Git's info/sparse-checkout. Returns nullopt if the patterns are not in cone form.

@@ -116,3 +116,42 @@ def test_files_saved_on_windows(origin, tmp_path, encoding):
         origin.check_workspace(
             origin.clone(*options, name=str(name)), "main", ["audio", "src/game"]
         )
+
+
+def test_sparse_file_with_quoted_paths_and_comments(origin):
+    directories = ["art", "caf\u00e9", "Level #2", "a # b", 'say "hi"']
+    origin.commit({f"{directory}/file": "content" for directory in directories})
+    quoted = origin.source.get_output("ls-tree", "--name-only", "main", *directories[1::3])
+    lines = [*quoted.splitlines(), "art\t# models", "Level #2  # maps", '"a # b" # odd']
+    sparse_file = origin.write_sparse_file(*lines, "%include engine # the core")
+    workspace = origin.clone("--sparse-file", sparse_file)
+    assert workspace.get_json("profile", "show")["directories"] == sorted(
+        [*directories, "src/engine"]
+    )
+
+
+@pytest.mark.parametrize("line", ["art #models", '"src\\game"', '"art\\textures"', '"art', '"a" "b"'])
+def test_ambiguous_line_is_refused(origin, line):
+    workspace = origin.clone()
+    sparse_file = origin.write_sparse_file("audio", line)
+    result = workspace.run_weir("sync", "--sparse-file", sparse_file, check=False)
+    assert result.returncode == 2 and "line 2: " in result.stderr
+
+
+def rebase_onto_changed_profile(origin):
+    workspace = origin.clone("--profile", "engine")
+    origin.commit({".weir/profiles/engine": "src/engine\naudio\n"})
+    workspace.commit_files({"src/engine/a": "edited"})
+    assert workspace.run_weir("status").stderr == ""
+    workspace.run_weir("fetch")
+    workspace.run("rebase", "-q", "origin/main")
+    return workspace
+
+
+def test_status_reports_a_profile_that_a_rebase_changed(origin):
+    workspace = rebase_onto_changed_profile(origin)
+    assert "run 'weir sync HEAD'" in workspace.run_weir("status").stderr
+    workspace.run_weir("sync", "HEAD")
+    assert (workspace.path / "audio/c").exists()
+    assert workspace.get_output("branch", "--show-current") == "main"
+    assert workspace.run_weir("status").stderr == ""

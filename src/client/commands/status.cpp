@@ -6,6 +6,7 @@
 #include "client/store/promisor_objects.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/tracking.h"
+#include "client/workspace/sparse/resolution.h"
 #include "util/algorithm.h"
 
 namespace weir::client {
@@ -107,6 +108,10 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
   const bool has_request_failed = status.totals && !status.totals->promised_blobs;
   if (options.asks_server && !has_request_failed) {
     status.locks = find_locks_on_changes(repository, fetcher, status.changes);
+  }
+  if (is_profile_stale(repository, fetcher, status.locks.has_value())) {
+    fetcher.get_progress().warn(
+        "the profile in HEAD lists other directories than are checked out; run 'weir sync HEAD'");
   }
   status.expiring_bases = find_expiring_bases(repository, list_local_work(repository, true), tips);
   return status;

@@ -1,6 +1,7 @@
 #include "client/workspace/sparse/resolution.h"
 
 #include "client/store/paths.h"
+#include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/profiles.h"
 
 namespace weir::client {
@@ -42,6 +43,23 @@ SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fet
   }
   catalog.warn_of_missing_directories(state.cone, fetcher.get_progress());
   return state;
+}
+
+bool is_profile_stale(LocalRepository& repository, ObjectFetcher& fetcher, bool may_fetch) {
+  const std::optional<SparseState> state = read_sparse_state(repository);
+  const std::optional<git::ObjectId> commit = repository.read_head().commit;
+  if (!state || state->selection.profile_names.empty() || !commit) {
+    return false;
+  }
+  const FetchingReader reader(repository, fetcher);
+  const git::ObjectSource& stored_objects = repository.get_objects();
+  try {
+    const ProfileCatalog catalog(may_fetch ? reader : stored_objects,
+                                 read_commit_tree(repository, fetcher, *commit));
+    return catalog.resolve(state->selection) != state->cone;
+  } catch (const Error&) {
+    return false;  // The next sync reports the cause.
+  }
 }
 
 }  // namespace weir::client

@@ -15,4 +15,9 @@ SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fet
                                  const std::optional<SparseState>& current,
                                  const std::optional<Selection>& selection);
 
+// Whether the named profiles of the workspace select other directories in HEAD than are checked
+// out, as they may after stock Git has moved HEAD. False if they cannot be read, for which it uses
+// the network only with `may_fetch`.
+bool is_profile_stale(LocalRepository& repository, ObjectFetcher& fetcher, bool may_fetch);
+
 }  // namespace weir::client

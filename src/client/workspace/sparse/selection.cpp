@@ -39,13 +39,26 @@ void enable_worktree_config(const LocalRepository& repository) {
   update_config(directory, changes);
 }
 
-std::string parse_include(std::string_view line, size_t line_number) {
+std::string parse_include(std::string_view line) {
   const size_t separator = line.find_first_of(" \t");
   if (line.substr(0, separator) != kIncludeDirective || separator == std::string_view::npos) {
-    throw Error(ErrorCode::invalid_input, "line {}: expected '{} NAME', but found {}", line_number,
-                kIncludeDirective, quote_text(line));
+    throw Error(ErrorCode::invalid_input, "expected '{} NAME', but found {}", kIncludeDirective,
+                quote_text(line));
   }
-  return std::string(line.substr(line.find_first_not_of(" \t", separator)));
+  return unquote_c_string(line.substr(line.find_first_not_of(" \t", separator)));
+}
+
+void parse_directive(std::string_view line, size_t line_number, Selection& selection) {
+  try {
+    const std::string_view directive = git::strip_profile_comment(line);
+    if (directive == kRootFilesDirective) {
+      selection.allows_no_directory = true;
+    } else {
+      selection.profile_names.push_back(parse_include(directive));
+    }
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "line {}: {}", line_number, error.what());
+  }
 }
 
 Selection parse_text(std::string_view text) {
@@ -54,10 +67,8 @@ Selection parse_text(std::string_view text) {
   size_t line_number = 0;
   for (const std::string_view line : split_trimmed_lines(text)) {
     ++line_number;
-    if (line == kRootFilesDirective) {
-      selection.allows_no_directory = true;
-    } else if (line.starts_with('%')) {
-      selection.profile_names.push_back(parse_include(line, line_number));
+    if (line.starts_with('%')) {
+      parse_directive(line, line_number, selection);
     } else {
       directory_lines.append(line);
     }
