@@ -1,5 +1,7 @@
 """A checkout that writes files during its download is undone if one of its blobs expires."""
 
+import shutil
+
 import pytest
 from support import Cluster, wait_until
 from support.fault_points import list_temporary_files, record_calls
@@ -92,3 +94,30 @@ def test_sync_without_a_second_copy_is_undone(expiring_cluster, branch, workspac
     workspace.run("restore", "README")
     workspace.run_weir("sync", "origin/topic")
     branch.check_workspace(workspace)
+
+
+@pytest.mark.parametrize("fault", ["WEIR_DISK_FULL_AT", "WEIR_KILL_AT"])
+def test_undo_restores_a_partly_written_file(branch, workspace, tmp_path, fault):
+    branch.local.run("reset", "-q", "--hard", branch.base)
+    branch.local.commit_files({"README": "expires\n" * 10_000})
+    branch.local.run("push", "-q", branch.url, "+main:topic")
+    branch.discarded_blob = branch.local.resolve_revision("HEAD:README")
+    arguments = ["sync", branch.local.resolve_revision()]
+    workspace.run_weir("clone", "--revision", branch.base, branch.url, ".")
+    workspace.run("config", "weir.keepBlobs", "false")
+    workspace.run("config", "weir.cacheSize", "0")
+    old_files = read_working_tree(workspace.path)
+    recorded = shutil.copytree(workspace.path, tmp_path / "recorded", symlinks=True)
+    record_calls(["sync", branch.base], recorded)
+    (tmp_path / "recorded.log").unlink()
+    workspace.run_weir("sync", branch.base)
+    calls = [call for call in record_calls(arguments, recorded) if call[0] != "rename-from"]
+    env = inject_faults(**{fault: calls.index(("write", recorded / "README"))})
+    assert workspace.run_weir(*arguments, env=env, check=False).returncode != 0
+    if fault == "WEIR_KILL_AT":
+        (workspace.path / "README").write_text("expires\n" * 512)
+        old_files["README.weir-kept-1"] = ("file", b"expires\n" * 512)
+    assert (workspace.path / "README").read_text() != "base"
+    branch.rewrite()
+    assert "the checkout was undone" in workspace.run_weir("status", "--offline").stderr
+    assert read_working_tree(workspace.path) == old_files

@@ -270,6 +270,31 @@ def test_damaged_large_file_is_replaced(origin, suffix):
     origin.check_workspace(host.clone("third", "--revision", first_commit)[0], first_commit)
 
 
+@pytest.mark.parametrize("options", [[], ["--force"]], ids=["plain", "forced"])
+@pytest.mark.parametrize("size", [2000, 9 << 20], ids=["small", "large"])
+def test_damaged_pack_that_the_workspace_shares_is_fetched_again(origin, size, options):
+    generator = random.Random(1)
+    files = {f"art/{index}": generator.randbytes(size) for index in range(2)}
+    old_commit = origin.commit(files)
+    host = Host(origin)
+    workspace, _ = host.clone("first")
+    workspace.run_weir("hydrate", env=host.env)
+    origin.commit(dict.fromkeys(files) | {"art/0": "replaced"})
+    workspace.run_weir("sync", env=host.env)
+    paths = [path for path in host.cache.rglob("*.pack") if path.stat().st_size > size]
+    assert paths and all(path.stat().st_nlink == 2 for path in paths)
+    for path in paths:
+        path.chmod(0o644)
+        with path.open("r+b") as file:
+            file.seek(size // 2)
+            file.write(b"DAMAGE")
+    result = workspace.run_weir("sync", *options, old_commit, env=host.env)
+    assert "fetching it again" in result.stderr
+    origin.check_workspace(workspace, old_commit)
+    workspace.check_integrity()
+    origin.check_workspace(host.clone("second", "--revision", old_commit)[0], old_commit)
+
+
 def test_store_on_another_file_system_copies_nothing(origin):
     commit_random_files(origin, "src")
     origin.commit({"art/large": random.Random(2).randbytes(9 << 20)})

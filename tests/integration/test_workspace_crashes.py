@@ -232,6 +232,7 @@ class VolatileDisk:
         else:
             self.entries.add(path)
             if name == "rename" and self.rename_source in self.contents:
+                self.contents.remove(self.rename_source)
                 self.contents.add(path)
 
     def list_paths(self):

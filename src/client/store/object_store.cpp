@@ -183,11 +183,10 @@ bool ObjectStore::read_stored(const git::ObjectId& id, Read read) const {
     snapshot = get_snapshot();
     return read_packed();
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::invalid_input) {
+    if (error.get_code() != ErrorCode::invalid_input && error.get_code() != ErrorCode::corruption) {
       throw;
     }
-    throw Error(ErrorCode::corruption, "the local copy of object {} is damaged: {}", id,
-                error.what());
+    throw DamagedObjectError(id, error);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/store/pack.h"
+#include "util/error.h"
 
 namespace weir::client {
 
@@ -16,8 +17,22 @@ class PackReader;
 // (virtual/blob_alternate.h). It is meant for stock Git, so ObjectStore ignores it.
 inline constexpr std::string_view kVirtualAlternateSuffix = "weir-virtual/control/objects";
 
+// The stored copy of an object cannot be decoded. Its code is corruption.
+class DamagedObjectError final : public Error {
+ public:
+  DamagedObjectError(const git::ObjectId& id, const Error& cause)
+      : Error(ErrorCode::corruption, "the local copy of object {} is damaged: {}", id,
+              cause.what()),
+        id_(id) {}
+
+  const git::ObjectId& get_id() const { return id_; }
+
+ private:
+  git::ObjectId id_;
+};
+
 // Reads a Git objects directory and its alternates: packs and loose objects. It never fetches.
-// Reads do not hash the content; damaged data throws corruption. Thread-safe.
+// Reads do not hash the content; damaged data throws DamagedObjectError. Thread-safe.
 //
 // It suits a process that runs for weeks: a pack whose file was removed is unmapped at the next
 // refresh() or miss, once no reader uses it.

@@ -4,6 +4,7 @@
 //   WEIR_FAULT_LOG=FILE    appends "NAME PATH" for each call
 //   WEIR_KILL_AT=N         sends SIGKILL in place of call N, after half the sectors of a write
 //   WEIR_TERMINATE_AT=N    sends SIGTERM before call N
+//   WEIR_STOP_AT=N         sends SIGSTOP before call N
 //   WEIR_DISK_FULL_AT=N    fails call N and all later ones that need space with ENOSPC
 //   WEIR_SYNC_FAILS_UNDER=DIRECTORY   fails the sync of each regular file below it with EIO
 //   WEIR_TLS_FAULT=corrupt|stall      changes a byte of each large TLS write, or delays it by 10 s
@@ -65,11 +66,15 @@ Fault count_call(const char* name, int descriptor, const char* path) {
   static const long kill_number = read_call_number("WEIR_KILL_AT");
   static const long disk_full_number = read_call_number("WEIR_DISK_FULL_AT");
   static const long terminate_number = read_call_number("WEIR_TERMINATE_AT");
+  static const long stop_number = read_call_number("WEIR_STOP_AT");
   static std::atomic<long> call_count = 0;
   const long number = call_count++;
   log_call(name, descriptor, path);
   if (number == terminate_number) {
     std::raise(SIGTERM);
+  }
+  if (number == stop_number) {
+    std::raise(SIGSTOP);
   }
   if (number >= kill_number) {
     return Fault::kill;
@@ -179,6 +184,13 @@ int rename(const char* source, const char* destination) noexcept {
   log_call("rename-from", AT_FDCWD, source);
   return run_call(count_call("rename", AT_FDCWD, destination), Space::needed, "rename", source,
                   destination);
+}
+
+int renameat2(int source_directory, const char* source, int directory, const char* destination,
+              unsigned flags) noexcept {
+  log_call("rename-from", source_directory, source);
+  return run_call(count_call("rename", directory, destination), Space::needed, "renameat2",
+                  source_directory, source, directory, destination, flags);
 }
 
 int mkdirat(int directory, const char* path, mode_t mode) noexcept {

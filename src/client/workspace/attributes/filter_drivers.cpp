@@ -130,8 +130,8 @@ std::optional<Bytes> FilterDrivers::try_read_smudged_blob(const git::ObjectId& i
 
 // `git checkout-index` would be simpler, but it does not let a driver delay files. So this resets a
 // private index that has only `files`, and keeps the trees for that out of the repository.
-void FilterDrivers::write_files(std::span<const IndexRecord> files,
-                                std::span<const IndexRecord> attribute_files) const {
+EncodedIndex FilterDrivers::write_files(std::span<const IndexRecord> files,
+                                        std::span<const IndexRecord> attribute_files) const {
   const Path scratch = directory_.git_dir / "weir-filter";
   std::filesystem::remove_all(scratch);
   std::filesystem::create_directories(scratch / "objects");
@@ -170,6 +170,7 @@ void FilterDrivers::write_files(std::span<const IndexRecord> files,
         "weir.skipFilter to the driver's name",
         quote_text(files.front().get_path()));
   }
+  return EncodedIndex::read(scratch / "index", directory_.algorithm);
 }
 
 }  // namespace weir::client

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "client/store/hooks.h"
+#include "client/workspace/index/encoded_index.h"
 #include "client/workspace/index/index.h"
 #include "util/error.h"
 
@@ -40,8 +41,9 @@ class FilterDrivers {
   // Writes `files`, with the attributes of the index entries `attribute_files`. One Git process
   // writes all, so a driver can download them concurrently. The files are not synced.
   // Throws FilterError if Git fails. The caller holds the WorkspaceLock.
-  void write_files(std::span<const IndexRecord> files,
-                   std::span<const IndexRecord> attribute_files) const;
+  // Returns an index of `files` with the stat data that they had when Git wrote them.
+  EncodedIndex write_files(std::span<const IndexRecord> files,
+                           std::span<const IndexRecord> attribute_files) const;
 
  private:
   class HashProcess;

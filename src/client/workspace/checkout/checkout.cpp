@@ -4,6 +4,7 @@
 #include <future>
 
 #include "client/store/lock_file.h"
+#include "client/store/pack_repair.h"
 #include "client/store/paths.h"
 #include "client/workspace/checkout/attribute_changes.h"
 #include "client/workspace/checkout/checkout_blobs.h"
@@ -15,6 +16,7 @@
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/checkout/preflight.h"
 #include "client/workspace/checkout/preparation.h"
+#include "client/workspace/checkout/temporary_files.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/resolution.h"
@@ -26,13 +28,16 @@ namespace {
 
 // Each attempt fetches at least one more level of trees with all that lies below it.
 constexpr int kMaxPlanAttempts = 64;
+// Each repair replaces one damaged pack.
+constexpr int kMaxRepairCount = 128;
 // A larger index is hashed while the checkout goes on.
 constexpr size_t kMaxSerialChecksumBytes = 2 * kMebibyte;
 // A first checkout of more files writes them during the download.
 constexpr size_t kMaxUnstreamedChangeCount = 1000;
 
 std::string format_conflicts(std::vector<Conflict> conflicts) {
-  constexpr std::array kDescriptions = {"local edit", "staged change", "untracked file"};
+  constexpr std::array kDescriptions = {"local edit", "staged change", "untracked file",
+                                        "open for writing in another program"};
   sort_and_deduplicate(conflicts);
   std::vector<std::string> lines;
   lines.reserve(conflicts.size());
@@ -126,12 +131,14 @@ class Checkout {
     abandoned.create_plan();
     old_index_ = abandoned.plan_.index;
     options_.head_tree = abandoned.target_tree_;
-    plan_and_fetch();
-    const CheckoutContext context = create_context(LocalWorkPolicy::recover);
+    run_with_repair([this] { plan_and_fetch(); });
+    const CheckoutContext context = create_context(LocalWorkPolicy::undo);
     inspect_after_interruption(context);
     for (FileChange& change : plan_.changes) {
       if (std::ranges::binary_search(abandoned.intent_.adopted_paths, change.get_path())) {
         change.disk_state = DiskState::foreign;
+      } else if (is_possible_partial_write(tree_, change)) {
+        back_up_file(change);
       }
     }
     explain_failure([&] {
@@ -157,7 +164,32 @@ class Checkout {
     index_lock_.emplace(directory_).acquire(repository_.get_index_path());
   }
 
+  // A promisor pack is a cache, and the host store may share its inode. So if `step` finds one
+  // damaged, the damaged objects are dropped, the plan's blobs are fetched, and `step` runs again.
+  void run_with_repair(absl::FunctionRef<void()> step) {
+    for (int repair_count = 0;; ++repair_count) {
+      try {
+        if (repair_count > 0) {
+          blobs_.fetch_all(plan_.changes);
+        }
+        step();
+        return;
+      } catch (const DamagedObjectError& error) {
+        if (repair_count == kMaxRepairCount ||
+            drop_damaged_objects(repository_.get_objects(), error.get_id()) == 0) {
+          throw;
+        }
+        progress_.warn(fmt::format("{}; fetching it again", error.what()));
+      }
+    }
+  }
+
   void prepare() {
+    run_with_repair([this] { read_index_and_plan(); });
+  }
+
+  void read_index_and_plan() {
+    plan_ = {};  // It points into the index.
     std::future<void> checksum = read_index();
     plan_and_fetch();
     checksum.get();
@@ -259,16 +291,21 @@ class Checkout {
   CheckoutContext create_context(LocalWorkPolicy policy) const {
     // After an interruption, the attribute files on disk may be the new ones already.
     return {tree_,
-            policy == LocalWorkPolicy::recover
-                ? tree_.get_checkout_attributes(old_index_, plan_.index)
-                : tree_.get_checkin_attributes(old_index_),
-            tree_.get_checkout_attributes(plan_.index, old_index_), policy, !keeps_blobs_};
+            is_recovery_ ? tree_.get_checkout_attributes(old_index_, plan_.index)
+                         : tree_.get_checkin_attributes(old_index_),
+            tree_.get_checkout_attributes(plan_.index, old_index_),
+            policy,
+            !keeps_blobs_,
+            !intent_.old_head.commit};
   }
 
   // Returns the list for a message, or nothing.
   std::string find_conflicts(const CheckoutContext& context) {
-    apply_attributes(context, lockable_, plan_.changes, progress_);
-    std::vector<Conflict> conflicts = inspect_working_tree(context, plan_.changes);
+    std::vector<Conflict> conflicts;
+    run_with_repair([&] {
+      apply_attributes(context, lockable_, plan_.changes, progress_);
+      conflicts = inspect_working_tree(context, plan_.changes);
+    });
     conflicts.insert(conflicts.end(), plan_.conflicts.begin(), plan_.conflicts.end());
     return format_conflicts(std::move(conflicts));
   }
@@ -277,17 +314,28 @@ class Checkout {
     if (const std::string conflicts = find_conflicts(context); !conflicts.empty()) {
       refuse_to_overwrite(conflicts);
     }
-    check_blobs(tree_, plan_.changes, is_streamed_);
+    run_with_repair([this] { check_blobs(tree_, plan_.changes, is_streamed_); });
     progress_.finish_phase("inspect");
   }
 
   void inspect_after_interruption(const CheckoutContext& context) {
+    recover_temporary_files(tree_.root, plan_.changes, progress_);
     std::string conflicts = find_conflicts(context);
     if (!keeps_blobs_ && blobs_.fetch_old_blobs(plan_.changes)) {
       conflicts = find_conflicts(context);
     }
     if (!conflicts.empty()) {
       progress_.warn("these changed after the interruption and were kept:" + conflicts);
+    }
+  }
+
+  void back_up_file(FileChange& change) const {
+    if (const auto directory = tree_.root.open_below(get_parent_prefix(change.get_path()))) {
+      progress_.warn(fmt::format(
+          "{} is either edited or partly written, and was renamed to {}",
+          quote_text(change.get_path()),
+          quote_text(rename_to_backup(*directory, change.get_name(), change.get_name()))));
+      change.disk_state = DiskState::absent;
     }
   }
 
@@ -299,18 +347,19 @@ class Checkout {
   }
 
   void write_files(const CheckoutContext& context) {
-    clear_racy_stat_data(tree_, context.old_attributes, plan_.index);
     FileWriter writer(context, plan_, progress_);
     if (is_streamed_) {
       blobs_.stream_files(plan_.changes, writer, keeps_blobs_);
       progress_.finish_phase("blobs");
     }
-    writer.finish();
+    run_with_repair([&] { writer.finish(); });
     for (const AttributeChange& change : attribute_changes_) {
       if (change.is_read_only) {
         set_read_only(tree_.root, change.path, *change.is_read_only);
       }
     }
+    // This comes last, so that it sees the saves that were made meanwhile.
+    run_with_repair([&] { clear_racy_stat_data(tree_, context.old_attributes, plan_.index); });
   }
 
   void write_index() {

@@ -11,6 +11,8 @@
 // else is the user's and stays. If the index is the new one, the plan is empty. Git's index lock is
 // held from the conflict check on, so stock Git cannot change a half-updated working tree.
 //
+// Step 3 is ordered with the writes of other programs by file_writer.h and file_remover.h.
+//
 // Two kinds of checkout fetch most blobs in step 3 and write each file as its blob arrives: a large
 // first checkout, which has no earlier state to keep, and any with weir.keepBlobs=false. Their
 // recovery needs the network.

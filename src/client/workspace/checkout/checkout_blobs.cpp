@@ -103,7 +103,7 @@ CheckoutBlobs::CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher
       arena_(kArenaBytes) {}
 
 void CheckoutBlobs::fetch_all(std::span<FileChange> changes) {
-  fetch_and_keep(list_absent(changes, [](const FileChange&) { return true; }), true);
+  fetch_and_keep(list_absent(changes, std::not_fn(&FileChange::is_finished)), true);
 }
 
 void CheckoutBlobs::fetch_prerequisites(std::span<FileChange> changes) {

@@ -16,7 +16,8 @@ class CheckoutBlobs {
   CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher, const Directory& root,
                 const PlanOptions& options, const git::SparseProfile& old_cone);
 
-  // Stores them. What fits in memory is also kept in the changes, for as long as this object lives.
+  // Stores those of the unfinished changes. What fits in memory is also kept in the changes, for as
+  // long as this object lives.
   void fetch_all(std::span<FileChange> changes);
   // Stores those that are read before any file is written: attribute files and link targets.
   void fetch_prerequisites(std::span<FileChange> changes);

@@ -10,6 +10,8 @@ enum class LocalWorkPolicy : uint8_t {
   // An earlier attempt at the same changes was interrupted, so a file that holds part of its new
   // content is no local work.
   recover,
+  // As `recover`, but the interrupted attempt made the reverse changes.
+  undo,
   discard,
 };
 
@@ -20,6 +22,12 @@ struct CheckoutContext {
   const Attributes new_attributes;
   const LocalWorkPolicy policy;
   const bool may_recover_online;  // The user has chosen not to keep blobs.
+  const bool is_first_checkout;   // No file of a commit is checked out yet.
+
+  bool protects_saves() const { return policy != LocalWorkPolicy::discard && !is_first_checkout; }
+  bool follows_interruption() const {
+    return policy == LocalWorkPolicy::recover || policy == LocalWorkPolicy::undo;
+  }
 };
 
 }  // namespace weir::client

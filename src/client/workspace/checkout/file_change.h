@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/store/paths.h"
 #include "client/workspace/index/index_record.h"
 #include "util/file.h"
 
@@ -47,6 +48,7 @@ struct FileChange {
   bool is_rewritten = false;  // The file kept its inode.
 
   std::string_view get_path() const { return (new_record ? new_record : old_record)->get_path(); }
+  const char* get_name() const { return get_base_name(get_path()).data(); }
   bool is_removal() const { return !new_record; }
   bool writes_blob() const { return new_record && new_record->get_mode() != git::kModeGitlink; }
   // For open(2), which applies the umask.
@@ -56,7 +58,7 @@ struct FileChange {
   }
 };
 
-enum class ConflictKind : uint8_t { modified, staged, untracked };
+enum class ConflictKind : uint8_t { modified, staged, untracked, open_for_writing };
 
 struct Conflict {
   std::string path;

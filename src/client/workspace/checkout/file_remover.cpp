@@ -1,6 +1,10 @@
 #include "client/workspace/checkout/file_remover.h"
 
+#include "client/workspace/checkout/temporary_files.h"
 #include "client/workspace/files/batches.h"
+#include "client/workspace/files/file_comparison.h"
+#include "client/workspace/files/write_guard.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
@@ -11,17 +15,6 @@ void remove_empty_directories(const Directory& parent, const std::string& name) 
       remove_empty_directories(*directory, child);
     }
     parent.remove_empty_directory(name.c_str());
-  }
-}
-
-void remove_batch(const Directory& directory, const DirectoryBatch<const FileChange>& batch) {
-  for (const FileChange* change : batch.items) {
-    if (change->disk_state != DiskState::absent) {
-      clear_path(directory, batch.get_name(*change), change->disk_state);
-    } else if (change->old_record->get_mode() == git::kModeGitlink) {
-      // A submodule that has been cloned is not empty, so it stays.
-      directory.remove_empty_directory(batch.get_name(*change));
-    }
   }
 }
 
@@ -41,26 +34,95 @@ void remove_emptied_directories(const Directory& root, std::span<const FileChang
 
 }  // namespace
 
-void remove_files(const Directory& root, std::span<const FileChange> changes) {
-  for_each_batch(changes, &FileChange::is_removal,
-                 [&](const DirectoryBatch<const FileChange>& batch) {
-                   if (const std::optional<Directory> directory = root.open_below(batch.prefix)) {
-                     remove_batch(*directory, batch);
-                   }
-                 });
+void FileRemover::remove_files(std::span<FileChange> changes) const {
+  const Directory& root = context_.tree.root;
+  for_each_batch(changes, &FileChange::is_removal, [&](const DirectoryBatch<FileChange>& batch) {
+    const std::optional<Directory> directory = root.open_below(batch.prefix);
+    if (!directory) {
+      return;
+    }
+    for (FileChange* change : batch.items) {
+      if (change->disk_state != DiskState::absent) {
+        clear_path(*directory, *change);
+      } else if (change->old_record->get_mode() == git::kModeGitlink) {
+        // A submodule that has been cloned is not empty, so it stays.
+        directory->remove_empty_directory(change->get_name());
+      }
+    }
+  });
   remove_emptied_directories(root, changes);
 }
 
-bool clear_path(const Directory& directory, const char* name, DiskState state) {
-  if (state == DiskState::replaceable || state == DiskState::rewritable) {
-    directory.remove_file(name);
-  } else if (state == DiskState::discarded) {
-    directory.remove_recursively(name);
-  } else if (state == DiskState::directory) {
-    remove_empty_directories(directory, name);
-    return !directory.get_status(name);
+bool FileRemover::clear_path(const Directory& directory, FileChange& change) const {
+  if (change.disk_state != DiskState::foreign && !try_remove_entry(directory, change)) {
+    keep_local_edit(change);
   }
-  return state != DiskState::foreign;
+  return change.disk_state != DiskState::foreign;
+}
+
+void FileRemover::keep_local_edit(FileChange& change) const {
+  change.disk_state = DiskState::foreign;
+  progress_.warn(fmt::format("{} was edited during the checkout and was kept; {}",
+                             quote_text(change.get_path()),
+                             change.is_removal() ? "the checkout would have removed it"
+                                                 : "it lacks the new commit's changes"));
+}
+
+bool FileRemover::try_remove_entry(const Directory& directory, const FileChange& change) const {
+  if (change.disk_state == DiskState::absent) {
+    return true;
+  }
+  if (change.disk_state == DiskState::directory) {
+    remove_empty_directories(directory, change.get_name());
+    return !directory.get_status(change.get_name());
+  }
+  if (change.disk_state == DiskState::discarded) {
+    directory.remove_recursively(change.get_name());
+    return true;
+  }
+  if (context_.policy == LocalWorkPolicy::discard) {
+    directory.remove_file(change.get_name());
+    return true;
+  }
+  return try_remove_unedited_file(directory, change);
+}
+
+bool FileRemover::try_remove_unedited_file(const Directory& directory,
+                                           const FileChange& change) const {
+  const char* name = change.get_name();
+  const std::optional<struct stat> status = directory.get_status(name);
+  if (!status) {
+    return true;
+  }
+  const WriteGuard guard(directory, name, *status, context_.tree.lease_support);
+  // The removal of another hard link, for one, changes the stat data and not the content.
+  const auto has_old_version = [&] {
+    return change.old_record && !S_ISDIR(status->st_mode) &&
+           FileComparator(context_.tree, context_.old_attributes)
+               .has_version({directory, change.get_path(), name, *status}, *change.old_record);
+  };
+  if (guard.has_writer() || !(change.disk_stat.matches(*status) || has_old_version())) {
+    return false;
+  }
+
+  const std::string displaced_name = make_displaced_name(name);
+  RenameResult result = directory.rename_entry(name, displaced_name.c_str());
+  if (result == RenameResult::destination_exists) {
+    // An interrupted checkout left it, and was never completed.
+    restore_displaced_entry(directory, name, progress_);
+    result = directory.rename_entry(name, displaced_name.c_str());
+  }
+  if (result != RenameResult::renamed) {
+    return result == RenameResult::source_missing;
+  }
+  const std::optional<struct stat> displaced_status = directory.get_status(displaced_name.c_str());
+  if (!displaced_status || !is_same_file_version(*status, *displaced_status) ||
+      guard.has_writer()) {
+    restore_displaced_entry(directory, name, progress_);
+    return false;
+  }
+  directory.remove_file(displaced_name.c_str());
+  return true;
 }
 
 }  // namespace weir::client

@@ -1,9 +1,11 @@
 #include "client/workspace/checkout/file_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "client/large_files/unnamed_file.h"
-#include "client/workspace/checkout/file_remover.h"
+#include "client/workspace/checkout/temporary_files.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
@@ -54,9 +56,10 @@ FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Pr
       root_(context.tree.root),
       plan_(plan),
       progress_(progress),
+      remover_(context, progress),
       flusher_(root_, plan.changes) {
   progress_.add_expected_files(plan.changes.size());
-  remove_files(root_, plan.changes);
+  remover_.remove_files(plan.changes);
   progress_.add_finished_files(std::ranges::count_if(plan.changes, &FileChange::is_removal), 0);
 }
 
@@ -87,6 +90,7 @@ void FileWriter::finish() {
                    if (const std::optional<Directory> directory = create_directory(batch.prefix)) {
                      for (FileChange* change : batch.items) {
                        write_change(*directory, *change, change->is_kept_as_delta);
+                       change->is_finished = true;
                      }
                    }
                  });
@@ -98,7 +102,25 @@ void FileWriter::finish() {
   }
   progress_.finish_phase("files");
   flusher_.flush();
+  if (context_.protects_saves()) {
+    clear_outdated_stat_data();
+  }
   progress_.finish_phase("flush");
+}
+
+// Git compares times in whole seconds. If the index is written in a later second than a file, Git
+// would miss a save that kept the file's size and was made in the same second as the file.
+void FileWriter::clear_outdated_stat_data() const {
+  const auto check_batch = [this](const DirectoryBatch<FileChange>& batch) {
+    const std::optional<Directory> directory = root_.open_below(batch.prefix);
+    for (const FileChange* change : batch.items) {
+      const auto status = directory ? directory->get_status(change->get_name()) : std::nullopt;
+      if (!status || !change->new_record->get_stat().matches(*status)) {
+        change->new_record->set_stat({});
+      }
+    }
+  };
+  for_each_batch(std::span(plan_.changes), &FileChange::writes_blob, check_batch);
 }
 
 std::optional<Directory> FileWriter::create_directory(std::string_view prefix) {
@@ -123,22 +145,18 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
                               bool resembles_old_file) {
   thread_local Bytes buffer;
   progress_.add_finished_files(1, change.new_size.value_or(0));
-  const char* name = get_base_name(change.get_path()).data();
   const bool may_rewrite = change.disk_state == DiskState::rewritable && change.new_size &&
                            *change.new_size <= kMaxRewrittenBytes;
-  std::optional<File> file = may_rewrite ? directory.try_open_exclusively(name) : std::nullopt;
+  std::optional<File> file =
+      may_rewrite ? directory.try_open_exclusively(change.get_name()) : std::nullopt;
+  if (file && !change.disk_stat.matches(get_file_status(*file))) {
+    file.reset();
+  }
   const bool is_in_place = file.has_value();
   const bool has_old_file =
       change.disk_state == DiskState::rewritable || change.disk_state == DiskState::replaceable;
-  if (has_old_file) {
-    const std::optional<struct stat> status =
-        file ? get_file_status(*file) : directory.get_status(name);
-    if (status && is_edited_since_inspection(change, *status)) {
-      return;
-    }
-    if (!file && change.is_kept_as_delta) {
-      file = directory.try_open_for_reading(name);
-    }
+  if (!file && has_old_file && change.is_kept_as_delta) {
+    file = directory.try_open_for_reading(change.get_name());
   }
 
   const ByteView old_content = file && resembles_old_file
@@ -150,25 +168,9 @@ void FileWriter::write_change(const Directory& directory, FileChange& change,
   } else if (is_in_place) {
     rewrite_file(*file, change, old_content,
                  context_.tree.objects.read(change.new_record->get_id(), git::ObjectType::blob));
-  } else if (clear_path(directory, name, change.disk_state)) {
-    create_entry(directory, name, change, blob);
+  } else if (remover_.clear_path(directory, change) && !try_create_entry(directory, change, blob)) {
+    remover_.keep_local_edit(change);
   }
-}
-
-bool FileWriter::is_edited_since_inspection(FileChange& change, const struct stat& status) const {
-  // A new hard link, or the removal of one by this checkout, changes only the ctime.
-  StatData current = StatData::from_status(status);
-  current.ctime_seconds = change.disk_stat.ctime_seconds;
-  current.ctime_nanoseconds = change.disk_stat.ctime_nanoseconds;
-  if (current == change.disk_stat || context_.policy == LocalWorkPolicy::discard) {
-    change.disk_stat = current;
-    return false;
-  }
-  change.disk_state = DiskState::foreign;
-  progress_.warn(fmt::format(
-      "{} was edited during the checkout and was kept; it lacks the new commit's changes",
-      quote_text(change.get_path())));
-  return true;
 }
 
 // One write, so that an interruption ends at a page boundary (partial_write.h).
@@ -180,55 +182,106 @@ void FileWriter::rewrite_file(const File& file, FileChange& change, ByteView old
       change.new_record->get_id(), blob);
   const ByteView content = converted ? ByteView(*converted) : blob;
   const auto [begin, end] = find_changed_range(old_content, content);
+  // Recovery recognises an empty file as unfinished without the blob, which may expire.
+  absl::Cleanup truncate_on_failure = [&] { std::ignore = ::ftruncate(file.get_descriptor(), 0); };
   file.write_at(begin, content.substr(begin, end - begin));
   if (change.disk_stat.size > content.size()) {
     file.truncate(content.size());
   }
+  std::move(truncate_on_failure).Cancel();
   change.is_rewritten = true;
-  finish_file(file, change, end - begin);
+  change.new_record->set_stat(StatData::from_status(get_file_status(file)));
+  flusher_.add_written_file(file, end - begin);
 }
 
-void FileWriter::create_entry(const Directory& directory, const char* name, FileChange& change,
-                              std::optional<ByteView> blob) {
+bool FileWriter::try_create_entry(const Directory& directory, FileChange& change,
+                                  std::optional<ByteView> blob) {
+  const char* name = change.get_name();
   const auto [mode, id] = change.new_record->get_version();
   if (mode == git::kModeGitlink) {
-    directory.create_below(std::string(name) + '/');
-    return;
+    return directory.create_below(std::string(name) + '/').has_value();
   }
   if (change.is_filtered) {
     const std::scoped_lock lock(mutex_);
     filtered_changes_.push_back(&change);
-    return;
+    return true;
   }
   if (mode == git::kModeSymlink && context_.tree.supports_links) {
-    directory.create_link(name, context_.tree.objects.read(id, git::ObjectType::blob));
-    if (const std::optional<struct stat> status = directory.get_status(name)) {
+    if (!directory.try_create_link(name, context_.tree.objects.read(id, git::ObjectType::blob))) {
+      return false;
+    }
+    if (const auto status = directory.get_status(name); status && S_ISLNK(status->st_mode)) {
       change.new_record->set_stat(StatData::from_status(*status));
     }
-    return;
+    return true;
   }
-  if (change.new_file && !change.is_converted &&
-      try_link_unnamed_file(*change.new_file, directory.get_descriptor(), name)) {
-    set_read_only(directory, name, change.is_read_only);
-    // It was written during the download, so a build that ran meanwhile may have newer outputs.
-    ::futimens(change.new_file->get_descriptor(), nullptr);
-    finish_file(*change.new_file, change, change.new_file->get_size());
-    return;
+  if (change.new_file && !change.is_converted) {
+    // Linking also fails if the directory is on another file system.
+    return try_link_new_file(directory, change) ||
+           (!directory.get_status(name) && try_create_file(directory, change, blob));
   }
+  return try_create_file(directory, change, blob);
+}
+
+bool FileWriter::try_link_new_file(const Directory& directory, const FileChange& change) {
+  const File& file = *change.new_file;
+  if (change.is_read_only) {
+    ::fchmod(file.get_descriptor(), get_file_status(file).st_mode & change.get_new_permissions());
+  }
+  // It was written during the download, so a build that ran meanwhile may have newer outputs.
+  ::futimens(file.get_descriptor(), nullptr);
+  const struct stat status = get_file_status(file);
+  if (!try_link_unnamed_file(file, directory.get_descriptor(), change.get_name())) {
+    return false;
+  }
+  finish_file(file, change, status, status.st_size);
+  return true;
+}
+
+bool FileWriter::try_create_file(const Directory& directory, const FileChange& change,
+                                 std::optional<ByteView> blob) {
+  const bool is_staged = context_.protects_saves();
+  const std::string name = is_staged ? make_staged_name(change.get_name()) : change.get_name();
+  std::optional<File> file = directory.try_create_file(name.c_str(), change.get_new_permissions());
+  if (!file && is_staged) {
+    // An interrupted checkout left it, and was never completed.
+    directory.remove_file(name.c_str());
+    file = directory.try_create_file(name.c_str(), change.get_new_permissions());
+  }
+  if (!file) {
+    return false;
+  }
+  absl::Cleanup remove_on_failure = [&] {
+    ::unlinkat(directory.get_descriptor(), name.c_str(), 0);
+  };
+  const git::ObjectId id = change.new_record->get_id();
   const Conversion conversion = change.is_converted
                                     ? context_.new_attributes.get_conversion(change.get_path())
                                     : Conversion();
-  File file = directory.create_file(name, change.get_new_permissions());
   if (blob) {
-    write_converted(*blob, id, conversion, file);
+    write_converted(*blob, id, conversion, *file);
   } else {
-    write_converted_blob(context_.tree.objects, id, conversion, file);
+    write_converted_blob(context_.tree.objects, id, conversion, *file);
   }
-  finish_file(file, change, change.new_size.value_or(0));
+  const struct stat status = get_file_status(*file);
+  if (is_staged &&
+      directory.rename_entry(name.c_str(), change.get_name()) != RenameResult::renamed) {
+    return false;
+  }
+  std::move(remove_on_failure).Cancel();
+  finish_file(*file, change, status, status.st_size);
+  return true;
 }
 
 // They come last, because a driver may read other files, as Git LFS reads .lfsconfig.
 void FileWriter::write_filtered_files() {
+  // Git overwrites whatever it finds, and the paths may have been free for a long time.
+  std::erase_if(filtered_changes_, [this](FileChange* change) {
+    if (root_.get_status_below(change->get_path())) {
+      remover_.keep_local_edit(*change);
+    }
+    return change->disk_state == DiskState::foreign;
+  });
   if (filtered_changes_.empty()) {
     return;
   }
@@ -244,12 +297,21 @@ void FileWriter::write_filtered_files() {
                          return get_base_name(record.get_path()) == kAttributeFileName &&
                                 S_ISREG(record.get_mode()) && !record.skips_worktree();
                        });
-  context_.tree.filters.write_files(files, attribute_files);
+  const EncodedIndex written = context_.tree.filters.write_files(files, attribute_files);
   for (const FileChange* change : filtered_changes_) {
     const std::string_view path = change->get_path();
-    if (const std::optional<File> file = root_.open_file(path.data(), O_RDONLY)) {
+    const std::optional<File> file = root_.open_file(path.data(), O_RDONLY);
+    if (!file) {
+      continue;
+    }
+    // Git recorded the stat data when it wrote the file, so a difference is a later save.
+    const struct stat status = get_file_status(*file);
+    const IndexRecord* record = written.find(path);
+    if (record != nullptr && record->get_stat().matches(status)) {
       set_read_only(root_, path, change->is_read_only);
-      finish_file(*file, *change, file->get_size());
+      struct stat expected_status = status;
+      expected_status.st_mode = get_file_status(*file).st_mode;
+      finish_file(*file, *change, expected_status, status.st_size);
     }
   }
 }
@@ -264,8 +326,13 @@ void FileWriter::remove_filtered_files() const {
   }
 }
 
-void FileWriter::finish_file(const File& file, const FileChange& change, uint64_t written_bytes) {
-  change.new_record->set_stat(StatData::from_status(get_file_status(file)));
+void FileWriter::finish_file(const File& file, const FileChange& change,
+                             const struct stat& written_status, uint64_t written_bytes) {
+  // The index needs the final ctime. Without stat data, Git compares the file's content.
+  if (const struct stat status = get_file_status(file);
+      is_same_file_version(status, written_status)) {
+    change.new_record->set_stat(StatData::from_status(status));
+  }
   flusher_.add_written_file(file, written_bytes);
 }
 

@@ -1,4 +1,10 @@
 // Carries out the changes of a checkout plan on all cores.
+//
+// Safety argument. A save by another program precedes the step on its path, and is then kept as a
+// local edit, or follows it. A file is overwritten under a write lease, and only if its stat data
+// is that of the inspection. Any other is removed by the FileRemover, and a new file gets its name
+// when it is complete, by a call that replaces nothing. A forced or first checkout protects no
+// save, and creates files under their names.
 
 #pragma once
 
@@ -7,6 +13,7 @@
 #include "client/transport/progress.h"
 #include "client/workspace/checkout/checkout_context.h"
 #include "client/workspace/checkout/file_flusher.h"
+#include "client/workspace/checkout/file_remover.h"
 #include "client/workspace/checkout/plan.h"
 
 namespace weir::client {
@@ -23,29 +30,37 @@ class FileWriter {
   void write_blob(FileChange& change, ByteView blob, bool resembles_old_file);
 
   // Writes the other files, and makes all changes durable. If a filter driver fails, it removes
-  // the files that have a driver and throws FilterError.
+  // the files that have a driver and throws FilterError. After DamagedObjectError it may be called
+  // again.
   void finish();
 
  private:
   std::optional<Directory> create_directory(std::string_view prefix);
   void write_change(const Directory& directory, FileChange& change, bool resembles_old_file);
-  bool is_edited_since_inspection(FileChange& change, const struct stat& status) const;
   void rewrite_file(const File& file, FileChange& change, ByteView old_content, ByteView blob);
-  void create_entry(const Directory& directory, const char* name, FileChange& change,
-                    std::optional<ByteView> blob);
+  // These return false if the path of `change` is in use.
+  bool try_create_entry(const Directory& directory, FileChange& change,
+                        std::optional<ByteView> blob);
+  bool try_create_file(const Directory& directory, const FileChange& change,
+                       std::optional<ByteView> blob);
+  bool try_link_new_file(const Directory& directory, const FileChange& change);
+  void clear_outdated_stat_data() const;
   void write_filtered_files();
   void remove_filtered_files() const;
-  void finish_file(const File& file, const FileChange& change, uint64_t written_bytes);
+  // `written_status` is from before other programs could write to `file`.
+  void finish_file(const File& file, const FileChange& change, const struct stat& written_status,
+                   uint64_t written_bytes);
 
   const CheckoutContext& context_;
   const Directory& root_;
   WorkingTreePlan& plan_;
   Progress& progress_;
+  const FileRemover remover_;
   FileFlusher flusher_;
   // The directory of each thread's last call of write_blob().
   tbb::enumerable_thread_specific<std::optional<Directory>> last_directories_;
   std::mutex mutex_;
-  std::vector<const FileChange*> filtered_changes_;  // Their paths are free.
+  std::vector<FileChange*> filtered_changes_;  // Their paths are free.
 };
 
 }  // namespace weir::client

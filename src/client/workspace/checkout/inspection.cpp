@@ -8,10 +8,21 @@
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
+#include "client/workspace/files/write_guard.h"
 
 namespace weir::client {
 namespace {
 
+// Writes the bytes that the file of `record` has in the working tree, if its blob is stored.
+void write_file_content(const WorkingDirectory& tree, const Attributes& attributes,
+                        const IndexRecord& record, Sink& output) {
+  if (record.get_mode() != git::kModeGitlink && tree.objects.contains(record.get_id())) {
+    write_converted_blob(tree.objects, record.get_id(),
+                         attributes.get_conversion(record.get_path()), output);
+  }
+}
+
+// In an undo, the interrupted write was that of the old record.
 bool is_interrupted_write(const CheckoutContext& context, const FileChange& change,
                           const DiskEntry& entry) {
   const std::optional<File> file = S_ISREG(entry.status.st_mode)
@@ -20,29 +31,41 @@ bool is_interrupted_write(const CheckoutContext& context, const FileChange& chan
   if (!file) {
     return false;
   }
-  const ObjectStore& objects = context.tree.objects;
-  Bytes old_content;
-  const auto old_header =
-      change.old_record ? objects.try_read_header(change.old_record->get_id()) : std::nullopt;
-  if (old_header && old_header->size <= kMaxRewrittenBytes) {
-    MemorySink output(old_content);
-    write_converted_blob(objects, change.old_record->get_id(),
-                         context.old_attributes.get_conversion(entry.path), output);
-  }
-  const git::ObjectId id = change.new_record->get_id();
-  return is_partial_write(*file, old_content, [&](Sink& output) {
-    if (change.is_filtered) {
-      output.write(context.tree.filters.try_read_smudged_blob(id, entry.path).value_or(""));
-    } else {
-      write_converted_blob(objects, id, context.new_attributes.get_conversion(entry.path), output);
+  const WorkingDirectory& tree = context.tree;
+  const auto write_old = [&](Sink& output) {
+    if (change.old_record) {
+      write_file_content(tree, context.old_attributes, *change.old_record, output);
     }
-  });
+  };
+  const auto write_new = [&](Sink& output) {
+    if (change.is_filtered) {
+      output.write(
+          tree.filters.try_read_smudged_blob(change.new_record->get_id(), entry.path).value_or(""));
+    } else if (change.new_record) {
+      write_file_content(tree, context.new_attributes, *change.new_record, output);
+    }
+  };
+  const auto read_if_rewritable = [&](const std::optional<IndexRecord>& record,
+                                      absl::FunctionRef<void(Sink&)> write) {
+    Bytes content;
+    const auto header = record ? tree.objects.try_read_header(record->get_id()) : std::nullopt;
+    if (header && header->size <= kMaxRewrittenBytes) {
+      MemorySink output(content);
+      write(output);
+    }
+    return content;
+  };
+  return (change.writes_blob() &&
+          is_partial_write(*file, read_if_rewritable(change.old_record, write_old), write_new)) ||
+         (context.policy == LocalWorkPolicy::undo &&
+          is_partial_write(*file, read_if_rewritable(change.new_record, write_new), write_old));
 }
 
 // Returns the device of the working tree if its files may be overwritten in place.
-std::optional<dev_t> find_rewritable_device(const Directory& root) {
-  const std::optional<struct stat> status = root.get_status(".");
-  return status && root.has_reliable_leases() ? std::optional(status->st_dev) : std::nullopt;
+std::optional<dev_t> find_rewritable_device(const WorkingDirectory& tree) {
+  const std::optional<struct stat> status = tree.root.get_status(".");
+  return status && tree.lease_support == LeaseSupport::full ? std::optional(status->st_dev)
+                                                            : std::nullopt;
 }
 
 class Inspector {
@@ -52,7 +75,7 @@ class Inspector {
         changes_(changes),
         old_files_(context.tree, context.old_attributes),
         new_files_(context.tree, context.new_attributes),
-        rewritable_device_(find_rewritable_device(context.tree.root)) {}
+        rewritable_device_(find_rewritable_device(context.tree)) {}
 
   void inspect_batch(const DirectoryBatch<FileChange>& batch) {
     const std::optional<Directory> directory = context_.tree.root.open_below(batch.prefix);
@@ -78,7 +101,19 @@ class Inspector {
  private:
   bool is_forced() const { return context_.policy == LocalWorkPolicy::discard; }
 
+  // A later write through an open descriptor would go to a file that has lost its name.
   DiskState inspect_file(FileChange& change, const DiskEntry& entry) {
+    const DiskState state = inspect_content(change, entry);
+    if (!is_forced() && state != DiskState::foreign &&
+        WriteGuard(entry.directory, entry.name, entry.status, context_.tree.lease_support)
+            .has_writer()) {
+      conflicts_.push_back({std::string(entry.path), ConflictKind::open_for_writing});
+      return DiskState::foreign;
+    }
+    return state;
+  }
+
+  DiskState inspect_content(FileChange& change, const DiskEntry& entry) {
     const std::optional<IndexRecord>& old = change.old_record;
     // A forced checkout has compared every file already.
     if (old && (is_forced() ? !old->is_dirty() && old->matches(entry.status)
@@ -95,12 +130,12 @@ class Inspector {
       // The user's file would be removed before its filter driver runs, and that can fail.
       const bool is_at_risk = change.is_filtered && context_.policy == LocalWorkPolicy::protect;
       change.has_new_content = !is_mode_edit && !is_at_risk && new_files_.has_content(entry, id);
-      if (change.has_new_content || (context_.policy == LocalWorkPolicy::recover &&
-                                     is_interrupted_write(context_, change, entry))) {
+      if (change.has_new_content ||
+          (context_.follows_interruption() && is_interrupted_write(context_, change, entry))) {
         return DiskState::replaceable;
       }
-    } else if (context_.policy == LocalWorkPolicy::recover && entry.status.st_size == 0) {
-      return DiskState::replaceable;  // An abandoned checkout created it.
+    } else if (context_.follows_interruption() && is_interrupted_write(context_, change, entry)) {
+      return DiskState::replaceable;
     }
     conflicts_.push_back(
         {std::string(entry.path), old ? ConflictKind::modified : ConflictKind::untracked});
@@ -187,6 +222,22 @@ std::vector<Conflict> inspect_working_tree(const CheckoutContext& context,
       changes, [](const FileChange&) { return true; },
       [&](const DirectoryBatch<FileChange>& batch) { inspector.inspect_batch(batch); });
   return inspector.get_conflicts();
+}
+
+bool is_possible_partial_write(const WorkingDirectory& tree, const FileChange& change) {
+  if (change.disk_state != DiskState::foreign || !change.old_record ||
+      !S_ISREG(change.old_record->get_mode()) ||
+      tree.objects.contains(change.old_record->get_id())) {
+    return false;
+  }
+  const std::optional<struct stat> status = tree.root.get_status_below(change.get_path());
+  if (!status || !S_ISREG(status->st_mode)) {
+    return false;
+  }
+  const auto size = static_cast<uint64_t>(status->st_size);
+  const auto overwritten =
+      change.new_record ? tree.objects.try_read_header(change.new_record->get_id()) : std::nullopt;
+  return size % kSectorBytes == 0 || (overwritten && overwritten->size == size);
 }
 
 }  // namespace weir::client

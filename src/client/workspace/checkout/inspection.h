@@ -12,4 +12,8 @@ namespace weir::client {
 std::vector<Conflict> inspect_working_tree(const CheckoutContext& context,
                                            std::span<FileChange> changes);
 
+// For an inspected change of an undo. Whether its foreign file has a size that an interrupted write
+// leaves, while the blob that was being written is unavailable for a comparison.
+bool is_possible_partial_write(const WorkingDirectory& tree, const FileChange& change);
+
 }  // namespace weir::client

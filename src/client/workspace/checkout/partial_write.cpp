@@ -8,8 +8,6 @@
 namespace weir::client {
 namespace {
 
-constexpr size_t kSectorBytes = 512;
-
 bool is_zero(ByteView bytes) {
   return bytes.find_first_not_of('\0') == ByteView::npos;
 }

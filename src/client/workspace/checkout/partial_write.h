@@ -6,6 +6,8 @@
 
 namespace weir::client {
 
+inline constexpr size_t kSectorBytes = 512;
+
 // Whether `file` can be what an interrupted write left. `write_new` produces the content that was
 // being written, over `old_content` if the file was rewritten in place, and otherwise that is
 // empty.

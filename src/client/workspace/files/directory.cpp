@@ -159,38 +159,67 @@ std::optional<std::string> Directory::find_non_directory(std::string_view prefix
   return std::nullopt;
 }
 
-bool Directory::has_reliable_leases() const {
+LeaseSupport Directory::get_lease_support() const {
   struct statfs status{};
-  return ::fstatfs(get_descriptor(), &status) == 0 &&
-         (status.f_type == EXT4_SUPER_MAGIC || status.f_type == XFS_SUPER_MAGIC ||
-          status.f_type == TMPFS_MAGIC);
+  switch (::fstatfs(get_descriptor(), &status) == 0 ? status.f_type : 0) {
+    case EXT4_SUPER_MAGIC:
+    case XFS_SUPER_MAGIC:
+    case TMPFS_MAGIC:
+      return LeaseSupport::full;
+    case BTRFS_SUPER_MAGIC:
+    case OVERLAYFS_SUPER_MAGIC:
+      return LeaseSupport::partial;
+    default:
+      return LeaseSupport::none;
+  }
 }
 
 std::optional<File> Directory::try_open_exclusively(const char* name) const {
   FileDescriptor descriptor(
       ::openat(get_descriptor(), name, O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_NOATIME | O_CLOEXEC));
-  // The kernel signals a lease holder when another process waits. SIGURG is ignored; SIGIO would
-  // kill.
-  if (!descriptor.is_open() || ::fcntl(descriptor.get(), F_SETSIG, SIGURG) != 0 ||
-      ::fcntl(descriptor.get(), F_SETLEASE, F_WRLCK) != 0) {
+  if (!descriptor.is_open()) {
     return std::nullopt;
   }
-  return File(std::move(descriptor), prefix_ + name);
+  File file(std::move(descriptor), prefix_ + name);
+  return try_lease_file(file, F_WRLCK) ? std::optional(std::move(file)) : std::nullopt;
 }
 
-File Directory::create_file(const char* name, mode_t mode) const {
+std::optional<File> Directory::try_create_file(const char* name, mode_t mode) const {
   FileDescriptor descriptor(
       ::openat(get_descriptor(), name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-  if (!descriptor.is_open()) {
+  if (descriptor.is_open()) {
+    return File(std::move(descriptor), prefix_ + name);
+  }
+  if (errno != EEXIST) {
     fail("create", name);
   }
-  return {std::move(descriptor), prefix_ + name};
+  return std::nullopt;
 }
 
-void Directory::create_link(const char* name, const std::string& target) const {
-  if (::symlinkat(target.c_str(), get_descriptor(), name) != 0) {
+bool Directory::try_create_link(const char* name, const std::string& target) const {
+  if (::symlinkat(target.c_str(), get_descriptor(), name) == 0) {
+    return true;
+  }
+  if (errno != EEXIST) {
     fail("create link", name);
   }
+  return false;
+}
+
+RenameResult Directory::rename_entry(const char* source, const char* destination) const {
+  const int descriptor = get_descriptor();
+  int result = ::renameat2(descriptor, source, descriptor, destination, RENAME_NOREPLACE);
+  // NFS and many FUSE file systems reject the flag, after the kernel has found no `destination`.
+  if (result != 0 && errno == EINVAL) {
+    result = ::renameat(descriptor, source, descriptor, destination);
+  }
+  if (result == 0) {
+    return RenameResult::renamed;
+  }
+  if (errno != ENOENT && errno != EEXIST) {
+    fail(fmt::format("rename {} to", quote_text(prefix_ + source)), destination);
+  }
+  return errno == ENOENT ? RenameResult::source_missing : RenameResult::destination_exists;
 }
 
 void Directory::remove_file(const char* name) const {
@@ -275,6 +304,19 @@ struct stat get_file_status(const File& file) {
     throw_system_error("stat", quote_text(file.get_path().native()));
   }
   return status;
+}
+
+bool is_same_file_version(const struct stat& left, const struct stat& right) {
+  return left.st_ino == right.st_ino && left.st_mode == right.st_mode &&
+         left.st_size == right.st_size && left.st_mtim.tv_sec == right.st_mtim.tv_sec &&
+         left.st_mtim.tv_nsec == right.st_mtim.tv_nsec;
+}
+
+bool try_lease_file(const File& file, int type) {
+  // The kernel signals a lease holder when another process waits. SIGURG is ignored; SIGIO would
+  // kill.
+  return ::fcntl(file.get_descriptor(), F_SETSIG, SIGURG) == 0 &&
+         ::fcntl(file.get_descriptor(), F_SETLEASE, type) == 0;
 }
 
 }  // namespace weir::client

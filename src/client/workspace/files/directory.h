@@ -14,6 +14,15 @@
 
 namespace weir::client {
 
+// What a lease proves on a file system.
+enum class LeaseSupport : uint8_t {
+  none,     // On NFS and SMB a lease is also refused for a file that no process has open.
+  partial,  // A refusal proves that the file is in use. On overlayfs a mapping causes none.
+  full,     // A lease is granted exactly if the file is not in use.
+};
+
+enum class RenameResult : uint8_t { renamed, source_missing, destination_exists };
+
 // An open directory. Thread-safe. Failures that a method does not mention throw io_failure.
 class Directory {
  public:
@@ -39,16 +48,17 @@ class Directory {
   // Returns the path of the file or link that has the name of a directory on the way to `prefix`.
   std::optional<std::string> find_non_directory(std::string_view prefix) const;
 
-  // Whether the file system is one on which try_open_exclusively() is known to be right. On
-  // overlayfs, for one, a lease is granted although another process has the file mapped.
-  bool has_reliable_leases() const;
+  LeaseSupport get_lease_support() const;
   // Opens a file to overwrite it. Returns nullopt unless the kernel confirms that no process has it
-  // open, mapped or running. Others that open it then wait until it is closed.
+  // open, mapped or running. Others that open it then wait until it is closed. It needs
+  // LeaseSupport::full.
   std::optional<File> try_open_exclusively(const char* name) const;
 
-  // These fail if the entry exists.
-  File create_file(const char* name, mode_t mode) const;
-  void create_link(const char* name, const std::string& target) const;
+  // These return nullopt or false if the entry exists.
+  std::optional<File> try_create_file(const char* name, mode_t mode) const;
+  bool try_create_link(const char* name, const std::string& target) const;
+  // Never replaces `destination`.
+  RenameResult rename_entry(const char* source, const char* destination) const;
 
   // Removes a file or a link, if it exists.
   void remove_file(const char* name) const;
@@ -83,5 +93,11 @@ class Directory {
 };
 
 struct stat get_file_status(const File& file);
+
+// Whether the two have the same inode, mode, size and mtime. A rename or a link changes the ctime.
+bool is_same_file_version(const struct stat& left, const struct stat& right);
+
+// `type` is F_RDLCK or F_WRLCK. Closing `file` releases the lease. On failure errno is set.
+bool try_lease_file(const File& file, int type);
 
 }  // namespace weir::client

@@ -25,6 +25,7 @@ struct WorkingDirectory {
                                      const EncodedIndex& previous_index) const;
 
   const Directory root;
+  const LeaseSupport lease_support = root.get_lease_support();
   const ObjectStore& objects;
   const AttributeSettings attribute_settings;
   const FilterDrivers filters;

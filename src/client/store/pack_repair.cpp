@@ -1,0 +1,49 @@
+#include "client/store/pack_repair.h"
+
+#include "client/store/object_copier.h"
+#include "client/store/pack_merge.h"
+#include "git/hasher.h"
+
+namespace weir::client {
+namespace {
+
+bool is_object_intact(const ObjectStore& store, const git::ObjectId& id) {
+  try {
+    const git::ObjectHeader header = store.try_read_header(id).value_or(git::ObjectHeader());
+    git::Hasher hasher(store.get_algorithm(), header.type, header.size);
+    store.read_to_sink(id, hasher);
+    return hasher.finish() == id;
+  } catch (const DamagedObjectError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+size_t drop_damaged_objects(const ObjectStore& store, const git::ObjectId& id) {
+  const File merge_lock = exclude_pack_merges(store);
+  store.refresh();
+  const std::optional<PackedLocation> location = store.find_packed(id);
+  if (!location || !location->pack->is_promisor() ||
+      location->pack->get_path().parent_path() != store.get_directory() / "pack") {
+    return 0;
+  }
+  const git::PackIndex& index = location->pack->get_index();
+  ObjectCopier copier(store);
+  size_t dropped_count = 0;
+  for (uint32_t position = 0; position < index.get_entry_count(); ++position) {
+    if (is_object_intact(store, index.get_id(position))) {
+      copier.copy_object(index.get_id(position));
+    } else {
+      ++dropped_count;
+    }
+  }
+  if (dropped_count > 0) {
+    copier.commit();
+    remove_pack_files(location->pack->get_path());
+    store.refresh();
+  }
+  return dropped_count;
+}
+
+}  // namespace weir::client
