@@ -17,14 +17,6 @@ std::vector<std::string> split_words(const std::string& text) {
   return absl::StrSplit(text, ' ', absl::SkipEmpty());
 }
 
-// Returns "0" for the first process, and for one that has ended.
-std::string read_parent_pid(const std::string& pid) {
-  // The program's name, in parentheses, is followed by the state and the parent.
-  const Bytes status = read_process_file(pid, "stat");
-  const std::vector<std::string> fields = split_words(status.substr(status.rfind(')') + 1));
-  return fields.size() > 1 ? fields[1] : "0";
-}
-
 }  // namespace
 
 Bytes read_process_file(std::string_view pid, std::string_view name) {
@@ -40,6 +32,16 @@ std::vector<std::string> read_process_arguments(std::string_view pid) {
   std::vector<std::string> words = absl::StrSplit(read_process_file(pid, "cmdline"), '\0');
   words.pop_back();  // Each word ends with a NUL.
   return words;
+}
+
+std::string read_process_status_field(std::string_view pid, size_t index) {
+  const Bytes status = read_process_file(pid, "stat");
+  const std::vector<std::string> fields = split_words(status.substr(status.rfind(')') + 1));
+  return index < fields.size() ? fields[index] : "";
+}
+
+pid_t read_parent_pid(std::string_view pid) {
+  return static_cast<pid_t>(parse_unsigned(read_process_status_field(pid, 1)).value_or(0));
 }
 
 // For any fatal signal, the kernel makes SIGKILL pending in each thread of the process.
@@ -60,9 +62,9 @@ bool is_locked_by_ancestor(const File& file, const std::string& descendant_pid) 
     const std::vector<std::string> fields = split_words(std::string(line));
     if (fields.size() > 5 && fields[1] == "FLOCK" &&
         fields[5].ends_with(fmt::format(":{}", status.st_ino))) {
-      for (std::string pid = read_parent_pid(descendant_pid); pid != "0";
-           pid = read_parent_pid(pid)) {
-        if (pid == fields[4]) {
+      for (pid_t pid = read_parent_pid(descendant_pid); pid != 0;
+           pid = read_parent_pid(std::to_string(pid))) {
+        if (std::to_string(pid) == fields[4]) {
           return true;
         }
       }

@@ -3,14 +3,13 @@
 
 #include "client/store/pack_users.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 
+#include "client/store/git_workarounds.h"
 #include "client/store/staged_file.h"
 #include "util/process_info.h"
 #include "util/text.h"
@@ -20,18 +19,7 @@ namespace {
 
 // For a process in another PID namespace, whose end cannot be seen.
 constexpr std::chrono::hours kForeignLeaseDuration{1};
-// The helper is a child of `git remote-weir`, which is a child of `git fetch`.
-constexpr int kMaxAncestorCount = 4;
-// Indexes into the fields of /proc/PID/stat that follow the program's name.
-constexpr size_t kParentField = 1;
 constexpr size_t kStartTimeField = 19;
-
-std::string read_process_field(std::string_view pid, size_t index) {
-  const Bytes status = read_process_file(pid, "stat");
-  const std::vector<std::string> fields =
-      absl::StrSplit(status.substr(status.rfind(')') + 1), ' ', absl::SkipEmpty());
-  return index < fields.size() ? fields[index] : "";
-}
 
 std::string get_namespace_prefix() {
   struct stat status{};
@@ -41,24 +29,11 @@ std::string get_namespace_prefix() {
 
 std::string get_lease_name(std::string_view pid) {
   return fmt::format("{}{}-{}", get_namespace_prefix(), pid,
-                     read_process_field(pid, kStartTimeField));
+                     read_process_status_field(pid, kStartTimeField));
 }
 
 Path get_lease_directory(const ObjectStore& store) {
   return store.get_directory() / "info" / "weir-leases";
-}
-
-// Returns the parent of the `git fetch` that a missing object has started.
-std::optional<std::string> find_requesting_process() {
-  std::string pid = std::to_string(::getppid());
-  for (int count = 0; count < kMaxAncestorCount && !pid.empty(); ++count) {
-    const Bytes arguments = read_process_file(pid, "cmdline");
-    pid = read_process_field(pid, kParentField);
-    if (arguments.find("fetch.negotiationAlgorithm=noop") != Bytes::npos) {
-      return pid;
-    }
-  }
-  return std::nullopt;
 }
 
 bool is_lease_live(const Path& path) {
@@ -74,7 +49,7 @@ bool is_lease_live(const Path& path) {
 }  // namespace
 
 void lease_objects_for_git(const ObjectStore& store, std::span<const git::ObjectId> ids) {
-  const std::optional<std::string> pid = find_requesting_process();
+  const std::optional<pid_t> pid = find_lazy_fetch_requester();
   if (!pid) {
     return;
   }
@@ -85,7 +60,7 @@ void lease_objects_for_git(const ObjectStore& store, std::span<const git::Object
   create_directories_durably(get_lease_directory(store));
   {
     const File lock = lock_directory(get_lease_directory(store), LOCK_SH);
-    write_file(get_lease_directory(store) / get_lease_name(*pid), content);
+    write_file(get_lease_directory(store) / get_lease_name(std::to_string(*pid)), content);
   }
   store.refresh();
 }
@@ -116,9 +91,10 @@ bool is_pack_mapped_by_git(const Pack& pack) {
   // Workspaces on one machine have packs with equal names, so the whole path counts.
   const std::string stem = weakly_canonical(pack.get_path()).replace_extension();
   return std::ranges::any_of(list_directory("/proc"), [&](const Path& path) {
-    const std::string pid = path.filename();
-    return parse_unsigned(pid) && read_process_file(pid, "comm") == "git\n" &&
-           read_process_file(pid, "maps").find(stem) != Bytes::npos;
+    const std::string name = path.filename();
+    const std::optional<uint64_t> pid = parse_unsigned(name);
+    return pid && is_git_process(static_cast<pid_t>(*pid)) &&
+           read_process_file(name, "maps").find(stem) != Bytes::npos;
   });
 }
 

@@ -4,9 +4,9 @@
 
 #include <cstring>
 
+#include "client/store/git_workarounds.h"
 #include "client/virtual/content/cancellation.h"
 #include "client/virtual/fuse/fuse_support.h"
-#include "client/virtual/git/git_process.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -15,10 +15,6 @@ namespace {
 constexpr std::string_view kIndexLink = "/pending/index";
 constexpr std::string_view kObjectsPrefix = "/objects/";
 constexpr std::string_view kPackDirectory = "/objects/pack";
-// These look for every blob of the index, and remove no object.
-constexpr std::array<std::string_view, 12> kTreeWritingCommands = {
-    "am",     "checkout", "cherry-pick", "commit", "merge",  "read-tree",
-    "rebase", "reset",    "revert",      "stash",  "switch", "write-tree"};
 constexpr size_t kFanOutDigits = 2;
 constexpr mode_t kReadPermissions = S_IRUSR | S_IRGRP | S_IROTH;
 constexpr mode_t kSearchPermissions = S_IXUSR | S_IXGRP | S_IXOTH;
@@ -69,17 +65,6 @@ AlternateFile get_file(std::string_view path) {
     throw_error_number(ENOENT);
   }
   return std::move(*file);
-}
-
-bool does_caller_write_trees() {
-  const auto git = GitProcess::inspect(fuse_get_context()->pid);
-  return std::ranges::count(kTreeWritingCommands, git.command) > 0;
-}
-
-// Such a command opens every object that it can list, which would download the tree.
-bool does_caller_read_all_objects() {
-  const auto git = GitProcess::inspect(fuse_get_context()->pid);
-  return git.command == "fsck" || std::ranges::count(git.arguments, "--batch-all-objects") > 0;
 }
 
 void* initialize(fuse_conn_info* connection, fuse_config* config) {
@@ -143,12 +128,13 @@ int list_directory(const char* path, void* buffer, fuse_fill_dir_t add_entry, of
   return serve([&] {
     BlobAlternate* alternate = &get_file_system().alternate;
     const std::optional<uint8_t> first_byte = parse_fan_out(path);
-    if (first_byte && !does_caller_read_all_objects()) {
+    const AlternateListing listing = choose_alternate_listing(fuse_get_context()->pid);
+    if (first_byte && listing != AlternateListing::none) {
       for (const git::ObjectId& id :
            call_cancellably(&BlobAlternate::list_blobs, alternate, *first_byte)) {
         add_entry(buffer, id.to_hex().c_str() + kFanOutDigits, nullptr, 0, {});
       }
-    } else if (path == kPackDirectory && does_caller_write_trees()) {
+    } else if (path == kPackDirectory && listing == AlternateListing::pack) {
       if (const auto name = call_cancellably(&BlobAlternate::find_pack_index_name, alternate)) {
         add_entry(buffer, name->c_str(), nullptr, 0, {});
       }
