@@ -4,12 +4,13 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 from pathlib import Path
 
 import pytest
 from support import wait_until
 from support.mounts import get_git_directory, list_mount_points
-from support.programs import run_command, run_weir
+from support.programs import PROJECT_ROOT, find_program, run_command, run_weir
 from support.workspaces import Origin, Workspace
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -91,7 +92,8 @@ def test_copy_of_a_mount_has_no_repository(origin, workspace, git, tmp_path, is_
     origin.commit({"version": "2"})
     assert "copy it again" in get_weir_error(copy, "sync", "--force")
     assert run_weir("unmount", copy, check=False).returncode != 0
-    # GIT-IN-COPY
+    for command in (["clean", "-qfd"], ["commit", "-qam", "In the copy"]):
+        assert git.run("-C", copy, *command, check=False).returncode == 128
     assert (copy / "edited").read_text() == "edit"
     check_unchanged(workspace)
 
@@ -266,3 +268,29 @@ def test_moved_mount_is_restored_after_a_reboot(workspace, daemon, git, tmp_path
     (tmp_path / "job").rename(tmp_path / "renamed")
     run_weir("daemon", "restore-mounts")
     check_unchanged(Workspace(git, tmp_path / "renamed/game"))
+
+
+@pytest.mark.skipif(not shutil.which("bwrap"), reason="bubblewrap is not installed")
+def test_documented_container_runs_a_job_as_another_user(origin, workspace, tmp_path):
+    page = (PROJECT_ROOT / "docs/users/moving-workspaces.md").read_text()
+    recipe = page[page.index("bwrap --unshare-user") : page.index("./build.sh")]
+    origin.commit({"version": "2"})
+    script = "id -u; stat -c %u unread; cat unread; weir -q sync; git clean -qfd; echo 3 >version"
+    script += "; git commit -qm Build version"
+    result = run_command(["sh", "-c", f"{recipe} sh -ec '{script}'"], cwd=tmp_path)
+    assert result.stdout == "1234\n1234\ncontent"
+    assert workspace.get_output("show", "--format=%s", "--name-only").split() == ["Build", "version"]
+    check_unchanged(workspace, "3\n")
+
+
+@needs_root
+def test_user_without_the_mapping_gets_the_remedy(origin):
+    origin.commit(FILES)
+    with tempfile.TemporaryDirectory() as name:
+        os.chmod(name, 0o755)
+        program = shutil.copy(find_program("weir"), name)
+        run_weir("clone", "--virtual", origin.url, f"{name}/game")
+        command = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", program]
+        result = run_command([*command, "-C", f"{name}/game", "status"], cwd="/", check=False)
+        run_weir("unmount", f"{name}/game")
+    assert result.returncode != 0 and "in a user namespace" in result.stderr

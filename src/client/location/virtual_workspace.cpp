@@ -45,8 +45,14 @@ std::optional<std::string> parse_name(ByteView content, std::string_view prefix)
   return is_valid_name(name) ? std::optional(name) : std::nullopt;
 }
 
+std::string format_git_file_prefix(std::string_view parent) {
+  return fmt::format("gitdir: {}/", parent);
+}
+
+// Release 0.2.0 named the parent directly.
 bool is_git_file_of_mount(ByteView content) {
-  return parse_name(content, "gitdir: ../").has_value();
+  return parse_name(content, format_git_file_prefix(kParentLinkName)) ||
+         parse_name(content, format_git_file_prefix(".."));
 }
 
 std::optional<VirtualWorkspace> find_workspace(const Path& path,
@@ -161,6 +167,10 @@ Path VirtualWorkspace::find_git_directory() const {
               "workspace, move that directory beside it. A container needs a recursive bind mount "
               "of the workspace's parent. If it was deleted, run 'weir unmount --force'",
               name, quote_text(work_tree.native()));
+}
+
+std::string VirtualWorkspace::format_git_file() const {
+  return format_git_file_prefix(kParentLinkName) + name + '\n';
 }
 
 void check_not_copy_of_mount(const Path& path) {

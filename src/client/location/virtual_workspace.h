@@ -18,6 +18,10 @@ namespace weir::client {
 inline constexpr std::string_view kVirtualStateDirectory = "weir-virtual";
 inline constexpr std::string_view kMarkerLink = "weir-virtual/marker";
 
+// A symbolic link to ".." in the root of a mount, which no listing shows. The mount's .git file
+// names the Git directory through it, so a copy of the files leads Git to no repository.
+inline constexpr std::string_view kParentLinkName = ".weir-parent-of-mount";
+
 // A virtual workspace as one command sees it. It is valid until something is renamed.
 struct VirtualWorkspace {
   Path work_tree;
@@ -40,7 +44,7 @@ struct VirtualWorkspace {
   Path get_outer_git_directory() const { return work_tree.parent_path() / name; }
   Path get_inner_git_directory() const { return work_tree / name; }
   // The content of the .git file in the mount.
-  std::string format_git_file() const { return "gitdir: ../" + name + "\n"; }
+  std::string format_git_file() const;
 
   bool operator==(const VirtualWorkspace&) const = default;
 };

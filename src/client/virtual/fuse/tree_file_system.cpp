@@ -12,6 +12,19 @@ constexpr double kCacheSeconds = 1e9;
 // Reads ahead are background requests, and each may wait for the network.
 constexpr unsigned kMaxBackgroundRequests = 128;
 constexpr size_t kStaleEntriesPerThread = 2000;
+// The link kParentLinkName is no part of the tree, whose ids count up from the root's.
+constexpr NodeId kParentLinkId = INT64_MAX;
+constexpr char kParentLinkTarget[] = "..";
+
+NodeStatus get_parent_link() {
+  return {kParentLinkId,
+          {.st_ino = UINT32_MAX,
+           .st_nlink = 1,
+           .st_mode = S_IFLNK | ACCESSPERMS,
+           .st_uid = ::geteuid(),
+           .st_gid = ::getegid(),
+           .st_size = sizeof(kParentLinkTarget) - 1}};
+}
 
 // Calls `operation`, which replies unless it throws.
 void serve(fuse_req_t request, absl::FunctionRef<void(FileTree&)> operation) {
@@ -60,19 +73,24 @@ void initialize(void* /*tree*/, fuse_conn_info* connection) {
 }
 
 void look_up(fuse_req_t request, fuse_ino_t directory, const char* name) {
-  serve_entry(request,
-              [&](FileTree& tree) { return tree.look_up(directory, name).value_or(NodeStatus()); });
+  serve_entry(request, [&](FileTree& tree) {
+    return directory == kRootNodeId && name == kParentLinkName
+               ? get_parent_link()
+               : tree.look_up(directory, name).value_or(NodeStatus());
+  });
 }
 
 void forget_node(fuse_req_t request, fuse_ino_t id, uint64_t count) {
-  run_operation(
-      [&] { static_cast<FileTree*>(fuse_req_userdata(request))->forget_node(id, count); });
+  if (id != kParentLinkId) {
+    run_operation(
+        [&] { static_cast<FileTree*>(fuse_req_userdata(request))->forget_node(id, count); });
+  }
   fuse_reply_none(request);
 }
 
 void get_status(fuse_req_t request, fuse_ino_t id, fuse_file_info* /*file*/) {
   serve(request, [&](FileTree& tree) {
-    const struct stat status = tree.get_status(id);
+    const struct stat status = id == kParentLinkId ? get_parent_link().status : tree.get_status(id);
     fuse_reply_attr(request, &status, kCacheSeconds);
   });
 }
@@ -104,7 +122,10 @@ void change_status(fuse_req_t request, fuse_ino_t id, struct stat* values, int f
 }
 
 void read_link(fuse_req_t request, fuse_ino_t id) {
-  serve(request, [&](FileTree& tree) { fuse_reply_readlink(request, tree.read_link(id).c_str()); });
+  serve(request, [&](FileTree& tree) {
+    fuse_reply_readlink(request,
+                        id == kParentLinkId ? kParentLinkTarget : tree.read_link(id).c_str());
+  });
 }
 
 // It also creates regular files, since `create` would open them.
