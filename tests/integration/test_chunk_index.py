@@ -1,7 +1,6 @@
 """Nodes find chunks through an index on disk, and edges through the voters."""
 
 import json
-import os
 import random
 import shutil
 import struct
@@ -11,11 +10,11 @@ from support import run_command, run_weir, wait_until
 from support.cluster import is_process_group_running
 from support.packs import push_change
 from support.programs import find_program, inject_faults
+from support.releases import FIRST_RELEASE_DIRECTORY, needs_first_release, use_release
 
 SEGMENT_COUNT = 300
 CHUNKS_PER_SEGMENT = 1024
 MEBIBYTE = 1 << 20
-RELEASE_DIRECTORY = os.environ.get("WEIR_RELEASE_BIN_DIR")
 
 
 def run_bench(node, *arguments):
@@ -138,10 +137,9 @@ def upload_chunk(node, number):
     assert node.send_request("POST", "/bench.git/weir/v1/upload-chunks", body=body).status == 200
 
 
-@pytest.mark.skipif(not RELEASE_DIRECTORY, reason="WEIR_RELEASE_BIN_DIR is not set")
-def test_an_interrupted_migration_loses_nothing(start_cluster, monkeypatch, git, tmp_path):
-    with monkeypatch.context() as patch:
-        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+@needs_first_release
+def test_an_interrupted_migration_loses_nothing(start_cluster, git, tmp_path):
+    with use_release(FIRST_RELEASE_DIRECTORY):
         cluster = start_cluster(voters=1)
     voter = cluster.voters[0]
     voter.call_admin("POST", "repositories", {"name": "bench"})

@@ -1,20 +1,20 @@
-"""Release 0.1.0 refuses the data of format level 2, in which it would misapply the log."""
+"""Release 0.2.0 refuses the data of format level 3, in which it would misapply the log."""
 
 import shutil
 
 import pytest
 from support import run_weir, wait_until
 from support.packs import push_change
-from test_upgrade import RELEASE_DIRECTORY, needs_release
+from support.releases import needs_release, use_release
 
 pytestmark = needs_release
-REFUSAL = "version 2 is not the supported version 1"
+REFUSAL = "version 3 is not among the supported versions 1 to 2"
 
 
 @pytest.mark.parametrize("role", ["voters", "edges"])
 @pytest.mark.parametrize("has_new_disk", [False, True])
 def test_node_that_returns_to_the_old_release_serves_nothing(
-    start_cluster, git, monkeypatch, role, has_new_disk
+    start_cluster, git, role, has_new_disk
 ):
     cluster = start_cluster(edges=1, settings=["retained_log_entries=1"])
     name = cluster.create_repository()
@@ -23,8 +23,7 @@ def test_node_that_returns_to_the_old_release_serves_nothing(
     node.stop()
     if has_new_disk:
         shutil.rmtree(node.data_dir)
-    with monkeypatch.context() as patch:
-        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+    with use_release():
         node.start(wait=False)
 
     def has_refused():
@@ -37,12 +36,11 @@ def test_node_that_returns_to_the_old_release_serves_nothing(
     assert commit.id in git.run("ls-remote", node.get_repository_url(name)).stdout
 
 
-def test_old_release_refuses_a_backup(start_cluster, monkeypatch, tmp_path):
+def test_old_release_refuses_a_backup(start_cluster, tmp_path):
     source = start_cluster(voters=1)
     push_change(source.get_url(source.create_repository()), "refs/heads/main", b"content")
     run_weir("admin", "--url", source.nodes[0].url, "backup", "create", tmp_path / "backup")
-    with monkeypatch.context() as patch:
-        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+    with use_release():
         target = start_cluster(voters=1)
     arguments = ["--url", target.nodes[0].url, "backup", "restore", tmp_path / "backup"]
     assert REFUSAL in run_weir("admin", *arguments, check=False).stderr

@@ -1,7 +1,4 @@
-"""The format level, and the upgrade of a running cluster from release 0.1.0.
-
-$WEIR_RELEASE_BIN_DIR names a directory with the programs of that release.
-"""
+"""The format level, and the upgrade of a cluster from each earlier release."""
 
 import itertools
 import os
@@ -9,14 +6,14 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.programs import run_command, run_weir
+from support.releases import (
+    FIRST_RELEASE_DIRECTORY, RELEASE_DIRECTORY, needs_first_release, needs_release, use_release
+)
 from support.users import HERO, User
 from support.waiting import wait_until
 
-RELEASE_DIRECTORY = os.environ.get("WEIR_RELEASE_BIN_DIR")
-needs_release = pytest.mark.skipif(not RELEASE_DIRECTORY, reason="WEIR_RELEASE_BIN_DIR is not set")
+FORMAT_LEVEL = 3
 
 
 def read_format_status(node):
@@ -24,23 +21,53 @@ def read_format_status(node):
     return status["format_level"], status["format_level_held_back_by"]
 
 
+def wait_for_format_level(node):
+    wait_until(lambda: read_format_status(node) == (FORMAT_LEVEL, []), "the highest format level")
+
+
 def test_new_cluster_starts_at_the_highest_level(cluster):
     for node in cluster.nodes:
-        assert read_format_status(node) == (2, [])
+        assert read_format_status(node) == (FORMAT_LEVEL, [])
 
 
 @needs_release
-def test_level_rises_only_after_the_last_member(start_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+def test_level_rises_only_after_the_last_member(start_cluster):
+    with use_release():
         cluster = start_cluster(voters=3, edges=1)
     for voter in cluster.voters:
         voter.restart()
     voter, edge = cluster.voters[0], cluster.edges[0]
     output = run_weir("admin", "status", env={"WEIR_URL": voter.url}).stdout
-    assert f"Format level: 1, held back by {edge.name}" in output
+    assert f"Format level: 2, held back by {edge.name}" in output
     edge.restart()
-    wait_until(lambda: read_format_status(voter) == (2, []), "format level 2")
+    wait_for_format_level(voter)
+
+
+@needs_first_release
+def test_data_of_the_first_release_opens_whole(start_cluster, git, tmp_path):
+    with use_release(FIRST_RELEASE_DIRECTORY):
+        cluster = start_cluster(voters=3, edges=1)
+        name = cluster.create_repository(allows_any_path=False)
+        url = cluster.get_url(name)
+        seed = git.init(tmp_path / "seed")
+        large_content = random.Random(1).randbytes(9 << 20)
+        commit = seed.commit_files({HERO: "v1", "aux.c": "v1", "large": large_content})
+        seed.run("push", "-q", url, "main")
+        alice = User(git, url, tmp_path / "alice", "alice:unused")
+        alice.run_weir("lock", HERO)
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes:
+        node.start(wait=False)
+    for index, node in enumerate(cluster.nodes):
+        node.wait_until_ready()
+        mirror = git.clone(node.get_repository_url(name), tmp_path / f"mirror-{index}", "--mirror")
+        mirror.run("fsck")
+        assert mirror.get_output("rev-parse", "main") == commit
+    wait_for_format_level(cluster.voters[0])
+    assert alice.list_locks() == {HERO: "alice"}
+    alice.clone.commit_files({HERO: "v2", "nul": "An upgraded repository gets no rule"})
+    alice.run_weir("submit")
 
 
 class Pusher:
@@ -68,20 +95,17 @@ class Pusher:
 
 
 @needs_release
-def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
-    start_cluster, monkeypatch, git, tmp_path
-):
+def test_rolling_upgrade_under_load_keeps_data_and_old_clients(start_cluster, git, tmp_path):
     def run_old_weir(*arguments, **options):
         environment = {"PATH": f"{RELEASE_DIRECTORY}:{os.environ['PATH']}"}
         return run_command([f"{RELEASE_DIRECTORY}/weir", *arguments], env=environment, **options)
 
-    with monkeypatch.context() as patch:
-        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+    with use_release():
         cluster = start_cluster(voters=3, edges=1)
     name = cluster.create_repository(allows_any_path=False)
     urls = [node.get_repository_url(name) for node in cluster.nodes]
     seed = git.init(tmp_path / "seed")
-    seed.commit_files({HERO: "v1", "aux.c": "v1", "large": random.Random(1).randbytes(9 << 20)})
+    seed.commit_files({HERO: "v1", "large": random.Random(1).randbytes(9 << 20)})
     seed.run("push", "-q", urls[0], "main")
     old = tmp_path / "old"
     run_old_weir("clone", urls[3].replace("//", "//alice:unused@"), old)
@@ -97,9 +121,8 @@ def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
                 node.stop()
                 node.start()
                 if node is cluster.voters[0]:
-                    assert "needs format level 2" in bob.get_push_error("HEAD:refs/submit/main")
                     bob.run_weir("lock", "large")
-            wait_until(lambda: read_format_status(cluster.voters[0]) == (2, []), "format level 2")
+            wait_for_format_level(cluster.voters[0])
             pusher.wait_for_each_node()
         finally:
             pusher.stop_event.set()
@@ -113,7 +136,7 @@ def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
     bob.clone.commit_files({HERO: "v2"})
     assert "is locked by alice" in bob.get_weir_error("submit")
     run_old_weir("unlock", HERO, cwd=old)
-    bob.clone.commit_files({"nul": "An upgraded repository gets no rule"})
+    bob.clone.commit_files({"notes": "v1"})
     bob.run_weir("submit")
     run_old_weir("sync", cwd=old)
     run_old_weir("lock", HERO, cwd=old)

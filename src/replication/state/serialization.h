@@ -10,7 +10,7 @@ namespace weir::replication {
 // See model/format_level.h.
 using FormatLevel = uint64_t;
 inline constexpr FormatLevel kFirstFormatLevel = 1;
-inline constexpr FormatLevel kSupportedFormatLevel = 2;
+inline constexpr FormatLevel kSupportedFormatLevel = 3;
 
 // The result of a command that has nothing to return.
 struct Empty {

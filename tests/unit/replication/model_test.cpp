@@ -133,7 +133,7 @@ TEST_F(Model, RaisesNoFormatLevelAfterTheMembershipChanged) {
   RaiseFormatLevel{.membership_version = 0}.apply(state);
   EXPECT_EQ(get_format_level(state), 1);
   RaiseFormatLevel{.membership_version = 1}.apply(state);
-  EXPECT_EQ(get_format_level(state), 2);
+  EXPECT_EQ(get_format_level(state), kSupportedFormatLevel);
 }
 
 TEST_F(Model, KeepsADeletedRepositoryForTheRetentionPeriod) {

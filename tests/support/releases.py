@@ -1,0 +1,29 @@
+"""The programs of earlier releases, which scripts/build-previous-release builds."""
+
+import contextlib
+import os
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+FIRST_RELEASE_DIRECTORY = str(BUILD_DIRECTORY / "release-0.1.0/build/bin")
+RELEASE_DIRECTORY = os.environ.get(
+    "WEIR_RELEASE_BIN_DIR", str(BUILD_DIRECTORY / "release-0.2.0/build/bin")
+)
+
+needs_first_release = pytest.mark.skipif(
+    not os.path.isdir(FIRST_RELEASE_DIRECTORY), reason="release 0.1.0 is not built"
+)
+needs_release = pytest.mark.skipif(
+    not os.path.isdir(RELEASE_DIRECTORY), reason="release 0.2.0 is not built"
+)
+
+
+@contextlib.contextmanager
+def use_release(directory: str = RELEASE_DIRECTORY) -> Iterator[None]:
+    """Makes the programs that start within the block those of `directory`."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("WEIR_BIN_DIR", directory)
+        yield
