@@ -49,8 +49,7 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
   text = trim_white_space(text);
   const size_t digit_count = std::min(text.size(), text.find_first_not_of("0123456789"));
   const std::optional<uint64_t> count = parse_unsigned(text.substr(0, digit_count));
-  std::string suffix(trim_white_space(text.substr(digit_count)));
-  absl::AsciiStrToLower(&suffix);
+  const std::string_view suffix = trim_white_space(text.substr(digit_count));
   for (const Unit& unit : units) {
     if (count && unit.suffix == suffix && *count <= INT64_MAX / unit.factor) {
       return *count * unit.factor;
@@ -152,7 +151,8 @@ std::optional<uint64_t> parse_unsigned(std::string_view text) {
 }
 
 uint64_t parse_byte_count(std::string_view text) {
-  if (const auto byte_count = parse_quantity(text, kByteUnits)) {
+  if (const auto byte_count =
+          parse_quantity(absl::AsciiStrToLower(std::string(text)), kByteUnits)) {
     return *byte_count;
   }
   throw Error(ErrorCode::invalid_input,
@@ -178,7 +178,8 @@ std::chrono::milliseconds parse_duration(std::string_view text) {
     return std::chrono::milliseconds(*milliseconds);
   }
   throw Error(ErrorCode::invalid_input,
-              "invalid duration {}: expected an integer and one of ms, s, m, h and d, such as 14d",
+              "invalid duration {}: expected an integer and a unit in lower case: ms, s, m "
+              "(minutes), h or d, such as 90d. There is no unit for weeks, months or years",
               quote_text(text));
 }
 

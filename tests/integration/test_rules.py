@@ -113,3 +113,11 @@ def test_each_admin_help_page_shows_its_own_examples():
             check_page([*words, name])
 
     check_page(["admin"])
+
+
+def test_a_scope_option_takes_several_repositories(cluster):
+    names = [cluster.create_repository() for _ in range(2)]
+    arguments = ["--json", "group", "create", "developers", "ada", "--write", *names]
+    group = json.loads(run_weir("admin", "--url", cluster.nodes[0].url, *arguments).stdout)
+    assert group["members"] == ["ada"]
+    assert {grant["repository"] for grant in group["grants"]} == set(names)

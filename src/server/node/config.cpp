@@ -118,6 +118,12 @@ void read_cluster(ConfigTable& table, replication::ReplicaOptions& options) {
     table.fail("name", "the entry of this name in [[voters]] has another role or URL");
   }
   table.read_duration("retention", options.retention);
+  std::string retention_text;
+  table.read_text("retention", retention_text);
+  if (retention_text.find('m') != std::string::npos &&
+      retention_text.find("ms") == std::string::npos) {
+    table.fail("retention", "the unit m could mean minutes or months; use s, h or d, such as 90d");
+  }
   table.read_count("retained_log_entries", options.retained_entry_count);
 }
 

@@ -31,6 +31,11 @@ void ConfigTable::read_text(const std::string& key, std::string& value) {
 
 void ConfigTable::read_path(const std::string& key, Path& value) {
   if (const std::optional<std::string> text = find_text(key)) {
+    // The file's author and the service usually have different home directories.
+    if (text->starts_with('~')) {
+      fail(key,
+           "a leading ~ is not expanded; expected an absolute path, or one relative to this file");
+    }
     value = (std::filesystem::absolute(path_).parent_path() / *text).lexically_normal();
   }
 }

@@ -11,7 +11,7 @@ TEST(TextTest, ParsesQuantities) {
   EXPECT_EQ(format_byte_count(1536 * kMebibyte), "1.5 GiB");
   EXPECT_EQ(parse_duration("14d"), std::chrono::days(14));
   EXPECT_EQ(format_duration(std::chrono::seconds(90)), "90s");
-  for (const char* text : {"", "14", "-1s", "1.5h", "99999999999999999d"}) {
+  for (const char* text : {"", "14", "-1s", "1.5h", "3M", "2w", "99999999999999999d"}) {
     EXPECT_THAT([&] { parse_duration(text); }, ThrowsError(ErrorCode::invalid_input, text));
   }
 }

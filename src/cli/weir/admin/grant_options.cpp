@@ -9,8 +9,7 @@ void GrantOptions::add_to_command(CLI::App& command) {
     command
         .add_option("--" + scope, repositories_by_scope_[scope],
                     "Grant " + scope + " scope on a repository, or on all with '*'")
-        ->type_name("REPOSITORY")
-        ->allow_extra_args(false);
+        ->type_name("REPOSITORY");
   }
 }
 
