@@ -7,6 +7,7 @@
 #include "replication/etcd/etcd_space.h"
 #include "replication/etcd_membership.h"
 #include "replication/model/format_level.h"
+#include "replication/model/history.h"
 #include "replication/model/segments.h"
 
 namespace weir::replication {
@@ -117,9 +118,16 @@ void LeaderTasks::abort_stuck_sweeps(const std::stop_token& stop_token) {
 }
 
 void LeaderTasks::reconcile_members(const std::stop_token& stop_token) {
-  if (get_membership(*replica_.get_state()).version == 0) {
+  const bool is_new_cluster = get_membership(*replica_.get_state()).version == 0;
+  if (is_new_cluster) {
     // First, so that a new cluster is at the highest level by the time a node is ready.
     replica_.submit(RaiseFormatLevel{});
+  }
+  if (replica_.has_format_level(kHistoryFormatLevel) &&
+      get_history_id(*replica_.get_state()) == HistoryId{}) {
+    replica_.submit(AssignHistoryId{HistoryId::generate()});
+  }
+  if (is_new_cluster) {
     replica_.submit(InitializeMembership{replica_.get_options().initial_voters});
   }
   const StatePtr state = replica_.get_state();

@@ -8,6 +8,7 @@
 #include "replication/log/appender.h"
 #include "replication/log/log_follower.h"
 #include "replication/log/read_barrier.h"
+#include "replication/model/history.h"
 #include "replication/peer/cluster_clock.h"
 #include "replication/peer/remote_log.h"
 #include "replication/peer_endpoints.h"
@@ -89,6 +90,7 @@ class Replica::Implementation {
   LogFollower::Callbacks make_follower_callbacks() {
     return {.fetch_snapshot =
                 [this](const std::stop_token& token) { return peers.fetch_snapshot(token); },
+            .leave_history = [this](const State& snapshot) { leave_history(snapshot); },
             .report_corruption =
                 [this] {
                   if (supervisor) {
@@ -97,9 +99,21 @@ class Replica::Implementation {
                 }};
   }
 
+  void leave_history(const State& snapshot) {
+    const std::scoped_lock lock(store_mutex);
+    store.save(snapshot);
+    spdlog::warn("leaving history {} at log entry {}: the cluster is in history {}",
+                 get_history_id(*applied_state.get()).to_hex(),
+                 applied_state.get()->get_position().sequence, get_history_id(snapshot).to_hex());
+    has_left_history = true;
+    applied_state.close();
+    barrier.stop();
+  }
+
   void save_state() {
+    const std::scoped_lock lock(store_mutex);
     const StatePtr state = applied_state.get();
-    if (state->get_position().sequence != durable_sequence) {
+    if (!has_left_history && state->get_position().sequence != durable_sequence) {
       store.save(*state);
       durable_sequence = state->get_position().sequence;
     }
@@ -129,7 +143,9 @@ class Replica::Implementation {
   }
 
   const ReplicaOptions options;
+  std::mutex store_mutex;  // Guards `store`.
   StateStore store;
+  std::atomic<bool> has_left_history = false;
   std::atomic<Sequence> durable_sequence = 0;
   AppliedState applied_state;
   VoterClient peers;
@@ -188,6 +204,10 @@ void Replica::stop() {
   } catch (const Error& error) {
     spdlog::warn("cannot save the replicated state: {}", error.what());
   }
+}
+
+bool Replica::has_left_history() const {
+  return implementation_->has_left_history;
 }
 
 std::vector<PeerEndpoint> Replica::get_peer_endpoints() {

@@ -39,6 +39,10 @@ class Replica final : public ReplicatedLog {
   // Makes waiting and later calls throw unavailable, stops etcd and syncs the state.
   void stop();
 
+  // Whether the cluster is in another history (model/history.h). That history's state is then on
+  // the disk, and this replica passes no more barriers. Replace it, and all that depends on it.
+  bool has_left_history() const;
+
   // Serve these as soon as the replica exists: no etcd member starts until its peers answer.
   std::vector<PeerEndpoint> get_peer_endpoints();
 

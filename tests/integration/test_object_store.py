@@ -307,6 +307,79 @@ def test_deletions_wait_while_the_leader_misses_a_segment_of_their_repository(st
     wait_until(lambda: postponed_key not in project.list_keys(), "the deletion after the repair")
 
 
+def wait_for_writer_token(project):
+    """Waits until the bucket has a token that the cluster has logged after this call."""
+    prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
+    for _ in range(2):  # The first may have been logged already.
+        old_keys = set(project.proxy.store.list_keys(prefix))
+        wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a new token")
+
+
+def start_clone(project, start_project, is_declared):
+    """Starts a cluster of one voter from a copy of the disk of `project`'s only voter."""
+    clone = start_project(voters=1, retention="2s")
+    clone.name = project.name
+    [original_node], [node] = project.cluster.nodes, clone.cluster.nodes
+    node.kill()
+    original_node.kill()
+    replace_data_directory(node, shutil.copytree(original_node.data_dir, project.path / "image"))
+    original_node.start()
+    wait_for_writer_token(project)
+    if is_declared:
+        command = [find_program("weir-server"), "recover", "--config", node.config]
+        run_command([*command, "--accept-data-loss"])
+    node.start()
+    return clone
+
+
+def delete_branch(project, commit, branch):
+    """Returns when garbage collection has scheduled the deletion of an object."""
+    url = project.cluster.get_url(project.name)
+    send_push(url, [(commit.id, ZERO_ID, f"refs/heads/{branch}")], b"")
+    wait_until(lambda: project.get_status()["object_store"]["has_scheduled_deletions"], "GC")
+
+
+def test_a_declared_clone_deletes_no_inherited_object_until_it_adopts_them(start_project):
+    original = start_project(voters=1, retention="2s")
+    commit = original.offload_file("art")[0]
+    [inherited_key] = original.list_keys()
+    clone = start_clone(original, start_project, is_declared=True)
+    assert "kept until 'weir admin object-store adopt'" in clone.run_admin("status").stdout
+
+    delete_branch(clone, commit, "art")
+    own_commit = clone.offload_file("own")[0]
+    [own_key] = clone.list_keys()
+    assert own_key.split("/")[0] != inherited_key.split("/")[0]
+    delete_branch(clone, own_commit, "own")
+    wait_until(lambda: not clone.list_keys(), "the later deletion, of the clone's own object")
+    original.clone_and_check()
+
+    wait_until(lambda: "DELETION STOPPED" in original.run_admin("status").stdout, "the status")
+    original.cluster.stop()
+    clone.run_admin("object-store", "adopt")
+    store = clone.proxy.store
+    wait_until(lambda: not store.list_keys(inherited_key.split("/")[0]), "the inherited deletion")
+
+
+def test_two_undeclared_clones_both_stop_deleting(start_project):
+    original = start_project(voters=1, retention="2s")
+    commits = {branch: original.offload_file(branch)[0] for branch in ("art", "code")}
+    keys = original.list_keys()
+    clone = start_clone(original, start_project, is_declared=False)
+
+    for project, branch in [(clone, "art"), (original, "code")]:
+        wait_until(lambda: "DELETION STOPPED" in project.run_admin("status").stdout, "the status")
+        delete_branch(project, commits[branch], branch)
+    for _ in range(3):  # These outlast the grace period of the deletions.
+        wait_for_writer_token(original)
+    assert original.list_keys() == keys
+
+    clone.cluster.stop()
+    original.run_admin("object-store", "adopt")
+    wait_until(lambda: len(original.list_keys()) == 1, "deletion resumes")
+    original.clone_and_check()
+
+
 @pytest.mark.parametrize("cause", ["recovery", "disk image"])
 def test_objects_of_lost_log_entries_are_kept_and_repair_uses_them(start_project, tmp_path, cause):
     project = start_project(voters=1, retention="2s")
@@ -324,6 +397,8 @@ def test_objects_of_lost_log_entries_are_kept_and_repair_uses_them(start_project
     node.start()
     project.offload_file("lost")
     old_keys = set(project.list_keys())
+    cluster_id = project.get_status()["object_store"]["cluster_id"]
+    wait_for_writer_token(project)
     node.kill()
     # The survivor has the first push in its log, but neither its segment nor any upload's record.
     replace_data_directory(node, tmp_path / "image")
@@ -340,12 +415,15 @@ def test_objects_of_lost_log_entries_are_kept_and_repair_uses_them(start_project
 
     wait_until(has_listed, "the voter lists the bucket")
     assert node.get_metric("weir_object_store_deleted_objects_total") == 0
+    if cause == "disk image":  # The writer tokens of the lost entries are those of another log.
+        wait_until(lambda: node.get_metric("weir_object_store_second_writer"), "deletion stops")
+    project.run_admin("object-store", "adopt")
     # A later object's deletion shows that the deletions of the first listing have had their turn.
     later_commit = project.offload_file("later")[0]
     url = project.cluster.get_url(project.name)
     send_push(url, [(later_commit.id, ZERO_ID, "refs/heads/later")], b"")
     wait_until(lambda: node.get_metric("weir_object_store_deleted_objects_total"), "a deletion")
-    assert set(project.list_keys()) >= old_keys
+    assert set(project.proxy.store.list_keys(cluster_id)) >= old_keys
     assert project.clone_and_check().get_output("rev-parse", "main:file") == blob.id
 
 

@@ -43,6 +43,22 @@ def test_position_past_the_retention_period_is_an_error(start_cluster):
     assert "retention period" in run_weir("watch", "--url", url, "--from=1", check=False).stderr
 
 
+def test_position_of_an_idle_branch_outlives_the_retention_period(start_cluster):
+    cluster = start_cluster(voters=1, retention="3s")
+    name = cluster.create_repository()
+    url = cluster.get_url(name)
+    release = push_change(url, "refs/heads/release", b"first")[0]
+    position = read_events(url, "--from=0", "-n1", "release")[0]["position"]
+    push_change(url, "refs/heads/busy", b"content")
+    path = f"repositories/{name}/ref-changes?limit=9"
+    wait_until(lambda: not cluster.nodes[0].call_admin("GET", path)["changes"], "the expiry")
+
+    expected = push_change(url, "refs/heads/release", b"second", release.id)[0]
+
+    assert read_events(url, f"--from={position}", "-n1", "release")[0]["new"] == expected.id
+    assert "retention period" in get_refusal(url, position)
+
+
 def start_watcher(url, position_file):
     arguments = [find_program("weir"), "watch", "--url", url, "--position-file", position_file]
     output = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}

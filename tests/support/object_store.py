@@ -90,7 +90,7 @@ class StoreProxy:
         """Returns the status, the ETag and the body."""
         body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
         time.sleep(self.delay_seconds)
-        is_write = request.command == "PUT" and not self.is_down
+        is_write = request.command == "PUT" and not self.is_down and "/writers/" not in request.path
         self.write_count += is_write
         is_refused = request.command == "DELETE" and self.refuses_deletions
         is_refused |= is_write and self.write_count in self.failing_write_numbers

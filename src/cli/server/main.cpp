@@ -15,16 +15,19 @@ namespace weir::cli {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr Milliseconds kHistoryPollInterval{200};
 
 void run_node(const Path& config_path) {
-  server::NodeConfig config = server::load_node_config(config_path);
+  const server::NodeConfig config = server::load_node_config(config_path);
   limit_allocator_retention();
   server::configure_logging(config.log, config.replica.self.name);
   catch_stop_signals();
-  server::Node node(std::move(config));
-  while (!wait_for_stop_signal(std::chrono::hours(1))) {
+  while (!wait_for_stop_signal(Milliseconds(0))) {
+    server::Node node(config);
+    while (!node.has_left_history() && !wait_for_stop_signal(kHistoryPollInterval)) {
+    }
+    node.drain_requests();
   }
-  node.drain_requests();
 }
 
 void add_run_command(CLI::App& app) {
@@ -109,7 +112,8 @@ void add_token_command(CLI::App& app) {
 
 void add_recover_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
-      "recover", "Make a stopped voter the only voter, after a permanent loss of the quorum");
+      "recover",
+      "Begin a new history from one stopped voter, after a lost quorum or from a disk image");
   auto options = std::make_shared<RecoverOptions>();
   command->add_option("--config", options->config_path, "The voter's TOML configuration")
       ->type_name("FILE")

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "replication/model/history.h"
+
 namespace weir::replication {
 namespace {
 
@@ -26,7 +28,9 @@ void LogFollower::run(const std::stop_token& stop_token) {
   bool has_diverged = false;
   while (!stop_token.stop_requested()) {
     try {
-      follow_or_install_snapshot(stop_token);
+      if (!follow_or_install_snapshot(stop_token)) {
+        return;
+      }
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::unavailable) {
         sleep_unless_stopped(stop_token, kRetryDelay);
@@ -44,14 +48,14 @@ void LogFollower::run(const std::stop_token& stop_token) {
   }
 }
 
-void LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) {
+bool LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) {
   const auto apply_entries = [&](std::span<const Bytes> entries) {
     applied_state_.apply(entries);
     set_problem("");
   };
   try {
     log_.follow(applied_state_.get()->get_position(), apply_entries, stop_token);
-    return;
+    return true;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::expired) {
       throw;
@@ -65,10 +69,16 @@ void LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) 
                 "the state snapshot of a peer ends at entry {}, but this node has applied entry {}",
                 snapshot.get_position().sequence, position.sequence);
   }
+  // Nothing has been derived from the empty state.
+  if (position.sequence > 0 && get_history_id(snapshot) != get_history_id(*applied_state_.get())) {
+    callbacks_.leave_history(snapshot);
+    return false;
+  }
   spdlog::info("installing a state snapshot: from log entry {} to {}", position.sequence,
                snapshot.get_position().sequence);
   applied_state_.install(std::move(snapshot));
   set_problem("");
+  return true;
 }
 
 void LogFollower::set_problem(const std::string& problem) {

@@ -15,6 +15,9 @@ class LogFollower {
   struct Callbacks {
     // Returns a current state from a peer. Called when the next entry has been trimmed.
     std::function<State(const std::stop_token&)> fetch_snapshot;
+    // Called with a snapshot of another history, which the AppliedState must never hold. If it
+    // returns, the follower stops.
+    std::function<void(const State&)> leave_history;
     // Called when an entry fails its checksum, and at the first divergence.
     std::function<void()> report_corruption;
   };
@@ -27,7 +30,8 @@ class LogFollower {
 
  private:
   void run(const std::stop_token& stop_token);
-  void follow_or_install_snapshot(const std::stop_token& stop_token);
+  // Returns false after Callbacks::leave_history().
+  bool follow_or_install_snapshot(const std::stop_token& stop_token);
   void set_problem(const std::string& problem);
 
   Log& log_;

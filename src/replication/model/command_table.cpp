@@ -7,6 +7,7 @@
 #include "replication/model/entry_deletions.h"
 #include "replication/model/format_level.h"
 #include "replication/model/groups.h"
+#include "replication/model/history.h"
 #include "replication/model/lock_changes.h"
 #include "replication/model/locks.h"
 #include "replication/model/members.h"
@@ -21,6 +22,7 @@
 #include "replication/model/submits.h"
 #include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
+#include "replication/model/writer_tokens.h"
 #include "replication/state/command.h"
 #include "util/text.h"
 
@@ -43,8 +45,11 @@ const CommandTable& get_command_table() {
       make_row<AbortSweep>(),
       make_row<AcquireLocks>(),
       make_row<AddMember>(),
+      make_row<AddWriterToken>(),
+      make_row<AdoptObjects>(),
       make_row<AdvanceRetentionClock>(),
       make_row<AnnounceRetention>(),
+      make_row<AssignHistoryId>(),
       make_row<BeginIncarnation>(),
       make_row<BeginSweep>(),
       make_row<ChangeGroup>(),
@@ -70,6 +75,7 @@ const CommandTable& get_command_table() {
       make_row<RaiseFormatLevel>(),
       make_row<RecordChunkMark>(),
       make_row<RecordDamagedUpload>(),
+      make_row<RecordSecondWriter>(),
       make_row<RecordUpload>(),
       make_row<ReleaseLocks>(),
       make_row<ReleaseUploads>(),

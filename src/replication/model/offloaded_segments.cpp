@@ -55,7 +55,7 @@ void put_record(State& state, const OffloadedSegment& record) {
     add_to_totals(tier, *previous, -1);
   }
   add_to_totals(tier, record, 1);
-  state.put(kTier.make_key(), tier);
+  put_tier(state, tier);
   state.put(make_record_key(record.upload()), record);
 }
 
@@ -86,6 +86,25 @@ void check_upload_needed(const State& state, const proto::Upload& upload) {
 
 proto::Tier get_tier(const State& state) {
   return state.find(kTier.make_key()).value_or(proto::Tier());
+}
+
+void put_tier(State& state, const proto::Tier& tier) {
+  state.put(kTier.make_key(), tier);
+}
+
+void inherit_objects(State& state, ByteView cluster_id) {
+  proto::Tier tier = get_tier(state);
+  if (tier.round() == 0) {
+    return;
+  }
+  tier.set_round(state.allocate_id());
+  proto::EarlierClusterId& earlier = *tier.add_earlier_cluster_ids();
+  earlier.set_cluster_id(tier.settings().cluster_id());
+  earlier.set_end_round(tier.round());
+  tier.mutable_settings()->set_cluster_id(Bytes(cluster_id));
+  tier.set_first_owned_round(tier.round());
+  tier.set_has_second_writer(false);
+  put_tier(state, tier);
 }
 
 std::optional<OffloadedSegment> find_offloaded_segment(const State& state,
@@ -119,15 +138,30 @@ bool is_segment_in_use(const State& state, const proto::Upload& upload) {
                         find_segment(state, repository->id, upload.segment_id()));
 }
 
-proto::ScheduledDeletionList list_scheduled_deletions(const State& state, uint64_t cutoff_clock_ms,
-                                                      size_t max_count,
-                                                      std::span<const RepositoryId> skipped_ids) {
+proto::ScheduledDeletionList list_scheduled_deletions(const State& state, size_t max_count) {
   proto::ScheduledDeletionList list;
+  state.scan(kDeletions.make_key(), [&](ByteView /*key*/, proto::ScheduledDeletion deletion) {
+    *list.add_deletions() = std::move(deletion);
+    return std::cmp_less(list.deletions_size(), max_count);
+  });
+  return list;
+}
+
+proto::ScheduledDeletionList list_due_deletions(const State& state, uint64_t cutoff_clock_ms,
+                                                size_t max_count,
+                                                std::span<const RepositoryId> skipped_ids) {
+  const proto::Tier tier = get_tier(state);
+  proto::ScheduledDeletionList list;
+  if (tier.has_second_writer() || tier.adoption_clock_ms() >= cutoff_clock_ms) {
+    return list;
+  }
   state.scan(kDeletions.make_key(), [&](ByteView /*key*/, proto::ScheduledDeletion deletion) {
     if (deletion.retention_clock_ms() >= cutoff_clock_ms) {
       return false;
     }
-    if (std::ranges::find(skipped_ids, deletion.upload().repository_id()) == skipped_ids.end()) {
+    const proto::Upload& upload = deletion.upload();
+    const bool is_owned = upload.round() >= tier.first_owned_round();
+    if (is_owned && std::ranges::count(skipped_ids, upload.repository_id()) == 0) {
       *list.add_deletions() = std::move(deletion);
     }
     return std::cmp_less(list.deletions_size(), max_count);
@@ -151,7 +185,7 @@ Empty ConfigureTier::apply(State& state) const {
   if (!cluster_id.empty()) {
     tier.mutable_settings()->set_cluster_id(cluster_id);
   }
-  state.put(kTier.make_key(), tier);
+  put_tier(state, tier);
   BeginTierRound{}.apply(state);
   return {};
 }
@@ -160,7 +194,7 @@ Empty ConfigureTier::apply(State& state) const {
 uint64_t BeginTierRound::apply(State& state) const {
   proto::Tier tier = get_tier(state);
   tier.set_round(state.allocate_id());
-  state.put(kTier.make_key(), tier);
+  put_tier(state, tier);
   return tier.round();
 }
 

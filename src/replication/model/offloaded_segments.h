@@ -9,7 +9,9 @@
 //
 // The log can go back, by a recovery or when all disks are restored from images. The store then has
 // objects of the lost entries, which may be the last copies. So the log schedules the deletion only
-// of an object whose upload it has seen begin.
+// of an object whose upload it has seen begin. The cluster that wrote the older objects may also be
+// still running. So a new history (model/history.h) writes under a new cluster id, and deletes no
+// *inherited* object before AdoptObjects. model/writer_tokens.h covers an undeclared copy.
 
 #pragma once
 
@@ -20,8 +22,15 @@
 namespace weir::replication {
 
 inline constexpr FormatLevel kTierFormatLevel = 2;
+inline constexpr size_t kClusterIdBytes = 16;
 
 proto::Tier get_tier(const State& state);
+// For commands.
+void put_tier(State& state, const proto::Tier& tier);
+
+// For begin_history(): starts a round whose objects have `cluster_id`, and makes all earlier ones
+// inherited. Does nothing if the tier was never configured.
+void inherit_objects(State& state, ByteView cluster_id);
 
 // Also returns a damaged or released record.
 std::optional<proto::OffloadedSegment> find_offloaded_segment(const State& state,
@@ -43,18 +52,22 @@ bool is_upload_open(const State& state, const proto::Upload& upload);
 // Whether the segment is in its catalog, or a restore may still add it.
 bool is_segment_in_use(const State& state, const proto::Upload& upload);
 
-// The oldest `max_count` of the deletions that were scheduled before `cutoff_clock_ms`, except
-// those in the repositories `skipped_ids`.
-proto::ScheduledDeletionList list_scheduled_deletions(
-    const State& state, uint64_t cutoff_clock_ms, size_t max_count,
-    std::span<const RepositoryId> skipped_ids = {});
+// The oldest `max_count` of the scheduled deletions.
+proto::ScheduledDeletionList list_scheduled_deletions(const State& state, size_t max_count);
+
+// The oldest `max_count` of the deletions that may be executed: those of owned objects that were
+// scheduled before `cutoff_clock_ms`, outside the repositories `skipped_ids`. There are none while
+// a second writer is recorded, or if the latest adoption is not before `cutoff_clock_ms`.
+proto::ScheduledDeletionList list_due_deletions(const State& state, uint64_t cutoff_clock_ms,
+                                                size_t max_count,
+                                                std::span<const RepositoryId> skipped_ids);
 
 // For commands that remove the segment from the catalog.
 void release_offloaded_segment(State& state, RepositoryId repository_id, ByteView segment_id);
 
-template <typename Arguments>
+template <typename Arguments, FormatLevel Level = kTierFormatLevel>
 struct TierCommand {
-  static constexpr FormatLevel kFormatLevel = kTierFormatLevel;
+  static constexpr FormatLevel kFormatLevel = Level;
 
   Arguments arguments;
 

@@ -1,6 +1,7 @@
 #include "replication/model/refs.h"
 
 #include "replication/model/format_level.h"
+#include "replication/model/protection.h"
 #include "replication/model/retention.h"
 
 namespace weir::replication {
@@ -12,6 +13,34 @@ constexpr RepositoryTable<uint64_t> kLatestChangeIds{TableId::latest_ref_changes
 constexpr RepositoryTable<uint64_t> kNonces{TableId::ref_change_nonces};            // By change id.
 constexpr RepositoryTable<uint64_t> kLastExpiredId{TableId::last_expired_change_id};
 constexpr RepositoryTable<uint64_t> kHistoryStartId{TableId::ref_history_start_id};
+// The id of the last expired change: of an existing ref by its name, of the deleted refs by their
+// summary directory, and under the empty key of all refs before this table was kept.
+constexpr RepositoryTable<uint64_t> kExpiredIds{TableId::expired_change_ids};
+constexpr FormatLevel kExpiredIdsFormatLevel = 3;
+
+// The directory of `name` with its final slash, cut to three components, as in "refs/heads/ada/".
+// One record for each directory keeps short-lived branches from growing kExpiredIds.
+std::string_view get_summary_directory(std::string_view name) {
+  size_t length = 0;
+  for (int depth = 0; depth < 3 && name.find('/', length) != std::string_view::npos; ++depth) {
+    length = name.find('/', length) + 1;
+  }
+  return name.substr(0, length);
+}
+
+void record_expired_change(State& state, RepositoryId repository_id,
+                           const RefChangeRecord& change) {
+  if (!state.find(kExpiredIds.make_key(repository_id))) {
+    state.put(kExpiredIds.make_key(repository_id),
+              get_last_expired_change_id(state, repository_id));
+  }
+  std::string_view key = change.name;
+  if (change.new_value.is_zero()) {
+    state.erase(kExpiredIds.make_key(repository_id, key));
+    key = get_summary_directory(key);
+  }
+  state.put(kExpiredIds.make_key(repository_id, key), change.id);
+}
 
 std::optional<std::string> find_first_ref(const State& state, RepositoryId repository_id,
                                           const std::string& prefix) {
@@ -83,6 +112,37 @@ uint64_t get_last_expired_change_id(const State& state, RepositoryId repository_
   return state.find(kLastExpiredId.make_key(repository_id)).value_or(0);
 }
 
+bool has_expired_ref_changes(const State& state, const RepositoryRecord& repository,
+                             std::string_view pattern, uint64_t after_id) {
+  const uint64_t last_expired_id = get_last_expired_change_id(state, repository.id);
+  const auto find_expired_id = [&](std::string_view key) {
+    return state.find(kExpiredIds.make_key(repository.id, key));
+  };
+  if (after_id >= last_expired_id) {
+    return false;
+  }
+  if (after_id < find_expired_id("").value_or(last_expired_id)) {
+    return true;
+  }
+  const std::string_view glob =
+      pattern == kDefaultBranchPattern ? repository.default_branch : pattern;
+  const std::string_view prefix = glob.substr(0, glob.find_first_of("*?[\\"));
+  // A ref that has its own record was not deleted by an expired change after that.
+  const bool has_own_record = prefix == glob && !glob.ends_with('/') && find_expired_id(glob);
+  bool has_expired =
+      !has_own_record && after_id < find_expired_id(get_summary_directory(prefix)).value_or(0);
+  state.scan(kExpiredIds.make_key(repository.id, prefix), [&](ByteView suffix, uint64_t id) {
+    const std::string key = fmt::format("{}{}", prefix, suffix);
+    // A glob may match names in a directory without matching the directory.
+    const bool is_directory_of_glob = key.ends_with('/') && prefix != glob;
+    has_expired =
+        has_expired ||
+        (after_id < id && (is_directory_of_glob || match_ref_pattern(repository, pattern, key)));
+    return !has_expired;
+  });
+  return has_expired;
+}
+
 uint64_t get_ref_history_start_id(const State& state, RepositoryId repository_id) {
   return state.find(kHistoryStartId.make_key(repository_id)).value_or(repository_id);
 }
@@ -130,6 +190,9 @@ size_t erase_expired_ref_changes(State& state, RepositoryId repository_id, uint6
     return true;
   });
   for (const RefChangeRecord& change : expired_changes) {
+    if (get_format_level(state) >= kExpiredIdsFormatLevel) {
+      record_expired_change(state, repository_id, change);
+    }
     state.erase(kChanges.make_key(repository_id, change.id));
     state.erase(kNonces.make_key(repository_id, change.id));
     const Key<uint64_t> latest_key = kLatestChangeIds.make_key(repository_id, change.name);

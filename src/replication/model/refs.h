@@ -64,8 +64,15 @@ std::optional<uint64_t> find_push_nonce(const State& state, RepositoryId reposit
 // Every change with a greater id is retained. It is kept from format level 2 on.
 uint64_t get_last_expired_change_id(const State& state, RepositoryId repository_id);
 
+// Whether a change with an id above `after_id` may have expired, of a ref that `pattern` matches
+// (model/protection.h). From format level 3 on, changes of other refs do not count, except those
+// of deleted refs in the same directory: see get_summary_directory() in refs.cpp.
+bool has_expired_ref_changes(const State& state, const RepositoryRecord& repository,
+                             std::string_view pattern, uint64_t after_id);
+
 // A client that has seen only ids below the result has seen other refs under this repository's
-// name, and no change describes the difference: the repository was created or restored since.
+// name, and no change describes the difference: the repository was created, restored or recovered
+// since.
 uint64_t get_ref_history_start_id(const State& state, RepositoryId repository_id);
 // For commands, from format level 2 on: makes a new id the result of get_ref_history_start_id().
 void restart_ref_history(State& state, RepositoryId repository_id);

@@ -59,6 +59,9 @@ enum class TableId : uint8_t {
   ref_history_start_id = 36,
   chunk_mark = 37,
   voter_retentions = 38,
+  history_id = 60,
+  writer_tokens = 61,
+  expired_change_ids = 62,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.

@@ -5,16 +5,13 @@
 
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/wal_reader.h"
+#include "replication/model/history.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "replication/state/state_machine.h"
 
 namespace weir::replication {
 namespace {
-
-// Sequences, ids and the membership version jump by more than the lost voters can have been ahead.
-// No number is used twice, and every other node sees a trimmed log and installs a snapshot.
-constexpr uint64_t kRecoveryGap = uint64_t{1} << 32;
 
 constexpr std::chrono::seconds kEtcdStartTimeout{60};
 
@@ -109,13 +106,10 @@ void ClusterRecovery::replay_write_ahead_log() {
 
 void ClusterRecovery::execute() {
   Membership membership = get_membership(state_);
-  std::erase_if(membership.members,
-                [](const Member& member) { return member.role == Role::voter; });
-  membership.members.push_back(options_.self);
-  membership.version += kRecoveryGap;
+  // Edges list themselves. Those of a cloned cluster's original must get no announcement.
+  membership.members = {options_.self};
   put_membership(state_, std::move(membership));
-  state_.skip_ids_through(state_.get_last_id() + kRecoveryGap);
-  state_.set_position({state_.get_position().sequence + kRecoveryGap, generate_nonce()});
+  begin_history(state_);
   store_.save(state_);
 
   MarkerFile(options_.runtime_directory, options_.data_directory).remove();

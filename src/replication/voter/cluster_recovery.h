@@ -21,8 +21,9 @@ class ClusterRecovery {
   // What the new cluster starts with.
   const State& get_state() const { return state_; }
 
-  // Makes this node the only voter. The old etcd directory is kept as etcd.before-recovery.
-  // If it is interrupted, the node refuses to serve until a recovery has been completed.
+  // Makes this node the only voter of a new history. The old etcd directory is kept as
+  // etcd.before-recovery. If it is interrupted, the node refuses to serve until a recovery has been
+  // completed.
   void execute();
 
  private:

@@ -32,6 +32,9 @@ class Node {
   // Refuses new connections, and waits up to the drain timeout for the requests in progress.
   void drain_requests();
 
+  // See Replica::has_left_history(). The node must then be replaced by a new one.
+  bool has_left_history() const { return replica_.has_left_history(); }
+
  private:
   void register_routes();
   std::unique_ptr<TierAccess> make_tier_access();

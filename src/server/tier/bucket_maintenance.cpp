@@ -6,6 +6,7 @@
 
 #include "replication/model/retention.h"
 #include "server/tier/segment_objects.h"
+#include "server/tier/writer_fence.h"
 
 namespace weir::server {
 namespace {
@@ -27,6 +28,13 @@ void submit_in_batches(
   });
   if (!batch.uploads().empty()) {
     submit(std::move(batch));
+  }
+}
+
+void list_cluster_objects(Bucket& bucket, const replication::State& state,
+                          absl::FunctionRef<void(std::string_view key)> visit) {
+  for (const std::string& key_prefix : list_key_prefixes(state)) {
+    bucket.list_objects(key_prefix, visit);
   }
 }
 
@@ -103,15 +111,16 @@ size_t delete_scheduled_objects(Bucket& bucket, replication::ReplicatedLog& log,
     }
   }
   const uint64_t clock_ms = replication::get_retention_clock_ms(*state);
-  const replication::CompleteDeletions command{{replication::list_scheduled_deletions(
+  const replication::CompleteDeletions command{{replication::list_due_deletions(
       *state, clock_ms - std::min<uint64_t>(clock_ms, grace_period.count()), kMaxUploadsPerCommand,
       incomplete_ids)}};
+  if (command.arguments.deletions().empty() || !check_sole_writer(bucket, log)) {
+    return 0;
+  }
   for (const proto::ScheduledDeletion& deletion : command.arguments.deletions()) {
     bucket.delete_object(make_object_key(*state, deletion.upload()));
   }
-  if (!command.arguments.deletions().empty()) {
-    log.submit(command);
-  }
+  log.submit(command);
   return command.arguments.deletions_size();
 }
 
@@ -133,14 +142,14 @@ std::vector<std::string> discard_unused_objects(Bucket& bucket, replication::Rep
         log.submit(replication::ReleaseUploads{{std::move(batch)}});
       });
   std::set<std::string, std::less<>> scheduled_keys;
-  const auto scheduled = replication::list_scheduled_deletions(*state, UINT64_MAX, SIZE_MAX);
+  const auto scheduled = replication::list_scheduled_deletions(*state, SIZE_MAX);
   for (const proto::ScheduledDeletion& deletion : scheduled.deletions()) {
     scheduled_keys.insert(make_object_key(*state, deletion.upload()));
   }
   std::vector<std::string> unknown_keys;
   submit_in_batches(
       [&](auto add_upload) {
-        bucket.list_objects(make_key_prefix(*state), [&](std::string_view key) {
+        list_cluster_objects(bucket, *state, [&](std::string_view key) {
           const std::optional<proto::Upload> upload = parse_object_key(*state, key);
           if (!upload || upload->round() == round) {
             return;

@@ -20,7 +20,8 @@ bool release_uploads(const SegmentReplicator& replicator, Repository& repository
 
 // Deletes some of the objects whose deletion was scheduled at least `grace_period` ago. Returns
 // their number. It postpones those of `repositories` of which this voter misses a segment: after a
-// recovery, the copies that replaced them may be lost.
+// recovery, the copies that replaced them may be lost. It deletes no inherited object, and nothing
+// unless check_sole_writer() holds.
 size_t delete_scheduled_objects(Bucket& bucket, replication::ReplicatedLog& log,
                                 std::span<const RepositoryPointer> repositories,
                                 Milliseconds grace_period);

@@ -4,13 +4,13 @@
 
 #include "replication/model/offloaded_segments.h"
 #include "server/http/json_body.h"
+#include "server/tier/writer_fence.h"
 #include "util/text.h"
 
 namespace weir::server {
 namespace {
 
 constexpr std::string_view kProbePath = "/peer/v1/object-store/probes/";
-constexpr size_t kIdBytes = 16;
 
 Bucket& get_bucket(Bucket* bucket) {
   if (bucket == nullptr) {
@@ -78,7 +78,7 @@ void configure_tier(replication::ReplicatedLog& log, PeerClient& peers, net::Req
   proto::TierSettings& settings = command.arguments;
   settings.set_is_enabled(get_flag_field(body, "is_enabled"));
   settings.set_is_redundant(settings.is_enabled() && get_flag_field(body, "is_redundant"));
-  settings.set_cluster_id(generate_random_bytes(kIdBytes));
+  settings.set_cluster_id(generate_random_bytes(replication::kClusterIdBytes));
   if (settings.is_enabled()) {
     check_voters_share_bucket(log, peers);
   }
@@ -88,12 +88,25 @@ void configure_tier(replication::ReplicatedLog& log, PeerClient& peers, net::Req
   send_json(response, describe_tier(*log.get_state()));
 }
 
+void handle_adoption(replication::ReplicatedLog& log, Bucket* bucket, net::Request& request,
+                     net::Response& response) {
+  if (bucket == nullptr) {
+    throw Error(ErrorCode::conflict, "voter {} has no [object_store] table in its configuration",
+                log.get_options().self.name);
+  }
+  adopt_objects(*bucket, log);
+  spdlog::info("{} adopted the objects of the object store", quote_text(request.identity));
+  send_json(response, describe_tier(*log.get_state()));
+}
+
 }  // namespace
 
 void register_tier_routes(Router& router, replication::ReplicatedLog& log, PeerClient& peers,
                           Bucket* bucket) {
   router.add_route({"PUT", "/admin/v1/object-store", Access::admin,
                     std::bind_front(configure_tier, std::ref(log), std::ref(peers))});
+  router.add_route({"POST", "/admin/v1/object-store/adoption", Access::admin,
+                    std::bind_front(handle_adoption, std::ref(log), bucket)});
   for (const char* method : {"PUT", "GET", "DELETE"}) {
     router.add_route({method, fmt::format("{}{{nonce}}", kProbePath), Access::peer,
                       std::bind_front(handle_probe, bucket)});
@@ -102,14 +115,15 @@ void register_tier_routes(Router& router, replication::ReplicatedLog& log, PeerC
 
 nlohmann::json describe_tier(const replication::State& state) {
   const proto::Tier tier = replication::get_tier(state);
-  const bool has_deletions =
-      !replication::list_scheduled_deletions(state, UINT64_MAX, 1).deletions().empty();
+  const bool has_deletions = !replication::list_scheduled_deletions(state, 1).deletions().empty();
   return {{"is_enabled", tier.settings().is_enabled()},
           {"is_redundant", tier.settings().is_redundant()},
           {"cluster_id", encode_hex(tier.settings().cluster_id())},
           {"segment_count", tier.segment_count()},
           {"size_bytes", tier.size_bytes()},
           {"damaged_segment_count", tier.damaged_segment_count()},
+          {"has_inherited_objects", tier.first_owned_round() > 0},
+          {"has_second_writer", tier.has_second_writer()},
           {"has_scheduled_deletions", has_deletions}};
 }
 

@@ -6,17 +6,26 @@
 
 namespace weir::server {
 
-std::string make_key_prefix(const replication::State& state) {
-  return encode_hex(replication::get_tier(state).settings().cluster_id()) + "/";
+std::vector<std::string> list_key_prefixes(const replication::State& state, uint64_t first_round) {
+  const proto::Tier tier = replication::get_tier(state);
+  std::vector<std::string> key_prefixes;
+  for (const proto::EarlierClusterId& earlier : tier.earlier_cluster_ids()) {
+    if (first_round < earlier.end_round()) {
+      key_prefixes.push_back(encode_hex(earlier.cluster_id()) + "/");
+    }
+  }
+  key_prefixes.push_back(encode_hex(tier.settings().cluster_id()) + "/");
+  return key_prefixes;
 }
 
-std::string make_segment_key_prefix(const replication::State& state,
+std::string make_segment_key_prefix(std::string_view key_prefix,
                                     replication::RepositoryId repository_id, ByteView segment_id) {
-  return fmt::format("{}{}/{}.", make_key_prefix(state), repository_id, encode_hex(segment_id));
+  return fmt::format("{}{}/{}.", key_prefix, repository_id, encode_hex(segment_id));
 }
 
 std::string make_object_key(const replication::State& state, const proto::Upload& upload) {
-  return make_segment_key_prefix(state, upload.repository_id(), upload.segment_id()) +
+  return make_segment_key_prefix(list_key_prefixes(state, upload.round()).front(),
+                                 upload.repository_id(), upload.segment_id()) +
          std::to_string(upload.round());
 }
 

@@ -1,5 +1,5 @@
 // Segments as objects of a bucket. An object has the bytes of the whole segment, under the key
-// CLUSTER/REPOSITORY/SEGMENT.ROUND.
+// CLUSTER/REPOSITORY/SEGMENT.ROUND. CLUSTER is the cluster id of the history that has ROUND.
 
 #pragma once
 
@@ -9,9 +9,11 @@
 
 namespace weir::server {
 
-std::string make_key_prefix(const replication::State& state);
-// Starts the keys of the segment's objects of all rounds.
-std::string make_segment_key_prefix(const replication::State& state,
+// The CLUSTER/ of this history and of the earlier ones that have a round from `first_round` on.
+std::vector<std::string> list_key_prefixes(const replication::State& state,
+                                           uint64_t first_round = 0);
+// Starts the keys of the segment's objects of all rounds under `key_prefix`.
+std::string make_segment_key_prefix(std::string_view key_prefix,
                                     replication::RepositoryId repository_id, ByteView segment_id);
 std::string make_object_key(const replication::State& state, const proto::Upload& upload);
 // Returns nullopt unless make_object_key() gives `key` for the result.

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "server/tier/bucket_maintenance.h"
+#include "server/tier/writer_fence.h"
 
 namespace weir::server {
 namespace {
@@ -24,6 +25,13 @@ constexpr size_t kMaxLoggedKeyCount = 1000;
 // No response is expected to last longer than the second, so none reads a deleted object.
 constexpr Milliseconds kMinDeletionGracePeriod = 2s;
 constexpr Milliseconds kMaxDeletionGracePeriod = 24h;
+// A clone must find a token within its grace period. Each costs a log entry and four requests.
+constexpr int kWriterTokensPerGracePeriod = 4;
+constexpr Milliseconds kMaxWriterTokenInterval = 1min;
+
+Milliseconds get_deletion_grace_period(Milliseconds retention) {
+  return std::clamp(retention, kMinDeletionGracePeriod, kMaxDeletionGracePeriod);
+}
 
 }  // namespace
 
@@ -55,14 +63,19 @@ TierWorker::TierWorker(TierAccess& access, RepositoryRegistry& repositories,
                    }),
       eviction_task_("eviction", kPollInterval,
                      [this](const std::stop_token& /*stop_token*/) { evict_segments(); }),
-      scrub_task_("object scrub", kPollInterval,
-                  std::bind_front(&TierWorker::scrub_objects, this)) {
+      scrub_task_("object scrub", kPollInterval, std::bind_front(&TierWorker::scrub_objects, this)),
+      token_task_("writer token", kPollInterval, [this](const std::stop_token& /*stop_token*/) {
+        run_activity("writer token", [this] { store_writer_token(); });
+      }) {
   const auto get_tier = [this] { return replication::get_tier(*replica_.get_state()); };
   metrics.observe_gauge("weir_object_store_bytes", "Size of the segments in the object store",
                         [get_tier] { return get_tier().size_bytes(); });
   metrics.observe_gauge("weir_object_store_damaged_segments",
                         "Those whose object is damaged or absent and not yet replaced",
                         [get_tier] { return get_tier().damaged_segment_count(); });
+  metrics.observe_gauge("weir_object_store_second_writer",
+                        "1 if deletion has stopped because another cluster uses the objects",
+                        [get_tier] { return get_tier().has_second_writer(); });
   metrics.observe_gauge("weir_object_store_pending_bytes",
                         "Size of the segments that this node has yet to upload",
                         [this] { return access_.uploader.get_pending_bytes(); });
@@ -142,8 +155,7 @@ void TierWorker::remove_objects(const std::stop_token& stop_token) {
     return;
   }
   const Milliseconds retention = replica_.get_retention();
-  const Milliseconds grace_period =
-      std::clamp(retention, kMinDeletionGracePeriod, kMaxDeletionGracePeriod);
+  const Milliseconds grace_period = get_deletion_grace_period(retention);
   while (const size_t count = delete_scheduled_objects(
              access_.bucket, replica_, repositories_.list_repositories(), grace_period)) {
     deleted_count_.Increment(static_cast<double>(count));
@@ -160,6 +172,17 @@ void TierWorker::remove_objects(const std::stop_token& stop_token) {
     for (const std::string& key : keys | std::views::take(kMaxLoggedKeyCount)) {
       spdlog::warn("object {} of the object store is kept: the log has no record of it", key);
     }
+  }
+}
+
+void TierWorker::store_writer_token() {
+  const proto::Tier tier = replication::get_tier(*replica_.get_state());
+  const bool uses_store = tier.settings().is_enabled() || tier.segment_count() > 0;
+  if (is_leader() && uses_store && Clock::now() >= next_writer_token_) {
+    check_sole_writer(access_.bucket, replica_);
+    next_writer_token_ = get_deadline_after(
+        std::min(get_deletion_grace_period(replica_.get_retention()) / kWriterTokensPerGracePeriod,
+                 kMaxWriterTokenInterval));
   }
 }
 

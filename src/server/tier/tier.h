@@ -38,6 +38,7 @@ class TierWorker {
   void run_activity(const std::string& name, absl::FunctionRef<void()> activity);
   void upload_segments(const std::stop_token& stop_token);
   void remove_objects(const std::stop_token& stop_token);
+  void store_writer_token();
   void evict_segments();
   void scrub_objects(const std::stop_token& stop_token);
   void scrub_object(const proto::Upload& upload, absl::FunctionRef<void(uint64_t)> on_progress);
@@ -51,6 +52,7 @@ class TierWorker {
   prometheus::Counter& scrubbed_bytes_;
   Deadline next_listing_;          // Used by `upload_task_` only.
   Deadline next_unmerged_search_;  // Likewise.
+  Deadline next_writer_token_;     // Used by `token_task_` only.
   std::atomic<size_t> unknown_object_count_ = 0;
 
   mutable std::mutex mutex_;                     // Guards `problems_`.
@@ -59,6 +61,7 @@ class TierWorker {
   PeriodicTask upload_task_;
   PeriodicTask eviction_task_;
   PeriodicTask scrub_task_;
+  PeriodicTask token_task_;
 };
 
 }  // namespace weir::server

@@ -101,8 +101,10 @@ storage::SegmentPointer TieredSupplier::try_fetch_unrecorded_object(RepositoryId
   };
   std::vector<std::string> keys;
   try_request([&] {
-    bucket_.list_objects(make_segment_key_prefix(*state, repository_id, id.get_bytes()),
-                         [&](std::string_view key) { keys.emplace_back(key); });
+    for (const std::string& key_prefix : list_key_prefixes(*state)) {
+      bucket_.list_objects(make_segment_key_prefix(key_prefix, repository_id, id.get_bytes()),
+                           [&](std::string_view key) { keys.emplace_back(key); });
+    }
   });
   std::erase(keys, recorded_key);
   storage::SegmentPointer segment;

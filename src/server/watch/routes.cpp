@@ -52,11 +52,12 @@ class ChangeCursor {
     const uint64_t start_id = get_ref_history_start_id(state, repository_id_);
     if (position_ != 0 && position_ < start_id) {
       throw Error(ErrorCode::expired,
-                  "repository {} was created or restored after position {}, so its refs may differ "
-                  "with no update to report; list them, and watch from position {}",
+                  "repository {} was created or restored, or the cluster was recovered, after "
+                  "position {}, so its refs may differ with no update to report; list them, and "
+                  "watch from position {}",
                   repository.name, position_, start_id);
     }
-    if (position_ != 0 && position_ < get_last_expired_change_id(state, repository_id_)) {
+    if (position_ != 0 && has_missed_changes(state, repository)) {
       throw Error(ErrorCode::expired, "the changes after position {} are past the retention period",
                   position_);
     }
@@ -79,6 +80,16 @@ class ChangeCursor {
     if (is_at_end_) {
       position_ = state.get_last_id();
     }
+  }
+
+  bool has_missed_changes(const State& state,
+                          const replication::RepositoryRecord& repository) const {
+    if (request_.patterns().empty()) {
+      return position_ < get_last_expired_change_id(state, repository_id_);
+    }
+    return std::ranges::any_of(request_.patterns(), [&](const std::string& pattern) {
+      return has_expired_ref_changes(state, repository, pattern, position_);
+    });
   }
 
   bool is_selected(const replication::RepositoryRecord& repository, std::string_view name) const {
@@ -114,7 +125,9 @@ void serve_watch(replication::Replica& replica, AdmissionController& admission,
   const replication::RepositoryId id =
       get_repository(*state, request.get_parameter("repository")).id;
   if (query.position() > state->get_last_id()) {
-    throw Error(ErrorCode::invalid_input, "position {} is not from this cluster, which is at {}",
+    throw Error(ErrorCode::expired,
+                "position {} is not from this cluster, or from a history that it has abandoned; "
+                "list the refs, and watch from position {}",
                 query.position(), state->get_last_id());
   }
   if (!query.has_position()) {

@@ -24,6 +24,24 @@ void disable_tier(AdminClient& client, Console& console, const ObjectStoreOption
   configure_tier(client, console, false, false);
 }
 
+void adopt_objects(AdminClient& client, Console& console, const ObjectStoreOptions& /*options*/) {
+  const nlohmann::json tier =
+      client.call("POST", "object-store/adoption", nlohmann::json::object());
+  console.print_result(tier, "Object store: " + format_object_store(tier));
+}
+
+// Empty unless deletion has stopped.
+std::string_view describe_stopped_deletion(const nlohmann::json& tier) {
+  if (tier.value("has_second_writer", false)) {
+    return "; DELETION STOPPED: another cluster uses these objects. Stop it, then run "
+           "'weir admin object-store adopt'";
+  }
+  if (tier.value("has_inherited_objects", false)) {
+    return "; objects from before the recovery are kept until 'weir admin object-store adopt'";
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string format_object_store(const nlohmann::json& tier) {
@@ -36,6 +54,7 @@ std::string format_object_store(const nlohmann::json& tier) {
   if (const uint64_t damaged_count = tier.value("damaged_segment_count", uint64_t{0})) {
     content += fmt::format(", {} DAMAGED", damaged_count);
   }
+  content += describe_stopped_deletion(tier);
   if (tier.value("is_enabled", false)) {
     return fmt::format("on, {}; {}",
                        tier.at("is_redundant") ? "redundant" : "voters keep their copies", content);
@@ -43,8 +62,9 @@ std::string format_object_store(const nlohmann::json& tier) {
   if (segment_count > 0) {
     return fmt::format("turning off; still needed for {}", content);
   }
-  return tier.value("has_scheduled_deletions", false) ? "off; its objects are being deleted"
-                                                      : "off";
+  return tier.value("has_scheduled_deletions", false)
+             ? fmt::format("off; its objects are being deleted{}", describe_stopped_deletion(tier))
+             : "off";
 }
 
 void add_object_store_subcommand(CLI::App& admin, const AdminClientPointer& client,
@@ -62,6 +82,8 @@ void add_object_store_subcommand(CLI::App& admin, const AdminClientPointer& clie
                  "Declare that the store does not lose data, so voters may evict their copies");
   add_action("disable", "Copy every segment back to the voters, then delete it from the store",
              disable_tier);
+  add_action("adopt", "Declare that no other cluster uses the objects, so that deletion resumes",
+             adopt_objects);
 }
 
 }  // namespace weir::cli

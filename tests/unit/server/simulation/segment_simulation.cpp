@@ -414,7 +414,10 @@ void SegmentSimulation::check_nothing_is_left() {
       }
     }
   }
-  if (!cluster_.bucket.objects.empty()) {
+  const auto is_writer_token = [](const auto& entry) {
+    return entry.first.starts_with("writers/");
+  };
+  if (!std::ranges::all_of(cluster_.bucket.objects, is_writer_token)) {
     throw Violation("the store has objects after the tier was turned off");
   }
 }

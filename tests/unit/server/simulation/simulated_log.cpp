@@ -1,5 +1,7 @@
 #include "server/simulation/simulated_log.h"
 
+#include "replication/model/history.h"
+
 namespace weir::server::simulation {
 
 using replication::StatePtr;
@@ -16,6 +18,14 @@ replication::Outcome SharedLog::append(ByteView encoded_command) {
     on_append(*previous);
   }
   return find_outcome(*state, id).value();
+}
+
+void SharedLog::recover(replication::Sequence sequence) {
+  auto state = std::make_shared<replication::State>(*get_state(sequence));
+  begin_history(*state);
+  state->set_position({states_.size()});  // A sequence is an index of `states_`.
+  states_.push_back(state);
+  delayed_commands.clear();
 }
 
 void SimulatedLog::pause() const {

@@ -21,6 +21,9 @@ class SharedLog {
     append(encode_command(command)).get_result();
   }
 
+  // Abandons the entries after `sequence`, as a recovery does. No process may be running.
+  void recover(replication::Sequence sequence);
+
   bool has_quorum = true;
   uint64_t timeout_percent = 0;
   // Commands whose submitters have given up. They may be appended at any time.

@@ -1,0 +1,50 @@
+#include "replication/model/history.h"
+
+#include "replication/model/format_level.h"
+#include "replication/model/members.h"
+#include "replication/model/offloaded_segments.h"
+#include "replication/model/refs.h"
+
+namespace weir::replication {
+namespace {
+
+constexpr Table<HistoryId> kHistoryId{TableId::history_id};
+
+// More than the abandoned history can have added to any counter.
+constexpr uint64_t kCounterGap = uint64_t{1} << 32;
+// Two histories with one origin and N ids each overlap with probability 2 * N / kIdOffsetLimit.
+// Ids stay below 2^53, which JSON readers represent exactly, for at least 500 recoveries.
+constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 44;
+
+}  // namespace
+
+HistoryId get_history_id(const State& state) {
+  return state.find(kHistoryId.make_key()).value_or(HistoryId{});
+}
+
+void begin_history(State& state) {
+  state.put(kHistoryId.make_key(), HistoryId::generate());
+  state.skip_ids_through(state.get_last_id() + kCounterGap + (generate_nonce() % kIdOffsetLimit));
+  // Every other node sees a trimmed log, and asks for a snapshot.
+  state.set_position({state.get_position().sequence + kCounterGap, generate_nonce()});
+
+  Membership membership = get_membership(state);
+  // A program below kHistoryFormatLevel would mix the histories, and so must refuse the snapshot.
+  RaiseFormatLevel{kSupportedFormatLevel, membership.version}.apply(state);
+  membership.version += kCounterGap;
+  put_membership(state, std::move(membership));
+
+  for (const RepositoryRecord& repository : list_repositories(state)) {
+    restart_ref_history(state, repository.id);
+  }
+  inherit_objects(state, generate_random_bytes(kClusterIdBytes));
+}
+
+Empty AssignHistoryId::apply(State& state) const {
+  if (get_history_id(state) == HistoryId{}) {
+    state.put(kHistoryId.make_key(), id);
+  }
+  return {};
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,51 @@
+// A *history* is one line of log entries. A recovery abandons the end of the log and begins another
+// history, in which the counters of the state (segment indexes, epochs) repeat with other meanings.
+//
+// Safety argument. No position of one history is compared with a position of another.
+//
+//   In memory. An AppliedState holds one history for its whole life, and so does everything that a
+//   node derives from it. A node that is offered a snapshot of another history stores it without
+//   publishing it, and is then constructed again (Replica::has_left_history()).
+//   On a node's disk. Derived files are keyed by object or segment ids, which name the same bytes
+//   in every history.
+//   Outside the cluster. Watch positions, ref-list versions, repository ids and the object store's
+//   rounds come from State::allocate_id(). Each history allocates from a random range above those
+//   of its ancestors, so an id identifies its history.
+
+#pragma once
+
+#include "replication/state/command.h"
+
+namespace weir::replication {
+
+inline constexpr FormatLevel kHistoryFormatLevel = 3;
+
+// Random, so it has no order. It is zero below kHistoryFormatLevel.
+struct HistoryId {
+  uint64_t value = 0;
+
+  static HistoryId generate() { return {generate_nonce() | 1}; }
+  std::string to_hex() const { return fmt::format("{:016x}", value); }
+
+  bool operator==(const HistoryId&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.value); }
+};
+
+HistoryId get_history_id(const State& state);
+
+// For a recovery: makes `state` the origin of a new, random history at kSupportedFormatLevel. Every
+// earlier watch position becomes invalid, and the object store's objects become inherited.
+void begin_history(State& state);
+
+// Assigns the id of a cluster's first history. Does nothing if the history has an id.
+struct AssignHistoryId {
+  static constexpr std::string_view kName = "assign_history_id";
+  static constexpr FormatLevel kFormatLevel = kHistoryFormatLevel;
+
+  HistoryId id;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.id); }
+};
+
+}  // namespace weir::replication

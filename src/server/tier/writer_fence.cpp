@@ -1,0 +1,97 @@
+#include "server/tier/writer_fence.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <set>
+
+#include "replication/model/writer_tokens.h"
+#include "server/tier/segment_objects.h"
+
+namespace weir::server {
+namespace {
+
+std::string make_token_prefix(std::string_view key_prefix) {
+  return fmt::format("writers/{}", key_prefix);
+}
+
+std::string make_token_key(std::string_view key_prefix, uint64_t token) {
+  return fmt::format("{}{:016x}", make_token_prefix(key_prefix), token);
+}
+
+struct StoredTokens {
+  std::vector<uint64_t> own_tokens;  // Newest first.
+  std::set<std::string> foreign_keys;
+};
+
+StoredTokens list_stored_tokens(Bucket& bucket, replication::ReplicatedLog& log,
+                                std::string_view key_prefix) {
+  StoredTokens stored;
+  bucket.list_objects(make_token_prefix(key_prefix),
+                      [&](std::string_view key) { stored.foreign_keys.emplace(key); });
+  // The barrier follows the listing, so the state has each listed token of this cluster.
+  const std::vector<uint64_t> tokens = list_writer_tokens(*log.read_current_state());
+  for (const uint64_t token : tokens | std::views::reverse) {
+    if (stored.foreign_keys.erase(make_token_key(key_prefix, token)) > 0) {
+      stored.own_tokens.push_back(token);
+    }
+  }
+  return stored;
+}
+
+// Records a second writer if there is a foreign token for owned objects, and deletes this cluster's
+// tokens except the newest. Returns that one, unless none is stored.
+std::optional<uint64_t> inspect_tokens(Bucket& bucket, replication::ReplicatedLog& log,
+                                       std::string_view key_prefix) {
+  const StoredTokens stored = list_stored_tokens(bucket, log, key_prefix);
+  const replication::StatePtr state = log.get_state();
+  const proto::Tier tier = get_tier(*state);
+  const bool is_owned =
+      std::ranges::count(list_key_prefixes(*state, tier.first_owned_round()), key_prefix) > 0;
+  if (is_owned && !stored.foreign_keys.empty() && !tier.has_second_writer()) {
+    spdlog::error("deletion from the object store stops: another cluster has written object {}",
+                  *stored.foreign_keys.begin());
+    log.submit(replication::RecordSecondWriter{});
+  }
+  for (const uint64_t token : stored.own_tokens | std::views::drop(1)) {
+    bucket.delete_object(make_token_key(key_prefix, token));
+  }
+  return stored.own_tokens.empty() ? std::nullopt : std::optional(stored.own_tokens.front());
+}
+
+}  // namespace
+
+bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
+  const replication::StatePtr state = log.read_current_state();
+  if (get_format_level(*state) < replication::kHistoryFormatLevel) {
+    return true;
+  }
+  const std::vector<std::string> key_prefixes = list_key_prefixes(*state);
+  replication::AddWriterToken command;
+  command.arguments.set_token(generate_nonce());
+  for (const std::string& key_prefix : key_prefixes) {
+    if (const std::optional<uint64_t> token = inspect_tokens(bucket, log, key_prefix)) {
+      command.arguments.add_stored_tokens(*token);
+    }
+  }
+  log.submit(command);
+  for (const std::string& key_prefix : key_prefixes) {
+    const std::string key = make_token_key(key_prefix, command.arguments.token());
+    MemorySource content(key);
+    bucket.put_object(key, content, key.size());
+    inspect_tokens(bucket, log, key_prefix);
+  }
+  return !get_tier(*log.get_state()).has_second_writer();
+}
+
+void adopt_objects(Bucket& bucket, replication::ReplicatedLog& log) {
+  log.require_format_level(replication::kHistoryFormatLevel, "the adoption of objects");
+  for (const std::string& key_prefix : list_key_prefixes(*log.read_current_state())) {
+    for (const std::string& key : list_stored_tokens(bucket, log, key_prefix).foreign_keys) {
+      bucket.delete_object(key);
+    }
+  }
+  log.submit(replication::AdoptObjects{});
+}
+
+}  // namespace weir::server
