@@ -10,6 +10,7 @@ from typing import Any, Iterator, NamedTuple
 
 FORMAT_VERSION = 1
 MAX_DETAIL_CHARACTERS = 600
+RECOVERY_FAULT = "recovery"  # The fault that begins a new history.
 
 
 class Kind(StrEnum):

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from fault.injector.faults import STORE_FAULTS
 from fault.injector.sandbox import find_sandbox_problem
 from support.installers import install_or_skip
 from support.programs import PROJECT_ROOT
@@ -16,6 +17,7 @@ FAULT_GROUPS = {
     "network": ["partition", "partition-outgoing", "slow-link", "clock-jump"],
     "disks": ["empty-disk", "old-disk-majority", "empty-disk-majority", "flipped-bits"],
     "long-operations": ["slow-push", "slow-restore", "client-power-loss"],
+    "history": ["recovery", "cloned-cluster"],
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
 }
 OPERATIONS = ["light push", "light read", "light fetch", "light lock", "weir read", "git fetch"]
@@ -28,7 +30,7 @@ def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
     if problem := find_sandbox_problem():
         warnings.warn(f"THE FAULT RUN IS SKIPPED: {problem}")
         pytest.skip(problem)
-    if group == "store":
+    if STORE_FAULTS.keys() & FAULT_GROUPS[group]:
         install_or_skip("install-object-store")
     directory = tmp_path / "run"
     command = [str(PROJECT_ROOT / "scripts" / "fault-test"), "run", str(directory), *RUN_OPTIONS]

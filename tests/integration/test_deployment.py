@@ -1,25 +1,11 @@
 """Installed programs run the main job on a cluster that `weir-server init` configured."""
 
-import contextlib
-import random
 import re
-import socket
 
 import pytest
 from support import Node, find_program, run_command
+from support.deployment import PORTS_PER_NODE, find_free_ports
 from support.programs import get_binary_directory
-
-PORTS_PER_NODE = 3
-
-
-def find_free_ports(count):
-    """Returns the first of `count` free ports, below those of dev-cluster and of connections."""
-    for first_port in random.sample(range(2000, 10000 - count, count), 100):
-        with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
-            for port in range(first_port, first_port + count):
-                stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first_port
-    raise AssertionError(f"no {count} consecutive ports are free")
 
 
 def install_with_cmake(prefix):

@@ -9,7 +9,7 @@ import itertools
 from typing import Iterator
 
 from fault.checker.violation import Guarantee, Violation
-from fault.record import Event, Kind, Outcome, Record, Update
+from fault.record import RECOVERY_FAULT, Event, Kind, Outcome, Record, Update
 
 
 def check_watches(record: Record) -> Iterator[Violation]:
@@ -34,7 +34,28 @@ def check_watches(record: Record) -> Iterator[Violation]:
         stream = {position: updates[position] for position in positions}
         yield from _check_continuity(stream, watches[0].identity)
         yield from _check_against_pushes(list(stream.values()), pushes)
-        yield from _check_expiry(watches[-1], stream, pushes, record.retention_seconds)
+        if not _spans_recovery(watches, record):
+            yield from _check_expiry(watches[-1], stream, pushes, record.retention_seconds)
+        elif _has_resumed_after_recovery(watches, record):
+            yield Violation(Guarantee.WATCHES, "a watch continued after a recovery", watches[-1:])
+
+
+def _list_recoveries(record: Record) -> list[Event]:
+    return [fault for fault in record.select(Kind.FAULT) if fault.action == RECOVERY_FAULT]
+
+
+def _spans_recovery(watches: list[Event], record: Record) -> bool:
+    stream = Event(Kind.WATCH, watches[0].start, watches[-1].end)
+    return any(map(stream.overlaps, _list_recoveries(record)))
+
+
+def _has_resumed_after_recovery(watches: list[Event], record: Record) -> bool:
+    """Returns whether the stream has updates from before and from after one recovery."""
+    productive = [watch for watch in watches if watch.positions]
+    return any(
+        productive and productive[0].end < fault.start and fault.end < productive[-1].start
+        for fault in _list_recoveries(record)
+    )
 
 
 def _check_continuity(stream: dict[int, Update], name: str) -> Iterator[Violation]:

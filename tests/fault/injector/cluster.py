@@ -77,9 +77,10 @@ class Cluster:
             machine.start()
         return machines
 
-    def run_admin(self, *arguments: str) -> str:
+    def run_admin(self, *arguments: str, node: Optional[Machine] = None) -> str:
+        """`node` defaults to the first voter."""
         variables = {"WEIR_TOKEN": self.token, "GIT_SSL_CAINFO": str(self.ca_file)}
-        url = self.voters[0].url
+        url = (node or self.voters[0]).url
         return str(run_weir("admin", "--url", url, *arguments, env=variables).stdout)
 
     def find_leader(self) -> Machine:

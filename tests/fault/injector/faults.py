@@ -5,6 +5,7 @@ from fault.injector import (
     clock_faults,
     compound_faults,
     disk_faults,
+    history_faults,
     long_operations,
     network_faults,
     operations,
@@ -14,6 +15,7 @@ from fault.injector import (
 )
 from fault.injector.injector import Fault
 from fault.injector.machine import Machine
+from fault.record import RECOVERY_FAULT
 
 # A run with one of these has an object store, for its other faults too.
 STORE_FAULTS: dict[str, Fault] = {
@@ -22,6 +24,7 @@ STORE_FAULTS: dict[str, Fault] = {
     "store-wrong-reads": store_faults.make_store_fault("damages_reads", True, is_outage=True),
     "store-wrong-writes": store_faults.make_store_fault("damages_writes", True, is_outage=False),
     "store-off-and-on": store_faults.turn_tier_off_and_on,
+    "cloned-cluster": history_faults.clone_cluster,
 }
 FAULTS: dict[str, Fault] = {
     "kill": process_faults.apply_to_minority(Machine.kill, Machine.start),
@@ -61,6 +64,7 @@ FAULTS: dict[str, Fault] = {
     "rolling-restart": operations.restart_all_nodes,
     "resize": operations.resize_cluster,
     "replace-voter": operations.replace_voter,
+    RECOVERY_FAULT: history_faults.recover_cluster,
     "backup": operations.back_up_and_restore,
     "slow-push": long_operations.push_across_disk_losses,
     "slow-restore": long_operations.restore_across_disk_losses,

@@ -1,0 +1,233 @@
+"""Each procedure of docs/operators/operations.md, step by step, under pushes and reads."""
+
+import json
+import shutil
+
+import pytest
+from support import wait_until
+from support.deployment import Deployment
+from support.traffic import Traffic, get_commit_id
+from support.voters import replace_data_directory
+
+EXPIRED_EXIT_CODE = 5
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    """The steps of "Set up a cluster" after the installation, which test_deployment.py covers."""
+    result = Deployment(tmp_path / "cluster")
+    try:
+        voters = result.create_nodes("voter", "a", "b", "c")
+        result.create_nodes("edge", "edge")
+        voters[0].wait_until_ready()
+        result.environment["WEIR_TOKEN"] = result.run_server(
+            "token", voters[0], "ops"
+        ).stdout.strip()
+        result.wait_until_healthy()
+        result.run_admin("repo", "create", "game")
+        yield result
+    finally:
+        result.stop()
+        for node in result.nodes.values():
+            shutil.rmtree(node.data_dir, ignore_errors=True)
+
+
+@pytest.fixture
+def traffic(deployment, git, tmp_path):
+    """After the test, each running node must serve every acknowledged branch."""
+    result = Traffic(deployment, "game")
+    wait_until(lambda: result.push_branch(deployment.nodes["a"]), "the first push")
+    yield result
+    deployment.wait_until_healthy()
+    credentials = f"//ops:{deployment.environment['WEIR_TOKEN']}@"
+    for node in deployment.list_running_nodes():
+        mirror = git.init(tmp_path / f"mirror-{node.name}")
+        url = node.get_repository_url("game").replace("//", credentials)
+        mirror.run("fetch", "--quiet", url, "refs/*:refs/*", env=deployment.environment)
+        mirror.run("fsck", "--full")
+        lines = mirror.get_output("show-ref").splitlines()
+        assert {f"{get_commit_id(ref)} {ref}" for ref in result.acknowledged_refs} <= set(lines)
+
+
+def run_watch(deployment, node, position, count=1):
+    arguments = ["--url", node.get_repository_url("game"), f"--from={position}", f"-n{count}"]
+    return deployment.run_weir("--json", "watch", *arguments, check=False)
+
+
+def push_branches_to_lose(deployment, traffic):
+    """Advances voter b and the edge. Returns the new refs, and a watch position after them."""
+    kept_refs = traffic.acknowledged_refs.copy()
+    for name in ["b", "edge"] * 4:
+        node = deployment.nodes[name]
+        wait_until(lambda: traffic.push_branch(node), f"{name} acknowledges a push")
+    for name in ["b", "edge"]:
+        wait_until(lambda: traffic.check_reads(deployment.nodes[name]), f"{name} serves the pushes")
+    events = run_watch(deployment, deployment.nodes["b"], 0, len(traffic.acknowledged_refs)).stdout
+    lost_refs = traffic.acknowledged_refs - kept_refs
+    traffic.acknowledged_refs = kept_refs
+    return lost_refs, json.loads(events.splitlines()[-1])["position"]
+
+
+def recover_voter(deployment, voter):
+    """Steps 2 and 3 of "A lost quorum"."""
+    preview = deployment.run_server("recover", voter)
+    assert "What may be lost" in preview.stdout and "nothing was changed" in preview.stderr
+    assert deployment.run_server("recover", voter, "--accept-data-loss").returncode == 0
+    voter.start()
+
+
+def add_former_voter(deployment, voter):
+    """Step 4 of "A lost quorum"."""
+    shutil.rmtree(voter.data_dir / "etcd")
+    deployment.start_node(voter)
+    deployment.run_admin("member", "add", voter.url)
+
+
+def check_watch_is_refused(deployment, position):
+    for node in deployment.list_running_nodes():
+        assert run_watch(deployment, node, position).returncode == EXPIRED_EXIT_CODE
+
+
+def test_change_the_members(deployment, traffic):
+    with traffic.run_in_background():
+        [added_voter] = deployment.create_nodes("voter", "d")
+        deployment.run_admin("member", "add", added_voter.url)
+        deployment.create_nodes("edge", "paris")
+        deployment.wait_until_healthy()
+        traffic.wait_for_progress()
+
+        [replacement] = deployment.create_nodes("voter", "e")
+        deployment.run_admin("member", "replace", "c", replacement.url)
+        deployment.nodes["c"].stop()
+        traffic.wait_for_progress()
+
+        for name in ("b", "edge"):
+            deployment.run_admin("member", "remove", name)
+            deployment.nodes[name].stop()
+        traffic.wait_for_progress()
+
+
+def test_restart(deployment, traffic):
+    with traffic.run_in_background():
+        for node in deployment.nodes.values():
+            node.stop()
+            node.start()
+            deployment.wait_until_healthy()
+            traffic.wait_for_progress()
+
+
+def test_all_machines_reboot(deployment, traffic):
+    with traffic.run_in_background():
+        traffic.wait_for_progress()
+        for node in deployment.nodes.values():
+            node.kill()
+            shutil.rmtree(node.config.with_name("runtime"), ignore_errors=True)
+        for node in deployment.nodes.values():
+            deployment.start_node(node)
+        traffic.wait_for_progress()
+
+
+@pytest.mark.parametrize("disk", ["empty", "old image"])
+def test_a_lost_disk(deployment, traffic, tmp_path, disk):
+    with traffic.run_in_background():
+        for node in (deployment.nodes["b"], deployment.nodes["edge"]):
+            node.stop()
+            image = shutil.copytree(node.data_dir, tmp_path / f"image-{node.name}")
+            node.start()
+            traffic.wait_for_progress()
+            node.kill()
+            replace_data_directory(node, None if disk == "empty" else image)
+            node.start()
+            deployment.wait_until_healthy()
+            traffic.wait_for_progress()
+
+
+def test_a_lost_quorum(deployment, traffic):
+    a, b, c, edge = deployment.nodes.values()
+    deployment.wait_until_healthy()
+    a.stop()
+    lost_refs, lost_position = push_branches_to_lose(deployment, traffic)
+    for node in (b, c, edge):
+        node.stop()
+
+    with traffic.run_in_background():
+        recover_voter(deployment, a)
+        add_former_voter(deployment, b)
+        edge.start()
+        deployment.wait_until_healthy()
+        for ref in sorted(lost_refs):
+            assert traffic.push_branch(b, ref)
+        check_watch_is_refused(deployment, lost_position)
+        shutil.rmtree(deployment.directory / "c" / "data")
+        [new_voter] = deployment.create_nodes("voter", "d")
+        deployment.run_admin("member", "add", new_voter.url)
+        traffic.wait_for_progress()
+    b.restart()
+
+
+def test_nodes_that_were_ahead_store_and_serve_the_first_pushes_after_a_recovery(
+    deployment, traffic
+):
+    """With no other traffic, the new history's counters stay below the abandoned history's."""
+    a, b, c, edge = deployment.nodes.values()
+    deployment.wait_until_healthy()
+    a.stop()
+    lost_refs, _ = push_branches_to_lose(deployment, traffic)
+    b.stop()
+    c.stop()
+
+    recover_voter(deployment, a)  # The edge is still running.
+    add_former_voter(deployment, b)
+    deployment.wait_until_healthy()
+
+    assert traffic.push_branch(b, min(lost_refs))
+    assert traffic.push_branch(edge)
+    assert all(traffic.check_reads(node) for node in (a, b, edge))
+
+
+def test_restore_from_disk_images(deployment, traffic, tmp_path):
+    a, b, c, edge = deployment.nodes.values()
+    deployment.wait_until_healthy()
+    for voter in (a, c):
+        voter.stop()
+        shutil.copytree(voter.data_dir, tmp_path / f"image-{voter.name}")
+        voter.start()
+    lost_refs, lost_position = push_branches_to_lose(deployment, traffic)
+    for node in deployment.nodes.values():
+        node.stop()
+    for voter in (a, c):
+        replace_data_directory(voter, tmp_path / f"image-{voter.name}")
+
+    with traffic.run_in_background():
+        recover_voter(deployment, a)
+        for voter in (b, c):
+            add_former_voter(deployment, voter)
+        edge.start()
+        deployment.wait_until_healthy()
+        for ref in sorted(lost_refs):
+            assert traffic.push_branch(edge, ref)
+        check_watch_is_refused(deployment, lost_position)
+        traffic.wait_for_progress()
+
+
+def test_a_full_disk(deployment, traffic):
+    """A reserve above the file system's size leaves a voter no free space."""
+    _, b, c, _ = deployment.nodes.values()
+    configs = {voter: voter.config.read_text() for voter in (b, c)}
+
+    def restart_voter(voter, is_full):
+        voter.stop()
+        voter.config.write_text("storage.reserved_space = '100000GiB'\n" * is_full + configs[voter])
+        voter.start()
+
+    with traffic.run_in_background():
+        restart_voter(b, is_full=True)
+        traffic.wait_for_progress()
+        wait_until(lambda: traffic.push_branch(b), "the full voter forwards a push")
+        restart_voter(c, is_full=True)
+        for node in deployment.nodes.values():
+            assert not traffic.push_branch(node)
+            wait_until(lambda: traffic.check_reads(node), f"{node.name} serves reads")
+        for voter in (b, c):
+            restart_voter(voter, is_full=False)
+        traffic.wait_for_progress()
