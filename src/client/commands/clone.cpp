@@ -9,6 +9,7 @@
 #include "client/commands/after_checkout.h"
 #include "client/commands/clone_builder.h"
 #include "client/commands/virtual_clone.h"
+#include "client/location/virtual_workspace.h"
 #include "client/store/staged_file.h"
 #include "util/text.h"
 
@@ -82,7 +83,7 @@ void clone_beside(CloneBuilder& builder, const Path& destination, const CloneOpt
   const Path staging = destination.parent_path() / fmt::format("{}-{}", kStagingName, name);
   const File lock = lock_staging_directory(staging);
   const auto build = [&] {
-    if (!holds_unfinished_clone(staging, options)) {
+    if (!holds_unfinished_clone(staging / ".git", options)) {
       remove_entries(staging);
       builder.create_repository(staging);
     }
@@ -117,11 +118,14 @@ void clone_inside(CloneBuilder& builder, const Path& destination, Progress& prog
 }  // namespace
 
 CloneResult clone(const CloneOptions& options, Progress& progress) {
+  if (auto result = options.is_virtual ? resume_virtual_clone(options, progress) : std::nullopt) {
+    return std::move(*result);
+  }
   Path destination = fs::weakly_canonical(fs::absolute(options.destination));
   if (!destination.has_filename()) {
     destination = destination.parent_path();
   }
-  const bool is_unfinished = holds_unfinished_clone(destination, options);
+  const bool is_unfinished = holds_unfinished_clone(destination / ".git", options);
   const bool exists = fs::exists(fs::symlink_status(destination));
   if (exists && !is_unfinished && !is_unused_directory(destination)) {
     throw Error(ErrorCode::conflict, "{} already exists and is not an empty directory",
@@ -134,6 +138,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   CloneBuilder builder(options, user_config, progress);
   if (is_unfinished) {
     remove_tree(destination / kStagingName);
+    remove_tree(destination / ".git" / kVirtualStateDirectory);
     builder.populate(destination, WorkTreeKind::destination);
   } else if (exists) {
     clone_inside(builder, destination, progress);
@@ -143,7 +148,6 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   } else {
     clone_beside(builder, destination, options, progress);
   }
-  mark_clone_finished(destination);
   if (options.is_virtual) {
     CloneResult result = builder.get_result();
     absl::Cleanup remove_if_new = [&] { ::rmdir(exists ? "" : destination.c_str()); };
@@ -152,6 +156,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
     finish_clone(LocalRepository(GitDirectory::open(destination)), options.recurses_submodules);
     return result;
   }
+  mark_clone_finished(destination / ".git");
   finish_clone(LocalRepository({.work_tree = destination,
                                 .git_dir = destination / ".git",
                                 .common_dir = destination / ".git",

@@ -242,12 +242,12 @@ void CloneBuilder::choose_target() {
   }
 }
 
-bool holds_unfinished_clone(const Path& work_tree, const CloneOptions& options) {
-  return read_file_if_exists(work_tree / ".git" / kUnfinishedMarker) == describe_clone(options);
+bool holds_unfinished_clone(const Path& git_dir, const CloneOptions& options) {
+  return read_file_if_exists(git_dir / kUnfinishedMarker) == describe_clone(options);
 }
 
-void mark_clone_finished(const Path& work_tree) {
-  remove_file(work_tree / ".git" / kUnfinishedMarker);
+void mark_clone_finished(const Path& git_dir) {
+  remove_file(git_dir / kUnfinishedMarker);
 }
 
 }  // namespace weir::client

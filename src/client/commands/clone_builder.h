@@ -51,8 +51,9 @@ class CloneBuilder {
   CloneResult result_;
 };
 
-// Whether `work_tree` holds an unfinished clone with the same options, apart from the destination.
-bool holds_unfinished_clone(const Path& work_tree, const CloneOptions& options);
-void mark_clone_finished(const Path& work_tree);
+// Whether `git_dir` is that of an unfinished clone with the same options, apart from the
+// destination.
+bool holds_unfinished_clone(const Path& git_dir, const CloneOptions& options);
+void mark_clone_finished(const Path& git_dir);
 
 }  // namespace weir::client

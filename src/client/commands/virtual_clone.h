@@ -12,4 +12,8 @@ void check_virtual_clone(const CloneOptions& options);
 void mount_new_clone(const Path& work_tree, const CloneOptions& options, Progress& progress,
                      CloneResult& result);
 
+// Finishes a clone with the same `options` that was killed in mount_new_clone(), and keeps the
+// user's work in it. Returns nullopt if the destination is no such clone.
+std::optional<CloneResult> resume_virtual_clone(const CloneOptions& options, Progress& progress);
+
 }  // namespace weir::client
