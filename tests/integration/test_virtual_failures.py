@@ -101,10 +101,11 @@ def test_torn_journal_keeps_synced_edits(workspace, daemon):
         file.write("synced")
         file.flush()
         os.fsync(file.fileno())
-    synced_size = journal.stat().st_size
+    synced_content = journal.read_bytes()
     (workspace.path / "unsynced").write_text("unsynced")
     daemon.kill()
-    os.truncate(journal, synced_size + 5)
+    # A periodic sync may have changed the header, so the earlier one is restored too.
+    journal.write_bytes(synced_content + journal.read_bytes()[len(synced_content) :][:5])
     run_weir("mount", workspace.path)
     assert workspace.get_git_status() == ["A  staged", "?? synced"]
     assert (workspace.path / "synced").read_text() == "synced"

@@ -60,7 +60,8 @@ void ConvertedFiles::add_changed_files(const SelectedTree& old_tree) {
 void ConvertedFiles::add_path(const std::string& path) {
   const std::optional<git::PathEntry> entry = paths_.find_entry(path);
   if (entry && entry->mode == git::kModeTree) {
-    compare_trees(directory_.objects, path + '/', {}, {entry->id, target_.cone},
+    compare_trees(directory_.objects, path.empty() ? path : path + '/', {},
+                  {entry->id, target_.cone},
                   [this](const std::string& file, const git::ObjectId& id) { add_file(file, id); });
   } else if (entry && S_ISREG(entry->mode)) {
     add_file(path, entry->id);

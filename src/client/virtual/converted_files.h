@@ -18,7 +18,7 @@ class ConvertedFiles {
 
   // Adds the files that differ from `old_tree`. Throws invalid_input for one with a filter driver.
   void add_changed_files(const SelectedTree& old_tree);
-  // The same for all files of the target at or below `path`.
+  // The same for all files of the target at or below `path`, which is empty for the root.
   void add_path(const std::string& path);
   // The same for the blob `id` at `path`.
   void add_file(const std::string& path, const git::ObjectId& id);

@@ -177,8 +177,7 @@ class Mount {
         time = get_precise_time() - (generation == 1 ? kNanosecondsPerSecond : 0);
         plan = plan_switch(nodes_, request, time);
         if (plan.response.undecided().empty()) {
-          commit_switch(request, plan, generation, time);
-          nodes_.set_read_only_policy(policy);
+          commit_switch(nodes_, request, plan, generation, time, policy);
         }
       });
     });
@@ -186,21 +185,6 @@ class Mount {
       start_prefetch(request);
     }
     return plan.response;
-  }
-
-  void commit_switch(const proto::SwitchRequest& request, SwitchPlan& plan, uint64_t generation,
-                     FileTime time) {
-    for (const auto& [index, id] : plan.converted_files) {
-      nodes_.get_files().move_file_in(paths_.incoming / std::to_string(index), id, time);
-    }
-    if (!plan.converted_files.empty()) {
-      nodes_.get_files().sync_names();
-    }
-    proto::CheckoutState& checkout = *plan.changes.transaction.mutable_checkout();
-    checkout = request.checkout();
-    checkout.set_generation(generation);
-    checkout.set_time(plan.stale_directories.empty() ? nodes_.get_checkout().time() : time);
-    nodes_.commit(plan.changes);
   }
 
   void start_prefetch(const proto::SwitchRequest& request) {
@@ -237,7 +221,8 @@ class Mount {
   ObjectStore& objects_ = limit_caches(repository_.get_objects());
   ObjectFetcher fetcher_{repository_, progress_};
 
-  TreeCatalog catalog_{objects_, fetcher_, paths_.root / "sizes"};
+  const std::unique_ptr<StateStorage> storage_ = open_disk_storage(paths_.root);
+  TreeCatalog catalog_{objects_, fetcher_, *storage_};
   ReadHistory history_{paths_.root / "reads", get_shared_history_path(repository_)};
   const bool prefetches_ = repository_.get_config().get_integer("weir.prefetchlimit") != 0;
   BundleCache bundles_{objects_, fetcher_, catalog_, prefetches_};
@@ -245,10 +230,11 @@ class Mount {
   MountedBlobReader blobs_{objects_, fetcher_, bundles_, prefetcher_, history_, paths_.root};
 
   ChangeLog change_log_;
-  NodeTable nodes_{paths_.root, catalog_, read_umask()};
-  FileTree files_{nodes_, blobs_, change_log_, workspace_.locate().format_git_file()};
-  IndexGate gate_{repository_.get_directory(), objects_, workspace_, nodes_, change_log_};
-  BlobAlternate alternate_{objects_, nodes_, blobs_};
+  RepositoryTreeSource source_{catalog_, blobs_};
+  NodeTable nodes_{*storage_, source_, read_umask()};
+  FileTree files_{nodes_, change_log_, workspace_.locate().format_git_file()};
+  IndexGate gate_{repository_.get_directory(), objects_, workspace_, catalog_, nodes_, change_log_};
+  BlobAlternate alternate_{objects_, catalog_, nodes_, blobs_};
 
   std::optional<TreeFileSystem> tree_file_system_;
   ControlFileSystem control_file_system_{gate_, alternate_, workspace_.locate_paths()};

@@ -50,7 +50,7 @@ class TreeComparer {
       if (entry.is_directory) {
         add_directory(pair.prefix, entry, result.children);
       } else {
-        add_file(pair.prefix, entry, result.comparison);
+        add_file(pair, entry, result.comparison);
       }
     }
     return result;
@@ -76,7 +76,7 @@ class TreeComparer {
     }
   }
 
-  void add_file(const std::string& prefix, const MergedEntry& entry,
+  void add_file(const DirectoryPair& pair, const MergedEntry& entry,
                 TreeComparison& comparison) const {
     const bool is_regular = entry.target && S_ISREG(entry.target->mode);
     if (is_regular && entry.name == kAttributeFileName) {
@@ -86,11 +86,14 @@ class TreeComparer {
       return;
     }
     ++(entry.target ? comparison.written_count : comparison.removed_count);
+    if (entry.name == kAttributeFileName && !pair.old_tree.is_zero() && !pair.new_tree.is_zero()) {
+      comparison.attribute_change_paths.emplace_back(strip_trailing_slash(pair.prefix));
+    }
     if (is_regular && entry.name == ".gitignore") {
       comparison.ignore_files.push_back(entry.target->id);
     }
     if (is_regular && visit_) {
-      (*visit_)(prefix + std::string(entry.name), entry.target->id);
+      (*visit_)(pair.prefix + std::string(entry.name), entry.target->id);
     }
   }
 
@@ -122,6 +125,7 @@ TreeComparison compare_trees(const ObjectStore& objects, const std::string& pref
       append_all(total.new_trees, comparison.new_trees);
       append_all(total.attribute_files, comparison.attribute_files);
       append_all(total.ignore_files, comparison.ignore_files);
+      append_all(total.attribute_change_paths, comparison.attribute_change_paths);
       append_all(level, children);
     }
     // A few trees that repeat each other can describe any number of directories.

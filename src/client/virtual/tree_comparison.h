@@ -17,6 +17,8 @@ struct TreeComparison {
   // The .gitattributes files of the directories with a difference, and the new .gitignore files.
   std::vector<git::ObjectId> attribute_files;
   std::vector<git::ObjectId> ignore_files;
+  // The directories of both trees whose .gitattributes differs.
+  std::vector<std::string> attribute_change_paths;
 };
 
 // Called on several threads for each regular file that is new or changed.

@@ -13,6 +13,7 @@
 #include "client/virtual/mount_process.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/output_migration.h"
+#include "client/virtual/tree/local_files.h"
 #include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/move_head.h"
 #include "client/workspace/checkout/preconditions.h"
@@ -35,6 +36,23 @@ constexpr std::string_view kMountedRefPrefix = "refs/weir/mounted/";
 proto::MountStatus get_mount_status(const LocalRepository& repository) {
   return parse_message<proto::MountStatus>(
       call_mount_process(repository.get_directory().git_dir, kMountStatusMethod));
+}
+
+void warn_of_recovered_files(const LocalRepository& repository, Progress& progress) {
+  const Path directory =
+      VirtualStatePaths(repository.get_directory().git_dir).root / kRecoveryDirectoryName;
+  if (exists(directory) && !is_empty(directory)) {
+    progress.warn(fmt::format(
+        "{} has files that a crash or damage took from the workspace, or that a program wrote "
+        "through a mapping after a sync had replaced them; copy what you need, and delete it",
+        quote_text(directory.native())));
+  }
+}
+
+uint64_t compute_settings_checksum(const AttributeSettings& settings) {
+  return compute_checksum(fmt::format(
+      "{} {} {} {}\n{}{}", settings.detects_text, settings.prefers_crlf, settings.ignores_case,
+      settings.global_rules.size(), settings.global_rules, settings.local_rules));
 }
 
 void throw_if_conflicts(std::vector<std::string> lines) {
@@ -81,8 +99,9 @@ void keep_only_mounted_commit(const LocalRepository& repository, const git::Obje
 // One run of the steps in virtual_working_tree.h.
 class TreeSwitch {
  public:
+  // `mounted` is the mount's present state. The index may differ from `old_tree` in any way.
   TreeSwitch(LocalRepository& repository, ObjectFetcher& fetcher, const CheckoutIntent& intent,
-             SelectedTree old_tree, SelectedTree new_tree)
+             const proto::CheckoutState& mounted, SelectedTree old_tree, SelectedTree new_tree)
       : repository_(repository),
         fetcher_(fetcher),
         intent_(intent),
@@ -95,6 +114,7 @@ class TreeSwitch {
     }
     describe_switch();
     converted_.add_changed_files(old_tree_);
+    apply_attribute_changes(mounted);
     converted_.write_files(paths_.incoming, request_);
   }
 
@@ -136,6 +156,26 @@ class TreeSwitch {
     for (const git::ObjectId& id : comparison_.ignore_files) {
       request_.add_control_file_ids(encode_id(id));
     }
+  }
+
+  // A forced switch converts the unchanged files whose attributes may have changed. As in Git,
+  // another switch leaves them, so the next forced one has to look at every file.
+  void apply_attribute_changes(const proto::CheckoutState& mounted) {
+    const uint64_t checksum = compute_settings_checksum(directory_.attribute_settings);
+    const bool was_current =
+        SelectedTree::decode(mounted.selection()).id == old_tree_.id &&
+        (old_tree_.id.is_zero() || mounted.attribute_settings_checksum() == checksum);
+    const std::vector<std::string> paths =
+        was_current ? comparison_.attribute_change_paths : std::vector<std::string>{""};
+    request_.set_changes_attributes(!comparison_.attribute_change_paths.empty() ||
+                                    (intent_.is_forced && !was_current));
+    if (!intent_.is_forced && !paths.empty()) {
+      return;
+    }
+    for (const std::string& path : paths) {
+      converted_.add_path(path);
+    }
+    request_.mutable_checkout()->set_attribute_settings_checksum(checksum);
   }
 
   void carry_index() {
@@ -266,23 +306,47 @@ class TreeSwitch {
   proto::SwitchRequest request_;
 };
 
-// Git can commit an invalid tree. As with real files, a forced sync then does without HEAD's tree,
-// and another reports unmerged paths first. The index is large, so only a failure reads it here.
-TreeSwitch plan_switch(LocalRepository& repository, ObjectFetcher& fetcher,
-                       const CheckoutIntent& intent, const SelectedTree& old_tree,
-                       const SelectedTree& new_tree) {
+// A forced switch starts from the mounted tree, since Git can commit an invalid one.
+TreeSwitch prepare_switch(LocalRepository& repository, ObjectFetcher& fetcher,
+                          const CheckoutIntent& intent, const git::SparseProfile& old_cone,
+                          const SelectedTree& new_tree) {
+  const proto::CheckoutState mounted = get_mount_status(repository).checkout();
+  if (intent.is_forced) {
+    return {repository, fetcher, intent, mounted, SelectedTree::decode(mounted.selection()),
+            new_tree};
+  }
+  const std::optional<git::ObjectId>& head = intent.old_head.commit;
+  const SelectedTree head_tree{
+      head ? read_commit_tree(repository, fetcher, *head) : git::ObjectId(), old_cone};
   try {
-    return {repository, fetcher, intent, old_tree, new_tree};
+    return {repository, fetcher, intent, mounted, head_tree, new_tree};
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::invalid_input) {
-      throw;
+    // As with real files, unmerged paths are reported before an invalid tree.
+    if (error.get_code() == ErrorCode::invalid_input) {
+      check_merged(EncodedIndex::read(repository.get_index_path(), repository.get_algorithm()));
     }
-    if (intent.is_forced) {
-      return {repository, fetcher, intent, {git::ObjectId(), old_tree.cone}, new_tree};
-    }
-    check_merged(EncodedIndex::read(repository.get_index_path(), repository.get_algorithm()));
     throw;
   }
+}
+
+// Completes the move of HEAD that `checkout` records, if any.
+void complete_head_move(const LocalRepository& repository, Progress& progress,
+                        const proto::CheckoutState& checkout) {
+  if (checkout.head_move().empty()) {
+    return;
+  }
+  const auto intent = CheckoutIntent::decode(checkout.head_move());
+  const bool is_current = is_intent_current(repository, intent);
+  progress.warn(fmt::format("{} the interrupted checkout of {}",
+                            is_current ? "completing" : "HEAD has moved since",
+                            *intent.new_head.commit));
+  if (is_current) {
+    if (intent.is_forced) {
+      discard_operations_in_progress(repository.get_directory());
+    }
+    finish_head_move(repository, intent);
+  }
+  call_mount_process(repository.get_directory().git_dir, kFinishHeadMoveMethod);
 }
 
 }  // namespace
@@ -292,18 +356,16 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   const GitDirectory& directory = repository_.get_directory();
   if (options.is_forced) {
     remove_file(Path(repository_.get_index_path()).concat(".lock"));
-    complete_interrupted_checkout();
+    complete_head_move(repository_, fetcher_.get_progress(),
+                       get_mount_status(repository_).checkout());
+    warn_of_recovered_files(repository_, fetcher_.get_progress());
   }
   const std::vector<Path> output_directories = list_output_directories(repository_.get_config());
   migrate_linked_outputs(repository_, fetcher_.get_progress());
   const auto [intent, tree, old_cone] =
       prepare_checkout(repository_, fetcher_, target, options.selection, options.is_forced);
-  const std::optional<git::ObjectId>& old_commit = intent.old_head.commit;
-  TreeSwitch tree_switch = plan_switch(
-      repository_, fetcher_, intent,
-      {old_commit ? read_commit_tree(repository_, fetcher_, *old_commit) : git::ObjectId(),
-       old_cone},
-      {tree, intent.sparse.cone});
+  TreeSwitch tree_switch =
+      prepare_switch(repository_, fetcher_, intent, old_cone, {tree, intent.sparse.cone});
   fetcher_.get_progress().finish_phase("plan");
 
   proto::SwitchResponse response;
@@ -337,22 +399,17 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
 }
 
 void VirtualWorkingTree::complete_interrupted_checkout() {
-  const Bytes head_move = get_mount_status(repository_).checkout().head_move();
-  if (head_move.empty()) {
-    return;
+  const proto::CheckoutState checkout = get_mount_status(repository_).checkout();
+  if (!checkout.salvage_directory().empty()) {
+    const VirtualStatePaths paths(repository_.get_directory().git_dir);
+    throw Error(ErrorCode::corruption,
+                "the journal or an edited file of this mount is damaged, so the mount is empty. "
+                "Your edited and new files are in {}, and commits are safe. Run 'weir sync "
+                "--force HEAD' to restore the tree, and then copy the files back",
+                quote_text((paths.root / checkout.salvage_directory()).native()));
   }
-  const auto intent = CheckoutIntent::decode(head_move);
-  const bool is_current = is_intent_current(repository_, intent);
-  fetcher_.get_progress().warn(fmt::format("{} the interrupted checkout of {}",
-                                           is_current ? "completing" : "HEAD has moved since",
-                                           *intent.new_head.commit));
-  if (is_current) {
-    if (intent.is_forced) {
-      discard_operations_in_progress(repository_.get_directory());
-    }
-    finish_head_move(repository_, intent);
-  }
-  call_mount_process(repository_.get_directory().git_dir, kFinishHeadMoveMethod);
+  warn_of_recovered_files(repository_, fetcher_.get_progress());
+  complete_head_move(repository_, fetcher_.get_progress(), checkout);
 }
 
 }  // namespace weir::client

@@ -16,6 +16,7 @@
 namespace weir::client {
 namespace {
 
+constexpr ByteView kSizesHeader = "weir sizes 1\n";
 constexpr uint64_t kListingCacheBytes = 32 * kMebibyte;
 constexpr uint64_t kSizesCacheBytes = 8 * kMebibyte;
 // One shard, so that a directory of 300,000 files fits.
@@ -71,12 +72,14 @@ const ListedEntry* TreeListing::find(std::string_view name) const {
   return nullptr;
 }
 
-TreeCatalog::TreeCatalog(const ObjectStore& objects, ObjectFetcher& fetcher, const Path& sizes_path)
+TreeCatalog::TreeCatalog(const ObjectStore& objects, ObjectFetcher& fetcher, StateStorage& storage)
     : objects_(objects),
       fetcher_(fetcher),
       listings_(kListingCacheBytes, kShardCount),
       decoded_sizes_(kSizesCacheBytes, kShardCount),
-      sizes_file_(sizes_path, "weir sizes 1\n", [this](ByteView record) { load_record(record); }) {}
+      sizes_file_(storage, "sizes") {
+  sizes_file_.load_cache(kSizesHeader, [this](ByteView record) { load_record(record); });
+}
 
 ListingPointer TreeCatalog::get_listing(const git::ObjectId& tree) {
   ListingPointer listing = listings_.find(tree);
@@ -180,7 +183,7 @@ void TreeCatalog::fetch_all_sizes(const SelectedTree& selection) {
   for (const auto& [tree, sizes] : encoded_sizes_) {
     append_sizes_entry(record, tree, sizes);
   }
-  sizes_file_.replace({record});
+  sizes_file_.replace(kSizesHeader, {record});
 }
 
 bool TreeCatalog::has_surplus_sizes() const {

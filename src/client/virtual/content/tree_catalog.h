@@ -51,8 +51,8 @@ struct ResolvedFile {
 // for the empty tree. Thread-safe.
 class TreeCatalog {
  public:
-  // `objects` and `fetcher` must outlive the catalog.
-  TreeCatalog(const ObjectStore& objects, ObjectFetcher& fetcher, const Path& sizes_path);
+  // The arguments must outlive the catalog.
+  TreeCatalog(const ObjectStore& objects, ObjectFetcher& fetcher, StateStorage& storage);
 
   git::HashAlgorithm get_algorithm() const { return objects_.get_algorithm(); }
 

@@ -179,9 +179,10 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset,
 }
 
 void write_file(fuse_req_t request, fuse_ino_t id, const char* data, size_t size, off_t offset,
-                fuse_file_info* /*file*/) {
+                fuse_file_info* file) {
   serve(request, [&](FileTree& tree) {
-    tree.write_file(id, offset, {data, size});
+    tree.write_file(id, offset, {data, size},
+                    file->writepage != 0 ? WriteOrigin::mapping : WriteOrigin::system_call);
     fuse_reply_write(request, size);
   });
 }
@@ -287,6 +288,9 @@ void TreeFileSystem::invalidate_caches(const SwitchPlan& plan) const {
       }
     }
   });
+  for (const NodeId file : plan.stale_files) {
+    fuse_lowlevel_notify_inval_inode(session_, file, /*off=*/-1, 0);  // Only the attributes.
+  }
   for (const NodeId directory : plan.stale_directories) {
     fuse_lowlevel_notify_inval_inode(session_, directory, 0, 0);
   }

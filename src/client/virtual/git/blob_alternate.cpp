@@ -78,8 +78,7 @@ std::pair<uint64_t, std::shared_ptr<const BlobTable>> BlobAlternate::get_table()
   });
   if (newer_selection) {
     table_.reset();
-    table_ = std::make_shared<const BlobTable>(nodes_.get_catalog(),
-                                               SelectedTree::decode(*newer_selection));
+    table_ = std::make_shared<const BlobTable>(catalog_, SelectedTree::decode(*newer_selection));
   }
   return {generation_, table_};
 }

@@ -26,8 +26,9 @@ struct AlternateFile {
 class BlobAlternate {
  public:
   // The arguments must outlive it.
-  BlobAlternate(const ObjectStore& objects, NodeTable& nodes, MountedBlobReader& blobs)
-      : objects_(objects), nodes_(nodes), blobs_(blobs) {}
+  BlobAlternate(const ObjectStore& objects, TreeCatalog& catalog, NodeTable& nodes,
+                MountedBlobReader& blobs)
+      : objects_(objects), catalog_(catalog), nodes_(nodes), blobs_(blobs) {}
 
   std::optional<AlternateFile> find_loose_object(const git::ObjectId& id);
   // It includes those that the repository has, since Git uses it only as proof of existence.
@@ -44,6 +45,7 @@ class BlobAlternate {
   std::pair<uint64_t, std::shared_ptr<const BlobTable>> get_table();
 
   const ObjectStore& objects_;
+  TreeCatalog& catalog_;
   NodeTable& nodes_;
   MountedBlobReader& blobs_;
   std::mutex mutex_;

@@ -73,11 +73,13 @@ void wait_for_next_second(FileTime time) {
 }  // namespace
 
 IndexGate::IndexGate(const GitDirectory& directory, const git::ObjectSource& objects,
-                     const LockedWorkspace& workspace, NodeTable& nodes, ChangeLog& change_log)
+                     const LockedWorkspace& workspace, TreeCatalog& catalog, NodeTable& nodes,
+                     ChangeLog& change_log)
     : directory_(directory),
       objects_(objects),
       paths_(directory.git_dir),
       workspace_(workspace),
+      catalog_(catalog),
       nodes_(nodes),
       change_log_(change_log) {}
 
@@ -96,6 +98,9 @@ Path IndexGate::write_pending_index(pid_t caller_pid) {
   }
   if (!is_symlink(get_index_path(paths_))) {
     return get_index_path(paths_);
+  }
+  if (!get_checkout().salvage_directory().empty()) {
+    throw Error(ErrorCode::corruption, "the state of the mount is damaged; run 'weir status'");
   }
   if (is_closed_) {
     throw Error(ErrorCode::conflict, "the workspace is being unmounted");
@@ -264,7 +269,7 @@ StatData IndexGate::generate_index_file(const proto::CheckoutState& checkout, co
   std::optional<StagedFile> staged;
   const auto write_index = [&] {
     staged.emplace(directory_.get_weir_directory() / "locks");
-    generate_index(nodes_, checkout, change_log_.get_token(),
+    generate_index(nodes_, catalog_, checkout, change_log_.get_token(),
                    read_untracked_cache_scope(directory_, workspace_.locate().work_tree),
                    staged->get_file());
     staged->get_file().sync();

@@ -26,7 +26,8 @@ class IndexGate {
  public:
   // The references must outlive it.
   IndexGate(const GitDirectory& directory, const git::ObjectSource& objects,
-            const LockedWorkspace& workspace, NodeTable& nodes, ChangeLog& change_log);
+            const LockedWorkspace& workspace, TreeCatalog& catalog, NodeTable& nodes,
+            ChangeLog& change_log);
 
   // Makes the index a regular file, and returns the target for the link in the control file
   // system. That is relative, so it is right at whichever path the caller sees the Git directory.
@@ -62,6 +63,7 @@ class IndexGate {
   const git::ObjectSource& objects_;
   const VirtualStatePaths paths_;
   const LockedWorkspace& workspace_;
+  TreeCatalog& catalog_;
   NodeTable& nodes_;
   ChangeLog& change_log_;
 

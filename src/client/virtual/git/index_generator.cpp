@@ -1,6 +1,5 @@
 #include "client/virtual/git/index_generator.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -33,7 +32,7 @@ struct DirectoryView {
   };
 
   git::ObjectId source;
-  uint64_t inode_number = 0;
+  uint64_t inode_key = 0;
   DirectoryContent times;                                          // Only its source times are set.
   absl::flat_hash_map<std::string, std::optional<Child>> entries;  // Unset for a removed one.
 
@@ -54,7 +53,7 @@ DirectoryView copy_directory(NodeTable& nodes, NodeId id) {
       return view;  // The change log has its removal.
     }
     view.source = node->object_id;
-    view.inode_number = node->inode_number;
+    view.inode_key = node->inode_key;
     view.times = {node->directory->source_time, node->directory->source_times};
     for (const auto& [name, child] : node->directory->entries) {
       std::optional<DirectoryView::Child>& entry = view.entries[name];
@@ -73,9 +72,10 @@ DirectoryView copy_directory(NodeTable& nodes, NodeId id) {
 
 class IndexGenerator {
  public:
-  IndexGenerator(NodeTable& nodes, const proto::CheckoutState& checkout, File& file)
+  IndexGenerator(NodeTable& nodes, TreeCatalog& catalog, const proto::CheckoutState& checkout,
+                 File& file)
       : nodes_(nodes),
-        catalog_(nodes.get_catalog()),
+        catalog_(catalog),
         checkout_(checkout),
         selection_(SelectedTree::decode(checkout.selection())),
         next_staged_(checkout.staged_entries().begin()),
@@ -180,7 +180,7 @@ class IndexGenerator {
       child_view = copy_directory(nodes_, (*durable)->directory_id);
     } else if (exists) {
       const FileTime time = view.times.get_source_time(entry.name);
-      child_view = {shown->id, derive_inode_number(view.inode_number, entry.name, time), {time}};
+      child_view = {shown->id, derive_inode_key(view.inode_key, entry.name, time), {time}};
     }
     UntrackedDirectory child_untracked{.name = child.name};
     add_directory(prefix, entry.id, coverage, child_view, child, child_untracked);
@@ -222,7 +222,7 @@ class IndexGenerator {
     }
     const FileTime time = view.times.get_source_time(entry.name);
     struct stat status{};
-    status.st_ino = derive_inode_number(view.inode_number, entry.name, time);
+    status.st_ino = derive_inode_key(view.inode_key, entry.name, time);
     status.st_ctim = status.st_mtim = to_timespec(time);
     status.st_uid = user_id_;
     status.st_gid = group_id_;
@@ -238,10 +238,10 @@ class IndexGenerator {
         child.stat.mtime_seconds >= start_seconds_) {
       return false;
     }
-    auto file = File::open_if_exists(nodes_.get_files().get_path(child.local_file_id), O_RDONLY);
+    const std::unique_ptr<StateFile> file = nodes_.get_files().try_open_file(child.local_file_id);
     git::Hasher hasher(get_algorithm(), git::ObjectType::blob, size);
-    if (file) {
-      copy_stream(*file, hasher);
+    for (uint64_t offset = 0; file && offset < size; offset += kMebibyte) {
+      hasher.write(file->read_at(offset, std::min(kMebibyte, size - offset)));
     }
     return file && hasher.finish() == id;
   }
@@ -400,9 +400,9 @@ class IndexGenerator {
 
 }  // namespace
 
-void generate_index(NodeTable& nodes, const proto::CheckoutState& checkout, std::string_view token,
-                    const UntrackedCacheScope& scope, File& file) {
-  IndexGenerator(nodes, checkout, file).write_index(token, scope);
+void generate_index(NodeTable& nodes, TreeCatalog& catalog, const proto::CheckoutState& checkout,
+                    std::string_view token, const UntrackedCacheScope& scope, File& file) {
+  IndexGenerator(nodes, catalog, checkout, file).write_index(token, scope);
 }
 
 }  // namespace weir::client

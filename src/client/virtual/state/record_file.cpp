@@ -1,17 +1,12 @@
-// A record is a 32-bit size, a 64-bit checksum and the bytes.
-
 #include "client/virtual/state/record_file.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 
 #include "util/codec.h"
-#include "util/text.h"
 
 namespace weir::client {
 namespace {
 
-constexpr size_t kPrefixBytes = sizeof(uint32_t) + sizeof(uint64_t);
 // Allocated ahead, so that the user of a full disk can still remove files.
 constexpr uint64_t kReserveBytes = kMebibyte;
 
@@ -22,51 +17,76 @@ void append_framed(Bytes& output, ByteView record) {
   encoder.write_raw(record);
 }
 
+}  // namespace
+
 std::optional<ByteView> find_record(ByteView data) {
-  if (data.size() < kPrefixBytes) {
+  if (data.size() < kRecordPrefixBytes) {
     return std::nullopt;
   }
-  const ByteView record = data.substr(kPrefixBytes, load_big_endian<uint32_t>(data.data()));
+  const auto size = load_big_endian<uint32_t>(data.data());
+  const ByteView record = data.substr(kRecordPrefixBytes, size);
   const bool is_intact =
+      record.size() == size &&
       compute_checksum(record) == load_big_endian<uint64_t>(data.data() + sizeof(uint32_t));
   return is_intact ? std::optional(record) : std::nullopt;
 }
 
-}  // namespace
-
-RecordFile::RecordFile(Path path, std::string header, absl::FunctionRef<void(ByteView)> visit)
-    : path_(std::move(path)), header_(std::move(header)) {
-  if (!exists(path_)) {
-    write_file_atomically(path_, header_);
-  }
-  open_file();
-  const MappedFile mapping(*file_);
-  const ByteView data = mapping.get_data();
-  if (!data.starts_with(header_)) {
-    throw Error(ErrorCode::corruption, "{} does not start with {}", quote_text(path_.native()),
-                quote_text(header_));
-  }
-  size_ = header_.size();
-  while (const std::optional<ByteView> record = find_record(data.substr(size_))) {
+size_t visit_records(ByteView data, RecordVisitor visit) {
+  size_t offset = 0;
+  while (const std::optional<ByteView> record = find_record(data.substr(offset))) {
     visit(*record);
-    size_ += kPrefixBytes + record->size();
+    offset += kRecordPrefixBytes + record->size();
   }
-  had_damaged_tail_ = size_ < data.size();
-  if (had_damaged_tail_) {
-    file_->truncate(size_);
+  return offset;
+}
+
+RecordFile::RecordFile(StateStorage& storage, std::string name)
+    : storage_(storage), name_(std::move(name)), file_(storage.try_open_file(name_)) {}
+
+Bytes RecordFile::read_content() const {
+  return file_ ? file_->read_at(0, storage_.find_status(name_).value().st_size) : Bytes();
+}
+
+void RecordFile::resume_at(uint64_t size) {
+  // Truncation would also free the reserved space.
+  if (std::cmp_less(size, storage_.find_status(name_).value().st_size)) {
+    file_->truncate(size);
   }
+  size_ = size;
+}
+
+void RecordFile::load_cache(ByteView header, RecordVisitor visit) {
+  if (const Bytes content = read_content(); content.starts_with(header)) {
+    resume_at(header.size() + visit_records(ByteView(content).substr(header.size()), visit));
+  } else {
+    replace(header, {});
+  }
+}
+
+void RecordFile::replace(ByteView header, const std::vector<Bytes>& records) {
+  Bytes data(header);
+  for (const Bytes& record : records) {
+    append_framed(data, record);
+  }
+  const std::string new_name = name_ + ".new";
+  std::shared_ptr<StateFile> file = storage_.create_file(new_name);
+  file->write_at(0, data);
+  file->sync();
+  storage_.rename_file(new_name, name_);
+  // Once the new file has the name, it is the one to append to, whatever fails afterwards.
+  file_ = std::move(file);
+  size_ = data.size();
+  reserved_size_ = 0;
+  deferred_.clear();
+  storage_.sync_directory(".");
 }
 
 void RecordFile::append(ByteView record) {
   Bytes data = deferred_;
   append_framed(data, record);
-  if (size_ + kReserveBytes / 2 > reserved_size_ &&
-      ::fallocate(file_->get_descriptor(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size_),
-                  kReserveBytes) == 0) {
-    reserved_size_ = size_ + kReserveBytes;
-  }
+  reserve_space();
   // The next record overwrites what a failed write has left.
-  write_fully(file_->get_descriptor(), size_, data);
+  file_->write_at(size_, data);
   size_ += data.size();
   deferred_.clear();
 }
@@ -79,34 +99,14 @@ void RecordFile::append_or_defer(ByteView record) {
   }
 }
 
-void RecordFile::replace(const std::vector<Bytes>& records) {
-  Bytes data = header_;
-  for (const Bytes& record : records) {
-    append_framed(data, record);
+void RecordFile::reserve_space() {
+  if (size_ + kReserveBytes / 2 <= reserved_size_) {
+    return;
   }
-  // Once the new file has the name, it is the one to append to, whatever fails afterwards.
-  const Path new_path = Path(path_).concat(".new");
-  auto file = std::make_shared<File>(File::open(new_path, O_RDWR | O_CREAT | O_TRUNC));
-  file->write(data);
-  file->sync();
-  rename_file(new_path, path_);
-  file_ = std::move(file);
-  size_ = data.size();
-  reserved_size_ = 0;
-  deferred_.clear();
-  sync_directory(path_.parent_path());
-}
-
-void RecordFile::open_file() {
-  file_ = std::make_shared<File>(File::open(path_, O_RDWR));
-}
-
-void write_fully(int descriptor, uint64_t offset, ByteView data) {
-  while (!data.empty()) {
-    const ssize_t size = check_system_call(TEMP_FAILURE_RETRY(
-        ::pwrite(descriptor, data.data(), data.size(), static_cast<off_t>(offset))));
-    data.remove_prefix(size);
-    offset += size;
+  try {
+    file_->allocate_range(FALLOC_FL_KEEP_SIZE, size_, kReserveBytes);
+    reserved_size_ = size_ + kReserveBytes;
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the old reserve may do.
   }
 }
 

@@ -1,9 +1,6 @@
 // The methods of FileTree that deal with the content and the attributes of one file. Neither the
 // network nor a file's data is touched under the table's mutex.
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "client/virtual/tree/file_tree.h"
 #include "util/path_text.h"
 
@@ -23,31 +20,33 @@ void apply_change(const StatusChange& change, proto::NodeRecord& record) {
   }
 }
 
+void check_not_superseded(const VirtualNode& node) {
+  if (node.superseded_path) {
+    throw_error_number(ESTALE);
+  }
+}
+
 }  // namespace
 
 struct stat FileTree::change_status(NodeId id, const StatusChange& change) {
   if (change.size) {
-    const FileDescriptor file = open_for_writing(id, *change.size);
-    check_system_call(::ftruncate(file.get(), static_cast<off_t>(*change.size)));
+    modify_content(id, *change.size, WriteOrigin::system_call,
+                   [&](StateFile& file) { file.truncate(*change.size); });
   }
-  nodes_.run_locked([&] {
-    const VirtualNode& node = nodes_.get_node(id);
+  return nodes_.run_locked([&] {
+    VirtualNode& node = nodes_.get_node(id);
+    check_not_superseded(node);
     if (!node.has_local_file() || change.permissions) {
       TransactionBuilder changes;
       apply_change(change, changes.set_node_durably(node));
       nodes_.commit(changes);
     }
+    const absl::Cleanup record = [&] { record_content_change(node); };
     if (node.has_local_file()) {
-      const FileDescriptor file = nodes_.get_files().open_file(id, O_RDONLY);
-      const std::array times = {change.access_time, change.modification_time};
-      check_system_call(::futimens(file.get(), times.data()));
-      if (change.permissions) {
-        check_system_call(::fchmod(file.get(), S_IRUSR | S_IWUSR));  // Sets the change time.
-      }
+      nodes_.get_files().open_file(id)->set_times(change.access_time, change.modification_time);
     }
+    return nodes_.get_status(node);
   });
-  record_content_change(id);
-  return get_status(id);
 }
 
 std::string FileTree::read_link(NodeId id) {
@@ -55,42 +54,30 @@ std::string FileTree::read_link(NodeId id) {
     if (blob->size >= PATH_MAX) {
       throw_error_number(ENAMETOOLONG);
     }
-    return blobs_.read_range(*blob, 0, blob->size);
+    return source_.read_range(*blob, 0, blob->size);
   }
   return nodes_.run_locked([&] { return nodes_.get_node(id).link_target; });
 }
 
 Bytes FileTree::read_file(NodeId id, uint64_t offset, size_t size) {
   if (const std::optional<MountedBlob> blob = find_blob(id)) {
-    return blobs_.read_range(*blob, offset, size);
+    return source_.read_range(*blob, offset, size);
   }
-  const FileDescriptor file = nodes_.get_files().open_file(id, O_RDONLY);
-  Bytes data(size, '\0');
-  size_t read_size = 0;
-  while (const ssize_t count = check_system_call(
-             TEMP_FAILURE_RETRY(::pread(file.get(), data.data() + read_size, size - read_size,
-                                        static_cast<off_t>(offset + read_size))))) {
-    read_size += count;
-  }
-  data.resize(read_size);
-  return data;
+  return nodes_.get_files().open_file(id)->read_at(offset, size);
 }
 
-void FileTree::write_file(NodeId id, uint64_t offset, ByteView data) {
-  // A write that fails may still have changed the file.
-  const absl::Cleanup record = [&] { record_content_change(id); };
-  write_fully(open_for_writing(id).get(), offset, data);
+void FileTree::write_file(NodeId id, uint64_t offset, ByteView data, WriteOrigin origin) {
+  modify_content(id, UINT64_MAX, origin, [&](StateFile& file) { file.write_at(offset, data); });
 }
 
 void FileTree::allocate_range(NodeId id, int mode, uint64_t offset, uint64_t size) {
-  const absl::Cleanup record = [&] { record_content_change(id); };
-  check_system_call(::fallocate(open_for_writing(id).get(), mode, static_cast<off_t>(offset),
-                                static_cast<off_t>(size)));
+  modify_content(id, UINT64_MAX, WriteOrigin::system_call,
+                 [&](StateFile& file) { file.allocate_range(mode, offset, size); });
 }
 
 void FileTree::sync_node(NodeId id) {
   if (nodes_.run_locked([&] { return nodes_.get_node(id).has_local_file(); })) {
-    check_system_call(::fsync(nodes_.get_files().open_file(id, O_RDONLY).get()));
+    nodes_.get_files().open_file(id)->sync();
   }
   nodes_.sync();
 }
@@ -110,7 +97,7 @@ std::optional<MountedBlob> FileTree::find_blob(NodeId id) {
   });
 }
 
-FileDescriptor FileTree::open_for_writing(NodeId id, uint64_t max_size) {
+std::unique_ptr<StateFile> FileTree::open_for_writing(NodeId id, uint64_t max_size) {
   const LocalFiles& files = nodes_.get_files();
   const auto copy_blob = [&] {
     const std::optional<MountedBlob> blob = find_blob(id);
@@ -118,15 +105,15 @@ FileDescriptor FileTree::open_for_writing(NodeId id, uint64_t max_size) {
       return true;
     }
     absl::Cleanup remove_file = [&] { files.remove_file(id); };
-    const FileDescriptor file = files.create_file(id);
+    const std::unique_ptr<StateFile> file = files.create_file(id);
     const uint64_t size = std::min(blob->size, max_size);
     for (uint64_t offset = 0; offset < size; offset += kCopyBlockBytes) {
-      write_fully(file.get(), offset,
-                  blobs_.read_range(*blob, offset, std::min(kCopyBlockBytes, size - offset)));
+      file->write_at(offset,
+                     source_.read_range(*blob, offset, std::min(kCopyBlockBytes, size - offset)));
     }
     // A power loss may undo the edit that follows, but must not take the old content with it.
     if (size > 0) {
-      check_system_call(::fsync(file.get()));
+      file->sync();
     }
     nodes_.run_locked([&] {
       TransactionBuilder changes;
@@ -139,17 +126,50 @@ FileDescriptor FileTree::open_for_writing(NodeId id, uint64_t max_size) {
   if (!nodes_.run_locked([&] { return nodes_.get_node(id).has_local_file(); })) {
     copies_.run(id, copy_blob);
   }
-  return files.open_file(id, O_RDWR);
+  return files.open_file(id);
 }
 
-void FileTree::record_content_change(NodeId id) {
-  nodes_.run_locked([&] {
-    VirtualNode& node = nodes_.get_node(id);
-    ++node.write_count;
-    for (const auto& [directory, name] : node.links) {
-      change_log_.record_change(join_path(directory->get_path().value_or(""), name));
+void FileTree::modify_content(NodeId id, uint64_t max_size, WriteOrigin origin,
+                              absl::FunctionRef<void(StateFile&)> modify) {
+  if (origin == WriteOrigin::system_call) {
+    // This saves the download, and keeps the content that other descriptors read.
+    nodes_.run_locked([&] { check_not_superseded(nodes_.get_node(id)); });
+  }
+  const auto finish_change = [&] {
+    return nodes_.run_locked([&] {
+      VirtualNode& node = nodes_.get_node(id);
+      record_content_change(node);
+      return node.superseded_path;
+    });
+  };
+  // A change that fails may still have changed the file.
+  absl::Cleanup finish_failed_change = [&] { finish_change(); };
+  modify(*open_for_writing(id, max_size));
+  std::move(finish_failed_change).Cancel();
+  if (const std::optional<std::string> superseded_path = finish_change()) {
+    if (origin == WriteOrigin::mapping) {
+      recover_superseded_file(id, *superseded_path);
     }
-  });
+    throw_error_number(ESTALE);
+  }
+}
+
+// The recovered file is a hard link, so it also gets the later pages of the mapping.
+void FileTree::recover_superseded_file(NodeId id, const std::string& path) {
+  try {
+    nodes_.get_files().recover_file(id, fmt::format("mapping-{:x}-{}/{}", nonce_, id, path));
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::file_exists) {
+      throw;
+    }
+  }
+}
+
+void FileTree::record_content_change(VirtualNode& node) {
+  ++node.write_count;
+  for (const auto& [directory, name] : node.links) {
+    change_log_.record_change(join_path(directory->get_path().value_or(""), name));
+  }
 }
 
 }  // namespace weir::client

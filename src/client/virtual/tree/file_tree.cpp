@@ -2,9 +2,6 @@
 
 #include "client/virtual/tree/file_tree.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdio>
 
@@ -19,6 +16,12 @@ constexpr uint64_t kNameOrderCacheBytes = 8 * kMebibyte;
 // The offsets of "." and "..". The hashes of other names are larger.
 constexpr uint64_t kDotOffset = 1;
 constexpr uint64_t kDotDotOffset = 2;
+// A program without large-file support needs offsets below 2^31. The rest is room for collisions.
+constexpr uint64_t kOffsetHashCount = (uint64_t{1} << 31) - (uint64_t{1} << 24);
+
+void update_change_time(TransactionBuilder& changes, const VirtualNode& node) {
+  changes.set_node(node).set_change_time(get_file_clock_time());
+}
 
 void touch_directory(TransactionBuilder& changes, const VirtualNode& directory) {
   proto::NodeRecord& record = changes.set_node(directory);
@@ -44,18 +47,18 @@ void check_name_length(std::string_view name) {
 
 }  // namespace
 
-FileTree::FileTree(NodeTable& nodes, MountedBlobReader& blobs, ChangeLog& change_log,
-                   ByteView git_file)
+FileTree::FileTree(NodeTable& nodes, ChangeLog& change_log, ByteView git_file)
     : nodes_(nodes),
-      blobs_(blobs),
+      source_(nodes.get_tree_source()),
       change_log_(change_log),
       name_orders_(kNameOrderCacheBytes, /*shard_count=*/1) {
   std::optional<NodeStatus> file = look_up(kRootNodeId, kGitFileName);
   if (!file) {
     file = create_node(kRootNodeId, kGitFileName, nodes_.to_file_mode(git::kModeFile));
   }
-  if (file->status.st_size == 0) {
+  if (read_file(file->id, 0, git_file.size() + 1) != git_file) {
     write_file(file->id, 0, git_file);
+    change_status(file->id, {.size = git_file.size()});
   }
   forget_node(file->id, 1);
 }
@@ -125,8 +128,7 @@ NodeStatus FileTree::create_node(NodeId directory, std::string_view name, mode_t
     check_depth(&parent);
     const FileTime time = get_file_clock_time();
     TransactionBuilder changes;
-    proto::NodeRecord& record =
-        changes.add_node(id, derive_inode_number(id, name, time), mode, time);
+    proto::NodeRecord& record = changes.add_node(id, derive_inode_key(id, name, time), mode, time);
     record.set_link_target(std::string(link_target));
     record.set_size(link_target.size());
     changes.link_node(directory, name, id);
@@ -144,11 +146,11 @@ NodeStatus FileTree::link_node(NodeId id, NodeId directory, std::string_view nam
     VirtualNode& node = nodes_.get_node(id);
     VirtualNode& parent = nodes_.get_directory(directory);
     if (node.is_removed()) {
-      throw_error_number(ENOENT);
+      throw_error_number(node.superseded_path ? ESTALE : ENOENT);
     }
     check_name_unused(parent, name);
     TransactionBuilder changes;
-    changes.set_node_durably(node);
+    changes.set_node_durably(node).set_change_time(get_file_clock_time());
     changes.link_node(directory, name, id);
     touch_directory(changes, parent);
     nodes_.commit(changes);
@@ -160,8 +162,10 @@ NodeStatus FileTree::link_node(NodeId id, NodeId directory, std::string_view nam
 void FileTree::remove_node(NodeId directory, std::string_view name) {
   nodes_.run_locked([&] {
     VirtualNode& parent = nodes_.get_directory(directory);
-    check_removable(parent, name, get_child(parent, name));
+    const VirtualNode& child = get_known_child(parent, name);
+    check_removable(parent, name, child);
     TransactionBuilder changes;
+    update_change_time(changes, child);
     unlink_child(changes, parent, name);
     touch_directory(changes, parent);
     nodes_.commit(changes);
@@ -179,8 +183,8 @@ void FileTree::rename_node(NodeId old_directory, std::string_view old_name, Node
     VirtualNode& old_parent = nodes_.get_directory(old_directory);
     VirtualNode& new_parent = nodes_.get_directory(new_directory);
     check_depth(&new_parent);
-    const VirtualNode& node = get_child(old_parent, old_name);
-    const VirtualNode* target = nodes_.find_child(new_parent, new_name);
+    VirtualNode& node = get_known_child(old_parent, old_name);
+    const VirtualNode* target = find_known_child(new_parent, new_name);
     const bool is_exchange = (flags & RENAME_EXCHANGE) != 0;
     if (target != nullptr ? (flags & RENAME_NOREPLACE) != 0 : is_exchange) {
       throw_error_number(is_exchange ? ENOENT : EEXIST);
@@ -191,11 +195,12 @@ void FileTree::rename_node(NodeId old_directory, std::string_view old_name, Node
     if (old_directory == kRootNodeId && old_name == kGitFileName) {
       throw_error_number(EPERM);
     }
-    // The node keeps its change time, so that Git does not download a moved file to compare it.
     TransactionBuilder changes;
-    changes.set_node(node);
+    update_change_time(changes, node);
+    if (target != nullptr) {
+      update_change_time(changes, *target);
+    }
     if (is_exchange) {
-      changes.set_node(*target);
       changes.link_node(old_directory, old_name, target->id);
     } else {
       if (target != nullptr) {
@@ -207,8 +212,8 @@ void FileTree::rename_node(NodeId old_directory, std::string_view old_name, Node
     touch_directory(changes, old_parent);
     touch_directory(changes, new_parent);
     // Like ext4, protect a program that replaces a file without fsync(2).
-    if (target != nullptr && node.has_local_file()) {
-      nodes_.sync_file_first(node.id);
+    if (target != nullptr) {
+      nodes_.sync_file_first(node);
     }
     nodes_.commit(changes);
     record_change(old_parent, old_name, is_exchange ? target : nullptr);
@@ -246,8 +251,17 @@ NodeStatus FileTree::add_reference(VirtualNode& node) {
   return result;
 }
 
-VirtualNode& FileTree::get_child(VirtualNode& directory, std::string_view name) {
+// Otherwise the kernel would apply the change to the superseded node in its cache.
+VirtualNode* FileTree::find_known_child(VirtualNode& directory, std::string_view name) {
   VirtualNode* child = nodes_.find_child(directory, name);
+  if (child != nullptr && child->kernel_reference_count == 0) {
+    throw_error_number(ESTALE);
+  }
+  return child;
+}
+
+VirtualNode& FileTree::get_known_child(VirtualNode& directory, std::string_view name) {
+  VirtualNode* child = find_known_child(directory, name);
   if (child == nullptr) {
     throw_error_number(ENOENT);
   }
@@ -256,8 +270,9 @@ VirtualNode& FileTree::get_child(VirtualNode& directory, std::string_view name) 
 
 void FileTree::check_name_unused(VirtualNode& directory, std::string_view name) {
   check_name_length(name);
+  // The kernel reports EEXIST itself for a name that it knows.
   if (nodes_.find_child(directory, name) != nullptr) {
-    throw_error_number(EEXIST);
+    throw_error_number(ESTALE);
   }
 }
 
@@ -298,7 +313,7 @@ void FileTree::record_change(const VirtualNode& directory, std::string_view name
 void FileTree::visit_directories(const std::string& path, const VirtualNode* node,
                                  const git::ObjectId& source, ChangeLog::DirectoryVisitor visit) {
   visit(path);
-  const ListingPointer listing = nodes_.get_catalog().get_listing(source);
+  const ListingPointer listing = source_.get_listing(source);
   for (const ListedEntry& entry : listing->get_entries()) {
     if (entry.is_tree() &&
         (node == nullptr || !node->directory->entries.contains(std::string(entry.name)))) {
@@ -320,11 +335,21 @@ std::shared_ptr<const FileTree::NameOrder> FileTree::get_name_order(const Virtua
     return cached;
   }
   auto order = std::make_shared<NameOrder>();
+  auto& displaced_offsets = directory.directory->displaced_offsets;
   for (std::string& name : nodes_.list_names(directory)) {
-    const uint64_t offset = (compute_checksum(name) >> 2) + kDotDotOffset + 1;
+    const auto displaced = displaced_offsets.find(name);
+    const uint32_t offset = displaced != displaced_offsets.end()
+                                ? displaced->second
+                                : compute_checksum(name) % kOffsetHashCount + kDotDotOffset + 1;
     order->emplace_back(offset, std::move(name));
   }
   std::ranges::sort(*order);
+  for (size_t index = 1; index < order->size(); ++index) {
+    auto& [offset, name] = (*order)[index];
+    if (const uint32_t previous_offset = (*order)[index - 1].first; offset <= previous_offset) {
+      offset = displaced_offsets[name] = previous_offset + 1;
+    }
+  }
   const uint64_t cost_bytes = order->size() * 2 * sizeof(NameOrder::value_type);
   name_orders_.insert(directory.id, order, std::min(cost_bytes, kNameOrderCacheBytes / 2));
   return order;

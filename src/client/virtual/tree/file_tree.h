@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/virtual/content/blob_reader.h"
 #include "client/virtual/tree/change_log.h"
 #include "client/virtual/tree/node_table.h"
 #include "util/single_flight.h"
@@ -22,13 +21,25 @@ struct StatusChange {
   timespec modification_time{.tv_nsec = UTIME_OMIT};
 };
 
+enum class WriteOrigin : uint8_t {
+  system_call,  // The writer gets the result.
+  mapping,      // The kernel writes back a page of a shared mapping, and nobody may get the result.
+};
+
 // The operations of a file system, on a NodeTable. The kernel has checked permissions, and that no
 // directory moves below itself. A method that returns a NodeStatus gives the kernel one reference.
 // Failures throw std::system_error, or Error if content cannot be had. Thread-safe.
+//
+// Safety argument. A change of a file takes effect in its last step, under the table's mutex, as a
+// switch does. If that step comes first, it changes the file's version stamp, so the switch treats
+// the file as edited. If the switch comes first and supersedes the node, the step throws ESTALE.
+// For a call with a path, the kernel then looks the path up again and repeats the call. A write
+// through a descriptor fails. A write from a mapping also goes to the recovery directory. A change
+// of a name throws ESTALE too if it shows that the kernel's cached entry is out of date.
 class FileTree {
  public:
-  // The arguments must outlive the tree. `git_file` is the content of .git in a new root.
-  FileTree(NodeTable& nodes, MountedBlobReader& blobs, ChangeLog& change_log, ByteView git_file);
+  // The arguments must outlive the tree. `git_file` is the content that .git gets.
+  FileTree(NodeTable& nodes, ChangeLog& change_log, ByteView git_file);
 
   std::optional<NodeStatus> look_up(NodeId directory, std::string_view name);
   void forget_node(NodeId id, uint64_t reference_count);
@@ -55,7 +66,8 @@ class FileTree {
   std::string read_link(NodeId id);
   // The result is short only at the end of the file.
   Bytes read_file(NodeId id, uint64_t offset, size_t size);
-  void write_file(NodeId id, uint64_t offset, ByteView data);
+  void write_file(NodeId id, uint64_t offset, ByteView data,
+                  WriteOrigin origin = WriteOrigin::system_call);
   // `mode` is that of fallocate(2).
   void allocate_range(NodeId id, int mode, uint64_t offset, uint64_t size);
   // Makes the node's content and every name durable.
@@ -70,17 +82,23 @@ class FileTree {
 
  private:
   // The names of a directory by their offsets, which are hashes.
-  using NameOrder = std::vector<std::pair<uint64_t, std::string>>;
+  using NameOrder = std::vector<std::pair<uint32_t, std::string>>;
 
   // Returns nullopt for a node with local content.
   std::optional<MountedBlob> find_blob(NodeId id);
   // Gives the file a local copy of at most `max_size` bytes unless it has one, and opens that.
-  FileDescriptor open_for_writing(NodeId id, uint64_t max_size = UINT64_MAX);
-  void record_content_change(NodeId id);
+  std::unique_ptr<StateFile> open_for_writing(NodeId id, uint64_t max_size);
+  // Calls `modify` for the result of open_for_writing(), as the safety argument describes.
+  void modify_content(NodeId id, uint64_t max_size, WriteOrigin origin,
+                      absl::FunctionRef<void(StateFile&)> modify);
+  void recover_superseded_file(NodeId id, const std::string& path);
 
   // These need the table's mutex.
+  void record_content_change(VirtualNode& node);
   NodeStatus add_reference(VirtualNode& node);
-  VirtualNode& get_child(VirtualNode& directory, std::string_view name);
+  // As NodeTable::find_child(), for a name whose node the kernel must refer to.
+  VirtualNode* find_known_child(VirtualNode& directory, std::string_view name);
+  VirtualNode& get_known_child(VirtualNode& directory, std::string_view name);
   void check_name_unused(VirtualNode& directory, std::string_view name);
   void check_removable(const VirtualNode& directory, std::string_view name,
                        const VirtualNode& child);
@@ -92,8 +110,9 @@ class FileTree {
   std::shared_ptr<const NameOrder> get_name_order(const VirtualNode& directory, bool is_restart);
 
   NodeTable& nodes_;
-  MountedBlobReader& blobs_;
+  TreeSource& source_;
   ChangeLog& change_log_;
+  const uint64_t nonce_ = generate_nonce();        // Another process may reuse the id of a node.
   absl::flat_hash_set<NodeId> changed_ancestors_;  // The lowest ones. Under the table's mutex.
   SingleFlight<NodeId, bool> copies_;
   LruCache<NodeId, NameOrder> name_orders_;

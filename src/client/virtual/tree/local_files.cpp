@@ -1,64 +1,78 @@
 #include "client/virtual/tree/local_files.h"
 
-#include <fcntl.h>
-#include <unistd.h>
+#include <algorithm>
 
-#include "client/store/staged_file.h"
-#include "client/virtual/state/record_file.h"
+#include "util/path_text.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
 
-File open_directory(const Path& path) {
-  create_directories_durably(path);
-  return File::open(path, O_RDONLY | O_DIRECTORY);
+constexpr char kDirectoryName[] = "files";
+
+std::string get_file_name(NodeId id) {
+  return join_path(kDirectoryName, std::to_string(id));
+}
+
+std::unique_ptr<StateFile> require_file(std::unique_ptr<StateFile> file) {
+  if (!file) {
+    throw_error_number(EIO);
+  }
+  return file;
 }
 
 }  // namespace
 
-LocalFiles::LocalFiles(const Path& directory) : directory_(open_directory(directory)) {}
-
-FileDescriptor LocalFiles::create_file(NodeId id) const {
-  return open_file(id, O_RDWR | O_CREAT | O_TRUNC);
+LocalFiles::LocalFiles(StateStorage& storage) : storage_(storage) {
+  storage_.create_directory(kDirectoryName);
 }
 
-FileDescriptor LocalFiles::open_file(NodeId id, int flags) const {
-  return FileDescriptor(
-      check_system_call(::openat(directory_.get_descriptor(), std::to_string(id).c_str(),
-                                 flags | O_CLOEXEC, S_IRUSR | S_IWUSR)));
+std::unique_ptr<StateFile> LocalFiles::create_file(NodeId id) const {
+  return storage_.create_file(get_file_name(id));
 }
 
-void LocalFiles::move_file_in(const Path& source, NodeId id, FileTime modification_time) const {
-  const std::array times = {to_timespec(modification_time), to_timespec(modification_time)};
-  check_system_call(::utimensat(AT_FDCWD, source.c_str(), times.data(), 0));
-  check_system_call(::rename(source.c_str(), get_path(id).c_str()));
+std::unique_ptr<StateFile> LocalFiles::open_file(NodeId id) const {
+  return require_file(try_open_file(id));
+}
+
+std::unique_ptr<StateFile> LocalFiles::try_open_file(NodeId id) const {
+  return storage_.try_open_file(get_file_name(id));
+}
+
+void LocalFiles::adopt_incoming_file(int index, NodeId id, FileTime modification_time) const {
+  storage_.rename_file(fmt::format("incoming/{}", index), get_file_name(id));
+  open_file(id)->set_times(to_timespec(modification_time), to_timespec(modification_time));
+}
+
+void LocalFiles::recover_file(NodeId id, const std::string& path) const {
+  storage_.link_file(get_file_name(id), join_path(kRecoveryDirectoryName, path));
 }
 
 void LocalFiles::remove_file(NodeId id) const {
-  ::unlinkat(directory_.get_descriptor(), std::to_string(id).c_str(), 0);
+  storage_.remove_file(get_file_name(id));
 }
 
 struct stat LocalFiles::get_status(NodeId id) const {
-  struct stat status{};
-  check_system_call(::fstatat(directory_.get_descriptor(), std::to_string(id).c_str(), &status, 0));
-  return status;
-}
-
-struct statvfs LocalFiles::get_space() const {
-  struct statvfs space{};
-  check_system_call(::fstatvfs(directory_.get_descriptor(), &space));
-  return space;
+  const std::optional<struct stat> status = storage_.find_status(get_file_name(id));
+  if (!status) {
+    throw_error_number(EIO);
+  }
+  return *status;
 }
 
 std::vector<NodeId> LocalFiles::list_files() const {
   std::vector<NodeId> ids;
-  for (const Path& path : list_directory(directory_.get_path())) {
-    if (const std::optional<uint64_t> id = parse_unsigned(path.filename().native())) {
+  for (const std::string& name : storage_.list_directory(kDirectoryName)) {
+    if (const std::optional<uint64_t> id = parse_unsigned(name)) {
       ids.push_back(*id);
     }
   }
+  std::ranges::sort(ids);
   return ids;
+}
+
+void LocalFiles::sync_names() const {
+  storage_.sync_directory(kDirectoryName);
 }
 
 }  // namespace weir::client

@@ -51,7 +51,7 @@ std::optional<std::string> VirtualNode::get_path() const {
 proto::NodeRecord VirtualNode::to_record() const {
   proto::NodeRecord record;
   record.set_id(id);
-  record.set_inode_number(inode_number);
+  record.set_inode_key(inode_key);
   record.set_mode(mode);
   record.set_object_id(encode_id(object_id));
   record.set_size(size);
@@ -62,10 +62,9 @@ proto::NodeRecord VirtualNode::to_record() const {
   return record;
 }
 
-uint64_t derive_inode_number(uint64_t directory_inode_number, std::string_view name,
-                             FileTime time) {
-  // Some programs keep it in a signed integer, and Git takes 0 in the low half for "unknown".
-  return compute_checksum(name, directory_inode_number ^ static_cast<uint64_t>(time)) >> 1 | 1;
+uint64_t derive_inode_key(uint64_t directory_inode_key, std::string_view name, FileTime time) {
+  // InodeNumbers needs an odd key. Saved indexes have the low half of this hash.
+  return compute_checksum(name, directory_inode_key ^ static_cast<uint64_t>(time)) >> 1 | 1;
 }
 
 }  // namespace weir::client

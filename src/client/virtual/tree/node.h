@@ -38,6 +38,8 @@ struct DirectoryContent {
   absl::flat_hash_map<std::string, VirtualNode*> entries;
   // Files of the source that the kernel refers to. They can be derived again at any time.
   absl::flat_hash_map<std::string, VirtualNode*> cached_files;
+  // The offsets in listings of the names whose hashes have collided.
+  absl::flat_hash_map<std::string, uint32_t> displaced_offsets;
 
   FileTime get_source_time(std::string_view name) const;
 };
@@ -51,12 +53,14 @@ struct VirtualNode {
   };
 
   NodeId id = 0;
-  uint64_t inode_number = 0;  // As stat(2) shows it. It is the same after a restart.
+  uint64_t inode_key = 0;     // It is the same after a restart.
+  uint32_t inode_number = 0;  // As stat(2) shows it. InodeNumbers derives it from the key.
   uint32_t mode = 0;
   bool is_durable = false;  // False for an element of DirectoryContent::cached_files.
   // The blob of a file or link, or the source of a directory. A file without one has a local file.
   git::ObjectId object_id;
-  // For a local file, these three are those of the file on disk instead.
+  // A local file shows the size and the modification time of the file on disk instead, and the
+  // later of the two change times.
   uint64_t size = 0;
   FileTime modification_time = 0;
   FileTime change_time = 0;
@@ -65,8 +69,11 @@ struct VirtualNode {
 
   absl::InlinedVector<Link, 1> links;  // Empty for the root, and after the last unlink.
   uint64_t kernel_reference_count = 0;
-  uint64_t write_count = 0;  // Since the process started.
+  uint64_t write_count = 0;                    // Since the process started.
+  std::optional<uint64_t> synced_write_count;  // At the last NodeTable::sync_file_first().
   Clock::time_point last_lookup_time;
+  // Set if a switch has removed the node's last name, which was this path.
+  std::optional<std::string> superseded_path;
 
   bool has_local_file() const { return S_ISREG(mode) && object_id.is_zero(); }
   bool is_removed() const { return links.empty() && id != kRootNodeId; }
@@ -78,7 +85,7 @@ struct VirtualNode {
   proto::NodeRecord to_record() const;
 };
 
-// An entry of a source gets its inode number from where and when it appeared.
-uint64_t derive_inode_number(uint64_t directory_inode_number, std::string_view name, FileTime time);
+// An entry of a source gets its inode key from where and when it appeared.
+uint64_t derive_inode_key(uint64_t directory_inode_key, std::string_view name, FileTime time);
 
 }  // namespace weir::client

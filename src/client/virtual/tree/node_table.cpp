@@ -1,17 +1,17 @@
 #include "client/virtual/tree/node_table.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "client/virtual/tree/salvage.h"
 #include "util/path_text.h"
 #include "util/schema.h"
 
 namespace weir::client {
 namespace {
 
-constexpr uint64_t kMinCompactedJournalBytes = 4 * kMebibyte;
+constexpr size_t kMinSurplusInodeNumberCount = 100'000;
 constexpr blksize_t kPreferredBlockBytes = 128 * kKibibyte;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kDirectoryBaseBytes = 4096;
@@ -22,10 +22,10 @@ proto::NodeRecord& TransactionBuilder::set_node(const VirtualNode& node) {
   return *transaction.add_nodes() = node.to_record();
 }
 
-proto::NodeRecord& TransactionBuilder::add_node(NodeId id, uint64_t inode_number, uint32_t mode,
+proto::NodeRecord& TransactionBuilder::add_node(NodeId id, uint64_t inode_key, uint32_t mode,
                                                 FileTime time) {
   proto::NodeRecord& record = set_node({.id = id,
-                                        .inode_number = inode_number,
+                                        .inode_key = inode_key,
                                         .mode = mode,
                                         .modification_time = time,
                                         .change_time = time});
@@ -59,19 +59,20 @@ proto::EntryRecord& TransactionBuilder::add_entry(NodeId directory, std::string_
   return record;
 }
 
-NodeTable::NodeTable(const Path& state_directory, TreeCatalog& catalog, mode_t umask)
-    : catalog_(catalog),
-      umask_(umask),
-      files_(state_directory / "files"),
-      journal_(state_directory / "journal", "weir journal 1\n", [this](ByteView record) {
-        apply(parse_message<proto::TreeTransaction>(record, ErrorCode::corruption));
-      }) {
-  if (nodes_.empty()) {
-    TransactionBuilder changes;
-    changes.add_node(kRootNodeId, kRootNodeId, to_file_mode(git::kModeTree), get_file_clock_time());
-    commit(changes);
+NodeTable::NodeTable(StateStorage& storage, TreeSource& source, mode_t umask)
+    : source_(source), umask_(umask), files_(storage), journal_(storage) {
+  // A killed process may have replaced the journal without making the new name durable.
+  storage.sync_directory(".");
+  const JournalCondition condition = replay_journal();
+  if (condition == JournalCondition::damaged || (nodes_.empty() && !files_.list_files().empty())) {
+    start_empty_tree(salvage_files(storage, journal_, files_));
+  } else if (nodes_.empty()) {
+    start_empty_tree({});
   }
-  reconcile_files(state_directory / "lost+found");
+  reconcile_files(condition == JournalCondition::torn);
+  if (journal_.has_old_format() && files_.get_space().f_bavail > 0) {
+    write_snapshot();  // On a full disk, compact_journal() does it later.
+  }
   TransactionBuilder changes;
   proto::NodeRecord& root = changes.set_node(get_node(kRootNodeId));
   root.set_size(root.size() + 1);
@@ -109,7 +110,7 @@ VirtualNode& NodeTable::get_directory(NodeId id) {
 }
 
 ListingPointer NodeTable::get_source(const VirtualNode& directory) {
-  return catalog_.get_listing(directory.object_id);
+  return source_.get_listing(directory.object_id);
 }
 
 VirtualNode* NodeTable::find_child(VirtualNode& directory, std::string_view name) {
@@ -147,6 +148,7 @@ struct stat NodeTable::get_status(const VirtualNode& node) const {
   struct stat status{};
   if (node.has_local_file()) {
     status = files_.get_status(node.id);
+    status.st_ctim = to_timespec(std::max(to_file_time(status.st_ctim), node.change_time));
   } else {
     status.st_size = static_cast<off_t>(node.size);
     // Fewer blocks would make cp(1) and tar(1) look for holes.
@@ -184,6 +186,21 @@ uint32_t NodeTable::to_file_mode(uint32_t git_mode) const {
   }
 }
 
+std::vector<NodeId> NodeTable::update_cached_modes() {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : nodes_) {
+    if (node->is_durable || node->links.empty()) {
+      continue;
+    }
+    const auto& [directory, name] = node->links.front();
+    const uint32_t mode = get_source_mode(*directory, name, node->get_git_mode());
+    if (std::exchange(node->mode, mode) != mode) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 void NodeTable::commit(const TransactionBuilder& changes) {
   journal_.append(changes.transaction.SerializeAsString());
   ++commit_count_;
@@ -198,6 +215,9 @@ void NodeTable::release_if_unused(VirtualNode& node) {
       for (const auto& [name, child] : *children) {
         if (child != nullptr) {
           child->links.erase(std::ranges::find(child->links, VirtualNode::Link{&node, name}));
+          if (node.superseded_path && child->is_removed()) {
+            child->superseded_path = join_path(*node.superseded_path, name);
+          }
           release_if_unused(*child);
         }
       }
@@ -215,22 +235,29 @@ void NodeTable::release_if_unused(VirtualNode& node) {
   nodes_.erase(NodeId{node.id});
 }
 
+void NodeTable::sync_file_first(VirtualNode& node) {
+  if (node.has_local_file() &&
+      std::exchange(node.synced_write_count, node.write_count) != node.write_count) {
+    files_to_sync_.push_back(node.id);
+  }
+}
+
 void NodeTable::sync() {
   const std::scoped_lock sync_lock(sync_mutex_);
   std::unique_lock lock(mutex_);
   const uint64_t commit_count = commit_count_;
   const std::vector<NodeId> synced_files = std::exchange(files_to_sync_, {});
   const size_t removed_count = files_to_remove_.size();
-  const std::shared_ptr<const File> journal = journal_.get_file();
+  const Journal::Position position = journal_.get_position();
   lock.unlock();
   for (const NodeId id : synced_files) {
-    if (const std::optional<File> file = File::open_if_exists(files_.get_path(id), O_RDONLY)) {
+    if (const std::unique_ptr<StateFile> file = files_.try_open_file(id)) {
       file->sync();
     }
   }
-  if (commit_count != synced_commit_count_) {
+  if (commit_count != synced_commit_count_ || journal_.has_unsynced_header()) {
     files_.sync_names();
-    journal->sync();
+    journal_.sync(position);
     synced_commit_count_ = commit_count;
   }
   lock.lock();
@@ -243,13 +270,41 @@ void NodeTable::sync() {
   }
 }
 
-void NodeTable::compact_journal() {
+void NodeTable::compact_journal(uint64_t min_obsolete_bytes) {
   const std::scoped_lock lock(sync_mutex_, mutex_);
-  if (journal_.get_size() > 2 * snapshot_bytes_ + kMinCompactedJournalBytes) {
-    files_.sync_names();
-    journal_.replace({encode_snapshot()});
-    snapshot_bytes_ = journal_.get_size();
+  free_unused_inode_numbers();
+  if (journal_.has_old_format() ||
+      journal_.get_position().size > 2 * snapshot_bytes_ + min_obsolete_bytes) {
+    write_snapshot();
   }
+}
+
+JournalCondition NodeTable::replay_journal() {
+  absl::flat_hash_set<NodeId> unsynced_nodes;
+  const JournalCondition condition = journal_.replay([&](ByteView record, bool is_synced) {
+    const auto transaction = parse_message<proto::TreeTransaction>(record, ErrorCode::corruption);
+    apply(transaction);
+    for (int index = 0; !is_synced && index < transaction.nodes_size(); ++index) {
+      unsynced_nodes.insert(transaction.nodes(index).id());
+    }
+  });
+  const std::vector<NodeId> present = files_.list_files();
+  for (const auto& [id, node] : nodes_) {
+    if (node->has_local_file() && !unsynced_nodes.contains(id) &&
+        !std::ranges::binary_search(present, id)) {
+      return JournalCondition::damaged;
+    }
+  }
+  return condition;
+}
+
+void NodeTable::start_empty_tree(const proto::CheckoutState& checkout) {
+  nodes_.clear();
+  TransactionBuilder changes;
+  changes.add_node(kRootNodeId, kRootNodeId, to_file_mode(git::kModeTree), get_file_clock_time());
+  *changes.transaction.mutable_checkout() = checkout;
+  apply(changes.transaction);
+  write_snapshot();
 }
 
 VirtualNode& NodeTable::add_node(NodeId id) {
@@ -261,30 +316,42 @@ VirtualNode& NodeTable::add_node(NodeId id) {
   return *node;
 }
 
+uint32_t NodeTable::get_source_mode(const VirtualNode& directory, std::string_view name,
+                                    uint32_t git_mode) const {
+  const bool is_read_only = S_ISREG(git_mode) && is_read_only_ &&
+                            is_read_only_(join_path(directory.get_path().value_or(""), name));
+  return to_file_mode(git_mode) & ~(is_read_only ? S_IWUSR | S_IWGRP | S_IWOTH : 0);
+}
+
+void NodeTable::set_inode_key(VirtualNode& node, uint64_t key) {
+  if (std::exchange(node.inode_key, key) != key) {
+    node.inode_number = inode_numbers_.assign_number(key);
+  }
+}
+
 VirtualNode& NodeTable::add_source_child(VirtualNode& directory, const ListedEntry& entry) {
   const FileTime time = directory.directory->get_source_time(entry.name);
-  const uint64_t inode_number = derive_inode_number(directory.inode_number, entry.name, time);
+  const uint64_t inode_key = derive_inode_key(directory.inode_key, entry.name, time);
   if (!entry.is_blob()) {
     // From now on a sync compares its entries, so that unchanged files keep their times.
     TransactionBuilder changes;
     const NodeId id = allocate_id();
-    changes.add_node(id, inode_number, to_file_mode(entry.mode), time)
+    changes.add_node(id, inode_key, to_file_mode(entry.mode), time)
         .set_object_id(entry.is_tree() ? encode_id(entry.id) : "");
     changes.link_node(directory.id, entry.name, id);
     journal_.append_or_defer(changes.transaction.SerializeAsString());
     apply(changes.transaction);
     return get_node(id);
   }
-  const SizesPointer sizes = catalog_.find_sizes(directory.object_id);
+  const SizesPointer sizes = source_.find_sizes(directory.object_id);
   if (!sizes) {
     throw AbsentSizes{directory.object_id};  // NOLINT(hicpp-exception-baseclass)
   }
   const uint64_t size = sizes->at(entry.blob_index);
-  const bool is_read_only = S_ISREG(entry.mode) && is_read_only_ &&
-                            is_read_only_(join_path(directory.get_path().value_or(""), entry.name));
+  const uint32_t mode = get_source_mode(directory, entry.name, entry.mode);
   VirtualNode& node = add_node(allocate_id());
-  node.inode_number = inode_number;
-  node.mode = to_file_mode(entry.mode) & ~(is_read_only ? S_IWUSR | S_IWGRP | S_IWOTH : 0);
+  set_inode_key(node, inode_key);
+  node.mode = mode;
   node.object_id = entry.id;
   node.size = size;
   node.modification_time = node.change_time = time;
@@ -297,7 +364,7 @@ void NodeTable::apply(const proto::TreeTransaction& transaction) {
   std::vector<NodeId> candidates;  // For release.
   for (const proto::NodeRecord& record : transaction.nodes()) {
     VirtualNode& node = add_node(record.id());
-    node.inode_number = record.inode_number();
+    set_inode_key(node, record.inode_key());
     node.mode = record.mode();
     node.is_durable = true;
     node.object_id = decode_id(record.object_id());
@@ -316,12 +383,16 @@ void NodeTable::apply(const proto::TreeTransaction& transaction) {
   for (const proto::EntryRecord& record : transaction.entries()) {
     VirtualNode& directory = get_node(record.directory_id());
     ++directory.write_count;
-    if (const VirtualNode* old_child = detach_child(directory, record.name())) {
+    if (VirtualNode* old_child = detach_child(directory, record.name())) {
       candidates.push_back(old_child->id);
+      if (transaction.has_checkout() && old_child->is_removed()) {
+        old_child->superseded_path = join_path(directory.get_path().value_or(""), record.name());
+      }
     }
     if (record.node_id() != 0) {
       VirtualNode& child = get_node(record.node_id());
       child.links.push_back({&directory, record.name()});
+      child.superseded_path.reset();
       directory.directory->entries[record.name()] = &child;
     } else if (record.is_removed()) {
       directory.directory->entries[record.name()] = nullptr;
@@ -354,23 +425,20 @@ VirtualNode* NodeTable::detach_child(VirtualNode& directory, const std::string& 
 }
 
 // After a crash, the journal and the directory of local files may each be ahead of the other.
-void NodeTable::reconcile_files(const Path& lost_directory) {
+void NodeTable::reconcile_files(bool has_torn_tail) {
   std::vector<NodeId> unlinked = std::exchange(files_to_remove_, {});
   std::ranges::sort(unlinked);
-  std::vector<NodeId> present = files_.list_files();
-  std::ranges::sort(present);
-  journal_.get_file()->sync();
+  const std::vector<NodeId> present = files_.list_files();
+  journal_.get_position().file->sync();
   for (const NodeId id : present) {
     next_id_ = std::max(next_id_, id + 1);
     if (const VirtualNode* node = find_node(id); node != nullptr && node->has_local_file()) {
       continue;
     }
-    if (journal_.had_damaged_tail() && !std::ranges::binary_search(unlinked, id)) {
-      create_directories_durably(lost_directory);
-      rename_file(files_.get_path(id), lost_directory / fmt::format("{}-{}", get_unix_time(), id));
-    } else {
-      files_.remove_file(id);
+    if (has_torn_tail && !std::ranges::binary_search(unlinked, id)) {
+      files_.recover_file(id, fmt::format("{}-{:016x}", get_unix_time(), generate_nonce()));
     }
+    files_.remove_file(id);
   }
   for (const auto& [id, node] : nodes_) {
     if (node->has_local_file() && !std::ranges::binary_search(present, id)) {
@@ -379,29 +447,60 @@ void NodeTable::reconcile_files(const Path& lost_directory) {
   }
 }
 
-Bytes NodeTable::encode_snapshot() const {
-  TransactionBuilder changes;
-  for (const auto& [id, node] : nodes_) {
-    if (!node->is_durable || node->is_removed()) {
-      continue;
-    }
-    changes.set_node(*node);
-    if (!node->directory) {
-      continue;
-    }
-    for (const auto& [name, child] : node->directory->entries) {
-      if (child != nullptr) {
-        changes.link_node(id, name, child->id);
-      } else {
-        changes.remove_entry(id, name, /*is_in_source=*/true);
-      }
-    }
-    for (const auto& [name, time] : node->directory->source_times) {
-      changes.follow_source(id, name, time);
+void NodeTable::write_snapshot() {
+  // The new journal is durable at once, so the files that it names must be too.
+  for (const NodeId id : files_to_sync_) {
+    if (const std::unique_ptr<StateFile> file = files_.try_open_file(id)) {
+      file->sync();
     }
   }
+  files_.sync_names();
+  const VirtualNode& root = get_node(kRootNodeId);
+  TransactionBuilder changes;
+  changes.set_node(root);
   *changes.transaction.mutable_checkout() = checkout_;
-  return changes.transaction.SerializeAsString();
+  std::vector<Bytes> records = {changes.transaction.SerializeAsString()};
+  encode_snapshot(root, records);
+  journal_.replace(records);
+  snapshot_bytes_ = journal_.get_position().size;
+}
+
+// Each name with a node has a record of its own, so that damage costs few names.
+void NodeTable::encode_snapshot(const VirtualNode& directory, std::vector<Bytes>& records) const {
+  TransactionBuilder other_names;
+  for (const auto& [name, child] : directory.directory->entries) {
+    if (child == nullptr) {
+      other_names.remove_entry(directory.id, name, /*is_in_source=*/true);
+      continue;
+    }
+    TransactionBuilder changes;
+    changes.set_node(*child);
+    changes.link_node(directory.id, name, child->id);
+    records.push_back(changes.transaction.SerializeAsString());
+    if (child->directory) {
+      encode_snapshot(*child, records);
+    }
+  }
+  for (const auto& [name, time] : directory.directory->source_times) {
+    other_names.follow_source(directory.id, name, time);
+  }
+  if (!other_names.transaction.entries().empty()) {
+    records.push_back(other_names.transaction.SerializeAsString());
+  }
+}
+
+// A program may remember the number of a file that the kernel has forgotten, so numbers stay
+// assigned at least until the next switch.
+void NodeTable::free_unused_inode_numbers() {
+  if (inode_numbers_.get_count() < 2 * nodes_.size() + kMinSurplusInodeNumberCount ||
+      std::exchange(inode_numbers_generation_, checkout_.generation()) == checkout_.generation()) {
+    return;
+  }
+  absl::flat_hash_set<uint32_t> used_numbers;
+  for (const auto& [id, node] : nodes_) {
+    used_numbers.insert(node->inode_number);
+  }
+  inode_numbers_.remove_unless([&](uint32_t number) { return used_numbers.contains(number); });
 }
 
 }  // namespace weir::client

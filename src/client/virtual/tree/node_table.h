@@ -3,14 +3,21 @@
 // Safety argument. Every change is one transaction, which is appended to the journal before it is
 // applied, by the same code that replays it. So a killed process loses nothing, and a failed append
 // changes nothing. A power loss drops a suffix of the journal, but never a transaction before an
-// fsync(2). A local file is removed only once the transaction that unlinked it is durable.
+// fsync(2). A local file is removed only once the transaction that unlinked it is durable. Damaged
+// state is never replayed in part: its files are salvaged, and the table starts with no tree.
+//
+// All I/O goes through a StateStorage and a TreeSource.
 
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <mutex>
 
-#include "client/virtual/content/tree_catalog.h"
+#include "client/virtual/tree/inode_numbers.h"
+#include "client/virtual/tree/journal.h"
 #include "client/virtual/tree/local_files.h"
+#include "client/virtual/tree/tree_source.h"
 
 namespace weir::client {
 
@@ -19,7 +26,7 @@ class TransactionBuilder {
  public:
   // The caller may change the returned record.
   proto::NodeRecord& set_node(const VirtualNode& node);
-  proto::NodeRecord& add_node(NodeId id, uint64_t inode_number, uint32_t mode, FileTime time);
+  proto::NodeRecord& add_node(NodeId id, uint64_t inode_key, uint32_t mode, FileTime time);
   // As set_node(). A cached file also gets a durable entry.
   proto::NodeRecord& set_node_durably(const VirtualNode& node);
   void link_node(NodeId directory, std::string_view name, NodeId node);
@@ -39,8 +46,8 @@ using ReadOnlyPolicy = std::function<bool(const std::string& path)>;
 // Callers use it only inside run_locked(), unless a method says that it is thread-safe.
 class NodeTable {
  public:
-  // Replays the journal in `state_directory`, or starts an empty root. `catalog` must outlive it.
-  NodeTable(const Path& state_directory, TreeCatalog& catalog, mode_t umask);
+  // Replays the journal, or starts an empty root. The references must outlive it.
+  NodeTable(StateStorage& storage, TreeSource& source, mode_t umask);
 
   // Calls `operation` under the table's mutex. If it needs sizes from the server, they are fetched
   // without the mutex and it starts again, so it must commit only after its last look-up.
@@ -51,7 +58,7 @@ class NodeTable {
         const std::scoped_lock lock(mutex_);
         return operation();
       } catch (const AbsentSizes& absent) {
-        catalog_.fetch_sizes({absent.tree});
+        source_.fetch_sizes(absent.tree);
       }
     }
   }
@@ -73,40 +80,52 @@ class NodeTable {
   // The mode of a file with Git's mode `git_mode`. Thread-safe.
   uint32_t to_file_mode(uint32_t git_mode) const;
   void set_read_only_policy(ReadOnlyPolicy policy) { is_read_only_ = std::move(policy); }
+  // Applies the policy to the cached files too, and returns those whose mode that changes.
+  std::vector<NodeId> update_cached_modes();
+  // A node whose last name a transaction with a CheckoutState removes is superseded.
   void commit(const TransactionBuilder& changes);
   // Frees the node if neither a durable entry nor the kernel refers to it.
   void release_if_unused(VirtualNode& node);
-  // The next sync() makes the file's content durable before its new name.
-  void sync_file_first(NodeId id) { files_to_sync_.push_back(id); }
+  // The next sync() makes the content of the node's local file, if any, durable before the journal.
+  void sync_file_first(VirtualNode& node);
 
   const proto::CheckoutState& get_checkout() const { return checkout_; }
   size_t get_node_count() const { return nodes_.size(); }
 
   // These are thread-safe.
   const LocalFiles& get_files() const { return files_; }
-  TreeCatalog& get_catalog() const { return catalog_; }
+  TreeSource& get_tree_source() const { return source_; }
   // Grows with each transaction. One precedes the first write to a file that has its blob.
   uint64_t get_commit_count() const { return commit_count_; }
 
   // Makes every transaction so far durable.
   void sync();
-  // Rewrites the journal if most of it is obsolete.
-  void compact_journal();
+  // Rewrites the journal, unless less than half of it or `min_obsolete_bytes` is obsolete. It also
+  // frees the inode numbers of files that earlier trees had.
+  void compact_journal(uint64_t min_obsolete_bytes = 4 * kMebibyte);
 
  private:
   struct AbsentSizes {
     git::ObjectId tree;
   };
 
+  // Replays the journal. Returns damaged also if it names a synced local file that is absent.
+  JournalCondition replay_journal();
+  void start_empty_tree(const proto::CheckoutState& checkout);
   VirtualNode& add_node(NodeId id);
+  uint32_t get_source_mode(const VirtualNode& directory, std::string_view name,
+                           uint32_t git_mode) const;
+  void set_inode_key(VirtualNode& node, uint64_t key);
   VirtualNode& add_source_child(VirtualNode& directory, const ListedEntry& entry);
   void apply(const proto::TreeTransaction& transaction);
   // Returns the node that had the name, or null.
   static VirtualNode* detach_child(VirtualNode& directory, const std::string& name);
-  void reconcile_files(const Path& lost_directory);
-  Bytes encode_snapshot() const;
+  void reconcile_files(bool has_torn_tail);
+  void write_snapshot();
+  void encode_snapshot(const VirtualNode& directory, std::vector<Bytes>& records) const;
+  void free_unused_inode_numbers();
 
-  TreeCatalog& catalog_;
+  TreeSource& source_;
   const mode_t umask_;
   const LocalFiles files_;
 
@@ -114,6 +133,8 @@ class NodeTable {
   std::mutex mutex_;
   absl::flat_hash_map<NodeId, std::unique_ptr<VirtualNode>> nodes_;
   NodeId next_id_ = kRootNodeId + 1;
+  InodeNumbers inode_numbers_;
+  uint64_t inode_numbers_generation_ = 0;  // When they were last freed.
   proto::CheckoutState checkout_;
   ReadOnlyPolicy is_read_only_;
   std::vector<NodeId> files_to_remove_;
@@ -121,7 +142,7 @@ class NodeTable {
   uint64_t commit_count_ = 1;
   uint64_t synced_commit_count_ = 0;
   uint64_t snapshot_bytes_ = 0;
-  RecordFile journal_;  // Its constructor replays into the members above.
+  Journal journal_;
 };
 
 }  // namespace weir::client

@@ -47,7 +47,7 @@ EntryVersion to_version(const proto::FileVersion& message) {
 struct Name {
   VirtualNode* directory = nullptr;  // Null if the switch creates it.
   NodeId directory_id = 0;
-  uint64_t directory_inode_number = 0;
+  uint64_t directory_inode_key = 0;
   std::string name;
   std::string path;
   // The file that is checked out here, before and after the switch.
@@ -162,13 +162,14 @@ class SwitchPlanner {
     const bool has_index_changes = has_path_below(index_changes_, path);
     // Then only the durable entries can need work.
     const bool is_source_current = old_tree == new_tree && new_tree.is_full() &&
-                                   source_id == new_tree.id && !has_index_changes;
+                                   source_id == new_tree.id && !has_index_changes &&
+                                   !has_path_below(converted_, path);
     if (is_source_current && directory != nullptr && directory->directory->entries.empty()) {
       return {.is_present = true};
     }
-    TreeCatalog& catalog = nodes_.get_catalog();
-    const std::array listings = {catalog.get_listing(new_tree.id), catalog.get_listing(old_tree.id),
-                                 catalog.get_listing(source_id)};
+    TreeSource& trees = nodes_.get_tree_source();
+    const std::array listings = {trees.get_listing(new_tree.id), trees.get_listing(old_tree.id),
+                                 trees.get_listing(source_id)};
     const auto& [new_listing, old_listing, source] = listings;
     const size_t listing_count = listings.size() - (source == old_listing ? 1 : 0);
 
@@ -176,7 +177,7 @@ class SwitchPlanner {
     size_t unvisited_count = new_listing->get_entries().size();
     for (const std::string_view name : list_names(
              directory, path, std::span(listings).first(is_source_current ? 0 : listing_count))) {
-      Name entry{directory, record.id(), record.inode_number(), std::string(name),
+      Name entry{directory, record.id(), record.inode_key(), std::string(name),
                  join_path(path, name)};
       if (directory != nullptr && directory->directory->entries.contains(entry.name)) {
         entry.node = directory->directory->entries.at(entry.name);
@@ -273,8 +274,15 @@ class SwitchPlanner {
     if (!writes_file(entry) && !entry.removes_file()) {
       return create_directory(entry).is_present ? ask_caller(entry) : keep_name(entry);
     }
-    if (entry.has_version(entry.new_file) || kept_.contains(entry.path)) {
+    if (kept_.contains(entry.path)) {
+      if (entry.node != nullptr) {
+        plan_.kept_files.push_back(entry.node->id);
+      }
       return keep_name(entry);
+    }
+    if (entry.has_version(entry.new_file)) {
+      // New attributes may give the blob other bytes.
+      return is_forced_ && converted_.contains(entry.path) ? ask_caller(entry) : keep_name(entry);
     }
     return entry.has_version(entry.old_file) || (is_forced_ && entry.removes_file())
                ? replace_name(entry)
@@ -433,9 +441,9 @@ class SwitchPlanner {
   proto::NodeRecord& add_node(const Name& entry, uint32_t git_mode) {
     const NodeId id = nodes_.allocate_id();
     plan_.changes.link_node(entry.directory_id, entry.name, id);
-    return plan_.changes.add_node(
-        id, derive_inode_number(entry.directory_inode_number, entry.name, time_),
-        nodes_.to_file_mode(git_mode), time_);
+    return plan_.changes.add_node(id,
+                                  derive_inode_key(entry.directory_inode_key, entry.name, time_),
+                                  nodes_.to_file_mode(git_mode), time_);
   }
 
   // It replaces the paths below it, which were added last.
@@ -510,6 +518,28 @@ class SwitchPlanner {
 
 SwitchPlan plan_switch(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time) {
   return SwitchPlanner(nodes, request, time).plan();
+}
+
+void commit_switch(NodeTable& nodes, const proto::SwitchRequest& request, SwitchPlan& plan,
+                   uint64_t generation, FileTime time, ReadOnlyPolicy policy) {
+  for (const NodeId id : plan.kept_files) {
+    nodes.sync_file_first(nodes.get_node(id));
+  }
+  for (const auto& [index, id] : plan.converted_files) {
+    nodes.get_files().adopt_incoming_file(index, id, time);
+  }
+  if (!plan.converted_files.empty()) {
+    nodes.get_files().sync_names();
+  }
+  proto::CheckoutState& checkout = *plan.changes.transaction.mutable_checkout();
+  checkout = request.checkout();
+  checkout.set_generation(generation);
+  checkout.set_time(plan.stale_directories.empty() ? nodes.get_checkout().time() : time);
+  nodes.commit(plan.changes);
+  nodes.set_read_only_policy(std::move(policy));
+  if (request.changes_attributes()) {
+    plan.stale_files = nodes.update_cached_modes();
+  }
 }
 
 }  // namespace weir::client

@@ -19,13 +19,20 @@ struct SwitchPlan {
   proto::SwitchResponse response;  // If it has undecided paths, the rest is meaningless.
   TransactionBuilder changes;
   std::vector<std::pair<int, NodeId>> converted_files;  // Indexes into the request, and new nodes.
+  std::vector<NodeId> kept_files;  // Their content must become durable with the switch.
   std::vector<StaleEntry> stale_entries;
   std::vector<NodeId> stale_directories;
+  std::vector<NodeId> stale_files;  // Their modes have changed.
 };
 
 // A changed file gets a new node with the modification time `time`, so an open file keeps its
 // bytes. The work is proportional to the directories that have nodes, not to the difference of the
 // trees. Call it under the table's mutex. It changes nothing that a user of the mount can see.
 SwitchPlan plan_switch(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time);
+
+// Applies a `plan` without undecided paths, under the same hold of the mutex that made it.
+// The files that have their blobs then follow `policy`.
+void commit_switch(NodeTable& nodes, const proto::SwitchRequest& request, SwitchPlan& plan,
+                   uint64_t generation, FileTime time, ReadOnlyPolicy policy);
 
 }  // namespace weir::client

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "client/virtual/content/blob_reader.h"
+
+namespace weir::client {
+
+// The Git objects that a mount shows. It is the tree's only way to the repository and the network.
+// A zero id stands for the empty tree. Thread-safe.
+class TreeSource {
+ public:
+  virtual ~TreeSource() = default;
+
+  // These two never use the network. The second returns null until the sizes have been fetched.
+  virtual ListingPointer get_listing(const git::ObjectId& tree) = 0;
+  virtual SizesPointer find_sizes(const git::ObjectId& tree) = 0;
+
+  // These two may wait for the network, so the tree calls them without its mutex.
+  virtual void fetch_sizes(const git::ObjectId& tree) = 0;
+  // Returns verified bytes, fewer than `size` only at the end of the blob.
+  virtual Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) = 0;
+};
+
+// The TreeSource of a mount process. The arguments must outlive it.
+class RepositoryTreeSource final : public TreeSource {
+ public:
+  RepositoryTreeSource(TreeCatalog& catalog, MountedBlobReader& blobs)
+      : catalog_(catalog), blobs_(blobs) {}
+
+  ListingPointer get_listing(const git::ObjectId& tree) override {
+    return catalog_.get_listing(tree);
+  }
+  SizesPointer find_sizes(const git::ObjectId& tree) override { return catalog_.find_sizes(tree); }
+  void fetch_sizes(const git::ObjectId& tree) override { catalog_.fetch_sizes({tree}); }
+  Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) override {
+    return blobs_.read_range(blob, offset, size);
+  }
+
+ private:
+  TreeCatalog& catalog_;
+  MountedBlobReader& blobs_;
+};
+
+}  // namespace weir::client
