@@ -94,3 +94,46 @@ reordered an update.
 A fault run with a retention of 5 s landed one submit twice. Its request stayed open for 20 s, through an edge and several outages. The record
 of what a commit landed as expired with its ref change, so a repetition after that would be taken for a new submit. The records now last at least
 an hour, whatever the retention period is.
+
+## Commits from elsewhere
+
+`weir submit release` from a checkout of `main` replayed all of `main` on the release branch, and a submit brought back a commit that an
+administrator had removed. Both exited with 0. The cause is one: a submit lands what the branch lacks, and that is not always the sender's work.
+
+| Test for "not the sender's work" | Against |
+|---|---|
+| The author is someone else | A release engineer wrote some of `main`; a pair's or a bot's commits are legitimate |
+| The server had the commit before | Refuses every pushed topic, and every second attempt |
+| The client compares with its remote-tracking refs | Stock Git has no such check, and a shallow workspace has one ref |
+| **A protected branch reaches it, or the target dropped it** | Needs the protected tips and the target's rewinds at each submit |
+
+The state has neither by itself. A pattern such as `refs/heads/*-stable` makes listing the protected branches a scan of all, and the ref changes
+are ordered by id, not by ref. A table of rewinds in the state machine would need a format level, would miss the rewinds before the upgrade, and
+would have to trust the submitter to say what is a rewind, since the state machine has no objects. So the queue's voter derives an index, and
+reads only the new changes into it. A change is classified when a submit to its branch first needs that, so force-pushes of topics cost one entry.
+
+The commits form one first-parent chain, and a position in the history index is a generation number. So only tips at or above the oldest commit's
+position can reach any. For work that was never pushed there are usually none, and for a pushed topic the walk covers the history since its push.
+
+A replayed commit is dropped under its new id, while a user of stock Git still has the old one. The first design missed that. The record of landings
+links the two. Submitting such a commit again used to land it on purpose; it now needs `reapply`, since the outcome would otherwise depend on whether
+the first submit happened to be a fast-forward.
+
+The server's CPU time for one submit, with one voter, as many branches as commits, and every branch protected, which is the worst case. `reapply`
+skips the check. Each figure is the median of 30, in three alternating rounds, on a machine with a load average over 100. 2 million commits were not run.
+
+| Commits and branches | With `reapply` | Checked | The first checked submit |
+|---|---|---|---|
+| 2,000 | 5.6, 5.4, 5.2 ms | 4.9, 5.6, 4.8 ms | 10 ms |
+| 200,000 | 6.0, 7.1, 6.2 ms | 6.9, 6.8, 6.6 ms | 901 ms |
+
+That run showed an older cost: a replayed merge read every branch to learn whether its other parent was pushed, for 81 to 105 ms at 200,000 against
+9 to 10 at 2,000. The index now answers that too, and the submit takes 8 to 29 ms. It holds every tip only from the first such merge on, which took
+1.7 s. Building it before the first submit would take that wait from a user, and is not done.
+
+## A refusal does not stop an earlier command
+
+A submit stalls in a paused node, the user runs the command again, a lock refuses it, the lock is released, and the first request lands. Recording
+the refusal by author, branch and commit would stop that, but it would stop the user's third attempt too: Git sends the same bytes each time, and
+echoes nothing from the advertisement. An order by the time at which a node began the request fails for a request that waited in a socket buffer.
+No answer is wrong here: the first command's outcome was unknown, and the second did not land. The docs say so, for `weir` as well.

@@ -109,8 +109,8 @@ def test_artist_gives_up_a_committed_edit(alice, bob):
     assert alice.list_locks() == {}
     alice.clone.run("commit", "-qm", "The rest")
     alice.run_weir("submit")
-    contents = [(alice.clone.path / path).read_text() for path in (HERO, "art/tree.psd", "src/main.c")]
-    assert contents == ["v1", "good", "theirs"]
+    for path, content in {HERO: "v1", "art/tree.psd": "good", "src/main.c": "theirs"}.items():
+        assert (alice.clone.path / path).read_text() == content
 
 
 def test_artist_undoes_a_submit(alice, bob):

@@ -191,6 +191,22 @@ def test_merge_is_replayed_only_if_its_branch_is_pushed(alice, bob):
     assert "merge commit" in bob.get_push_error(SUBMIT)
 
 
+def test_merge_is_replayed_while_a_branch_reaches_the_merged_commit(alice, bob):
+    alice.switch("topic")
+    alice.clone.commit_files({HERO: "merged"})
+    alice.clone.commit_files({HERO: "not merged"})
+    alice.switch("main")
+    alice.clone.run("merge", "-q", "--no-ff", "-m", "Merge", "topic~")
+    land(bob, {"src/other.c": "v1"})
+    assert "merge commit" in alice.get_push_error(SUBMIT)
+    alice.push("topic")
+    alice.push(":topic")
+    assert "merge commit" in alice.get_push_error(SUBMIT)
+    alice.push("topic")
+    alice.push(SUBMIT)
+    assert list_subjects(alice)[0] == "Merge"
+
+
 def test_locks_and_rules_apply(alice, bob, run_admin):
     alice.run_weir("lock", HERO)
     bob.clone.commit_files({HERO: "v2"})

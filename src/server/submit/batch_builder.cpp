@@ -200,15 +200,12 @@ void BatchBuilder::check_replayable(const IdList& commits) const {
 // equivalent if they bring to the tip just the commits that they brought to the base.
 void BatchBuilder::check_merge(const ObjectId& merge, const ObjectId& base,
                                const IdList& replayed_commits) const {
-  IdList branch_tips;
-  visit_refs(*snapshot_.state, snapshot_.record.id, "refs/heads/",
-             [&](std::string_view /*name*/, const auto& ref) { branch_tips.push_back(ref.value); });
   const IdList parents = list_parents(merge);
   for (const ObjectId& parent : std::span(parents).subspan(1)) {
     const IdList merged = list_commits(parent, {base});
     const bool is_faithful = !merged.empty() && merged == list_commits(parent, {stored_tip_}) &&
                              std::ranges::find_first_of(merged, replayed_commits) == merged.end() &&
-                             list_commits(parent, branch_tips).empty();
+                             branches_.is_on_any_branch(snapshot_, parent);
     if (!is_faithful) {
       throw Error(ErrorCode::invalid_input,
                   "merge commit {:.12} cannot be replayed: only a merge of another pushed branch, "

@@ -18,16 +18,8 @@ std::optional<BranchIndex::Match> BranchIndex::find_protected_commit(
   const graph::CommitList positions = get_positions(snapshot, commits);
   const std::scoped_lock lock(mutex_);
   update_index(snapshot);
-  Tips tips;
-  for (const auto& [position, branch] : std::views::reverse(branches_by_position_)) {
-    if (position < positions.back()) {
-      break;
-    }
-    if (branch != target) {
-      tips.emplace(position, branch);
-    }
-  }
-  return find_reached_commit(snapshot, tips, positions);
+  return find_reached_commit(snapshot, protected_tips_.list_tips(positions.back(), target),
+                             positions);
 }
 
 std::optional<BranchIndex::Match> BranchIndex::find_dropped_commit(
@@ -38,38 +30,51 @@ std::optional<BranchIndex::Match> BranchIndex::find_dropped_commit(
                              get_positions(snapshot, commits));
 }
 
+bool BranchIndex::is_on_any_branch(const Snapshot& snapshot, const git::ObjectId& commit) {
+  const graph::CommitList positions = get_positions(snapshot, {&commit, 1});
+  const std::scoped_lock lock(mutex_);
+  needs_all_tips_ = true;
+  update_index(snapshot);
+  // A merged commit is usually a tip, and then the newer tips need not be listed.
+  const auto next = all_tips_.by_position.lower_bound({positions.front(), ""});
+  return (next != all_tips_.by_position.end() && next->first == positions.front()) ||
+         find_reached_commit(snapshot, all_tips_.list_tips(positions.front(), ""), positions);
+}
+
 void BranchIndex::update_index(const Snapshot& snapshot) {
   const replication::State& state = *snapshot.state;
   const replication::RepositoryId id = snapshot.record.id;
   const Basis basis{get_ref_history_start_id(state, id), snapshot.record.default_branch,
-                    list_protection_patterns(state, id)};
+                    list_protection_patterns(state, id), needs_all_tips_};
   const auto is_protected = [&](std::string_view branch) {
     return branch == basis.default_branch ||
            std::ranges::any_of(basis.protection_patterns, [&](const std::string& pattern) {
              return match_ref_pattern(snapshot.record, pattern, branch);
            });
   };
+  const auto set_tip = [&](std::string_view branch, const git::ObjectId& value) {
+    if (is_protected(branch)) {
+      protected_tips_.set_tip(std::string(branch), get_positions(snapshot, {&value, 1}));
+    }
+    if (needs_all_tips_) {
+      all_tips_.set_tip(std::string(branch), get_positions(snapshot, {&value, 1}));
+    }
+  };
   const uint64_t last_expired_id = get_last_expired_change_id(state, id);
   // An exception leaves no basis, so the next query starts again.
   if (std::exchange(basis_, std::nullopt) != basis || last_change_id_ < last_expired_id) {
     last_change_id_ = last_expired_id;
-    positions_by_branch_.clear();
-    branches_by_position_.clear();
+    protected_tips_ = all_tips_ = {};
     possible_rewinds_.clear();
-    visit_refs(state, id, kBranchPrefix, [&](std::string_view name, const auto& ref) {
-      if (is_protected(name)) {
-        set_tip(snapshot, std::string(name), ref.value);
-      }
-    });
+    visit_refs(state, id, kBranchPrefix,
+               [&](std::string_view name, const auto& ref) { set_tip(name, ref.value); });
   }
   visit_ref_changes(state, id, last_change_id_, [&](const replication::RefChangeRecord& change) {
     last_change_id_ = change.id;
     if (!change.name.starts_with(kBranchPrefix)) {
       return true;
     }
-    if (is_protected(change.name)) {
-      set_tip(snapshot, change.name, change.new_value);
-    }
+    set_tip(change.name, change.new_value);
     if (!change.old_value.is_zero()) {
       possible_rewinds_.emplace(change.name, change.id);
     }
@@ -83,15 +88,26 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
   basis_ = basis;
 }
 
-void BranchIndex::set_tip(const Snapshot& snapshot, const std::string& branch,
-                          const git::ObjectId& value) {
-  if (const auto old_tip = positions_by_branch_.extract(branch)) {
-    branches_by_position_.erase({old_tip.mapped(), branch});
+void BranchIndex::BranchTips::set_tip(const std::string& branch,
+                                      const graph::CommitList& positions) {
+  if (const auto old_tip = by_branch.extract(branch)) {
+    by_position.erase({old_tip.mapped(), branch});
   }
-  for (const graph::CommitPosition position : get_positions(snapshot, {&value, 1})) {
-    positions_by_branch_.emplace(branch, position);
-    branches_by_position_.emplace(position, branch);
+  for (const graph::CommitPosition position : positions) {
+    by_branch.emplace(branch, position);
+    by_position.emplace(position, branch);
   }
+}
+
+BranchIndex::Tips BranchIndex::BranchTips::list_tips(graph::CommitPosition min_position,
+                                                     std::string_view excluded_branch) const {
+  Tips tips;
+  for (auto tip = by_position.lower_bound({min_position, ""}); tip != by_position.end(); ++tip) {
+    if (tip->second != excluded_branch) {
+      tips.emplace(tip->first, tip->second);
+    }
+  }
+  return tips;
 }
 
 // What a fast-forward had, the branch still has, or a later change has dropped.

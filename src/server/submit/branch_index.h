@@ -8,13 +8,13 @@
 
 namespace weir::server {
 
-// Finds the commits that a protected branch reaches, or that a branch has dropped. It is derived
-// from the ref changes of one Repository object, and each query first reads the new ones. Only the
-// first query, and the first after a change of the protected patterns, reads every branch and every
-// retained change. Thread-safe.
+// Finds the branches that reach a commit, or that have dropped it. It is derived from the ref
+// changes of one Repository object, and each query first reads the new ones. Every branch and every
+// retained change is read only by the first query, by the first is_on_any_branch(), and after the
+// protected patterns have changed. Thread-safe.
 //
-// A query takes one or more stored commits, newest first, and returns the first that matches. It
-// walks only the history that was indexed after the oldest of them.
+// A query takes stored commits, and walks only the history that was indexed after the oldest. Where
+// it takes a list, that is not empty and starts with the newest, and the first match is returned.
 class BranchIndex {
  public:
   // `history` must outlive the index.
@@ -33,21 +33,33 @@ class BranchIndex {
   std::optional<Match> find_dropped_commit(const Snapshot& snapshot, const std::string& target,
                                            std::span<const git::ObjectId> commits);
 
+  bool is_on_any_branch(const Snapshot& snapshot, const git::ObjectId& commit);
+
  private:
   using Tips = absl::flat_hash_map<graph::CommitPosition, std::string_view>;  // To a branch.
+
+  // The positions of a set of branches, in both directions.
+  struct BranchTips {
+    absl::flat_hash_map<std::string, graph::CommitPosition> by_branch;
+    absl::btree_set<std::pair<graph::CommitPosition, std::string>> by_position;
+
+    // `positions` has one element, or none to remove `branch`.
+    void set_tip(const std::string& branch, const graph::CommitList& positions);
+    Tips list_tips(graph::CommitPosition min_position, std::string_view excluded_branch) const;
+  };
 
   // What the index was built for.
   struct Basis {
     uint64_t ref_history_start_id = 0;
     std::string default_branch;
     std::vector<std::string> protection_patterns;
+    bool has_all_tips = false;
 
     bool operator==(const Basis&) const = default;
   };
 
   // The callers of these hold `mutex_`.
   void update_index(const Snapshot& snapshot);
-  void set_tip(const Snapshot& snapshot, const std::string& branch, const git::ObjectId& value);
   Tips list_rewound_tips(const Snapshot& snapshot, const std::string& target);
 
   graph::CommitList get_positions(const Snapshot& snapshot,
@@ -60,9 +72,9 @@ class BranchIndex {
   std::mutex mutex_;  // Guards the fields below.
   std::optional<Basis> basis_;
   uint64_t last_change_id_ = 0;  // The changes up to it have been read.
-  // The default branch and the protected ones, in both directions.
-  absl::flat_hash_map<std::string, graph::CommitPosition> positions_by_branch_;
-  absl::btree_set<std::pair<graph::CommitPosition, std::string>> branches_by_position_;
+  BranchTips protected_tips_;    // The default branch is one of them.
+  BranchTips all_tips_;          // Empty unless `needs_all_tips_`.
+  bool needs_all_tips_ = false;
   // The branch and id of each change that is not yet known to be a fast-forward.
   absl::btree_set<std::pair<std::string, uint64_t>> possible_rewinds_;
   size_t pruned_rewind_count_ = 0;  // Its size when the expired changes were last erased.
