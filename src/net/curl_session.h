@@ -7,6 +7,7 @@
 #include <array>
 #include <list>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "util/c_pointer.h"
@@ -18,10 +19,12 @@ struct CurlSession {
   std::string origin;
   CPointer<CURLM, curl_multi_cleanup> multi;
   CPointer<CURL, curl_easy_cleanup> easy;
+  std::set<std::string> cookies;  // Those of `easy` between requests, in Netscape format.
 };
 
 // libcurl cannot share connections between threads, so the pool hands out whole sessions. They
-// share TLS sessions, DNS answers and cookies. Thread-safe.
+// share TLS sessions and DNS answers. It cannot share cookies either, so those are copied.
+// Thread-safe.
 class CurlSessionPool {
  public:
   explicit CurlSessionPool(size_t max_idle_count);
@@ -31,12 +34,18 @@ class CurlSessionPool {
   void release(CurlSession session);
 
  private:
+  CurlSession take_session(const std::string& origin);
+  // These two require `mutex_`.
+  void load_cookies(CurlSession& session) const;
+  void save_cookies(CurlSession& session);
+
   const size_t max_idle_count_;
   std::array<std::mutex, CURL_LOCK_DATA_LAST> share_mutexes_;
   CPointer<CURLSH, curl_share_cleanup> share_;
 
   std::mutex mutex_;
   std::list<CurlSession> idle_sessions_;  // The most recently used comes first.
+  std::set<std::string> cookies_;
 };
 
 }  // namespace weir::net

@@ -1,6 +1,7 @@
 #include "net/curl_transfer.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 
@@ -26,6 +27,17 @@ void wait_for_events(CURLM* multi, Deadline deadline) {
   const auto timeout = std::clamp<Milliseconds>(
       std::chrono::ceil<Milliseconds>(deadline - Clock::now()), {}, std::chrono::hours(1));
   curl_multi_poll(multi, nullptr, 0, static_cast<int>(timeout.count()), nullptr);
+}
+
+// Returns nullopt unless `socket` is connected.
+std::optional<Clock::duration> measure_round_trip_time(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      info.tcpi_min_rtt == UINT32_MAX) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 }  // namespace
@@ -136,6 +148,9 @@ void CurlTransfer::run_until(absl::FunctionRef<bool()> is_satisfied) {
     std::rethrow_exception(upload_error_);
   }
   if (!is_satisfied() && result_ != CURLE_OK) {
+    if (result_ == CURLE_COULDNT_CONNECT && has_silent_address_) {
+      fail_to_connect();
+    }
     const char* message =
         error_text_[0] == '\0' ? curl_easy_strerror(*result_) : error_text_.data();
     fail(escape_text(message),
@@ -162,10 +177,7 @@ void CurlTransfer::wait_for_progress() {
       return;
     }
     if (Clock::now() >= connect_deadline_) {
-      if (!is_connected()) {
-        fail(fmt::format("no connection after {} ms", request_.connect_timeout.count()));
-      }
-      connect_deadline_ = Deadline::max();
+      abandon_connection_attempts();
     }
     if (Clock::now() >= deadline) {
       fail("the request timed out");
@@ -185,6 +197,7 @@ void CurlTransfer::wait_for_progress() {
 bool CurlTransfer::perform() {
   int count = 0;
   curl_multi_perform(session_.multi.get(), &count);
+  check_connected();
   if (const CURLMsg* message = curl_multi_info_read(session_.multi.get(), &count)) {
     result_ = message->data.result;
     return true;
@@ -199,23 +212,37 @@ bool CurlTransfer::perform() {
   return std::exchange(transferred_bytes_, total_bytes) != total_bytes;
 }
 
-// libcurl 7.88 reports no connect time until the TLS handshake has ended too.
-bool CurlTransfer::is_connected() const {
+// libcurl 7.88 reports no connect time until the TLS handshake has ended too, so the kernel is
+// asked.
+void CurlTransfer::check_connected() {
+  if (connect_deadline_ == Deadline::max()) {
+    return;
+  }
+  for (const FileDescriptor& socket : connecting_sockets_) {
+    round_trip_time_ = round_trip_time_ ? round_trip_time_ : measure_round_trip_time(socket);
+  }
   curl_off_t request_time = 0;
   curl_easy_getinfo(session_.easy.get(), CURLINFO_PRETRANSFER_TIME_T, &request_time);
-  return request_time > 0 || find_round_trip_time();
+  if (round_trip_time_ || request_time > 0) {
+    connecting_sockets_.clear();
+    connect_deadline_ = Deadline::max();
+  }
 }
 
-std::optional<Clock::duration> CurlTransfer::find_round_trip_time() const {
-  for (const curl_socket_t socket : opened_sockets_) {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-        info.tcpi_min_rtt != UINT32_MAX) {
-      return std::chrono::microseconds(info.tcpi_min_rtt);
-    }
+// libcurl then sees those attempts fail, and tries the name's next address if there is one.
+void CurlTransfer::abandon_connection_attempts() {
+  if (connecting_sockets_.empty()) {
+    fail_to_connect();
   }
-  return std::nullopt;
+  for (const FileDescriptor& socket : std::exchange(connecting_sockets_, {})) {
+    ::shutdown(socket.get(), SHUT_RDWR);
+  }
+  has_silent_address_ = true;
+  connect_deadline_ = get_deadline_after(request_.connect_timeout);
+}
+
+void CurlTransfer::fail_to_connect() const {
+  fail(fmt::format("no connection after {} ms", request_.connect_timeout.count()));
 }
 
 void CurlTransfer::fail(std::string_view cause, ErrorCode code) const {
@@ -223,7 +250,9 @@ void CurlTransfer::fail(std::string_view cause, ErrorCode code) const {
 }
 
 int CurlTransfer::handle_new_socket(void* self, curl_socket_t socket, curlsocktype /*purpose*/) {
-  static_cast<CurlTransfer*>(self)->opened_sockets_.push_back(socket);
+  auto& transfer = *static_cast<CurlTransfer*>(self);
+  transfer.connecting_sockets_.emplace_back(::fcntl(socket, F_DUPFD_CLOEXEC, 0));
+  transfer.connect_deadline_ = get_deadline_after(transfer.request_.connect_timeout);
   return CURL_SOCKOPT_OK;
 }
 

@@ -4,6 +4,7 @@
 
 #include "net/curl_options.h"
 #include "net/curl_session.h"
+#include "util/file.h"
 
 namespace weir::net {
 
@@ -24,7 +25,7 @@ class CurlTransfer final : public ResponseStream {
   size_t read_appending(Bytes& body) override;
   int get_status() const override { return status_; }
   const Headers& get_headers() const override { return headers_; }
-  std::optional<Clock::duration> find_round_trip_time() const override;
+  std::optional<Clock::duration> find_round_trip_time() const override { return round_trip_time_; }
 
  private:
   // A session that is taken from the pool, and returned with its transfer removed.
@@ -44,8 +45,10 @@ class CurlTransfer final : public ResponseStream {
   // Lets libcurl do what it can without waiting. Returns true if a byte moved or the transfer
   // ended.
   bool perform();
-  // Whether the TCP connection exists, be it new or reused.
-  bool is_connected() const;
+  // Clears `connect_deadline_` once the TCP connection exists, be it new or reused.
+  void check_connected();
+  void abandon_connection_attempts();
+  [[noreturn]] void fail_to_connect() const;
   [[noreturn]] void fail(std::string_view cause, ErrorCode code = ErrorCode::unavailable) const;
 
   static int handle_new_socket(void* self, curl_socket_t socket, curlsocktype purpose);
@@ -56,8 +59,10 @@ class CurlTransfer final : public ResponseStream {
   const HttpClientOptions& options_;
   const ClientRequest request_;
   Deadline connect_deadline_ = get_deadline_after(request_.connect_timeout);
-  // One for each address that libcurl has tried. A closed one can only prolong the wait.
-  std::vector<curl_socket_t> opened_sockets_;
+  // Duplicates of libcurl's descriptors, which it may close at any time.
+  std::vector<FileDescriptor> connecting_sockets_;
+  bool has_silent_address_ = false;
+  std::optional<Clock::duration> round_trip_time_;
   std::vector<CurlList> option_lists_;
   std::array<char, CURL_ERROR_SIZE> error_text_ = {};
   std::exception_ptr upload_error_;

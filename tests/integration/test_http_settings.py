@@ -5,6 +5,7 @@ import contextlib
 import http.server
 import os
 import shutil
+import socket
 import ssl
 import subprocess
 import threading
@@ -184,11 +185,93 @@ def test_a_password_in_the_url_does_not_follow_a_redirect(git, secure, tmp_path)
         assert results[1].returncode == EXIT_ACCESS_DENIED
 
 
-@pytest.mark.parametrize("host, exit_code", [("127.0.0.1", 0), ("localhost", EXIT_ACCESS_DENIED)])
-def test_the_token_variable_stays_with_its_host(secure, tmp_path, host, exit_code):
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_the_token_variable_follows_no_redirect_to_another_origin(secure, tmp_path, host):
     with run_front_end(redirect_to(secure.nodes[0].url.replace("127.0.0.1", host))) as front_end:
         arguments = ["clone", f"{front_end}/r.git", tmp_path / "workspace"]
-        assert run_weir(*arguments, env=secure.admin_env, check=False).returncode == exit_code
+        result = run_weir(*arguments, env=secure.admin_env, check=False)
+    assert result.returncode == EXIT_ACCESS_DENIED
+
+
+def test_the_token_variable_goes_to_submodules_on_the_cluster_only(git, secure, tmp_path):
+    authorizations = []
+
+    def refuse(handler, body):
+        authorizations.append(handler.headers.get("Authorization"))
+        return 401, {"WWW-Authenticate": 'Basic realm="weir"'}, b""
+
+    def push(name, submodule_url=None, submodule_commit=None):
+        source = git.init(tmp_path / name)
+        modules = f'[submodule "library"]\npath = library\nurl = {submodule_url}\n'
+        commit = source.commit_files({".gitmodules": modules} if submodule_url else {"file": "1"})
+        if submodule_url:
+            source.run("update-index", "--add", "--cacheinfo", f"160000,{submodule_commit},library")
+            source.run("commit", "-qm", "Add a submodule")
+        run_weir("admin", "--url", secure.nodes[0].url, "repo", "create", name, env=env)
+        url = secure.get_url(name).replace("//", f"//a:{secure.token}@")
+        source.run("push", "-q", url, "main", env=secure.admin_env)
+        return commit
+
+    def clone(name):
+        arguments = ["--recurse-submodules", secure.get_url(name), tmp_path / f"{name}-clone"]
+        return run_weir("clone", *arguments, env=env, check=False)
+
+    (tmp_path / "config").write_text(f"[credential]\nhelper = store --file {tmp_path}/stored\n")
+    env = {**secure.admin_env, "GIT_CONFIG_GLOBAL": str(tmp_path / "config")}
+    library_commit = push("library")
+    push("internal", "../library.git", library_commit)
+    assert clone("internal").returncode == 0
+    assert (tmp_path / "internal-clone/library/file").read_text() == "1"
+    assert not (tmp_path / "stored").exists()
+    with run_front_end(refuse) as other_origin:
+        push("external", f"{other_origin}/library.git", library_commit)
+        assert clone("external").returncode != 0
+    assert set(authorizations) == {None}
+
+
+def test_cookies_reach_later_requests_and_the_cookie_file(cluster, origin, tmp_path):
+    cookies = []
+
+    def set_cookie(handler, body):
+        cookies.append(handler.headers.get("Cookie"))
+        status, _, content = forward_to(cluster.nodes[0])(handler, body)
+        return status, {} if cookies[-1] else {"Set-Cookie": "session=one; Path=/"}, content
+
+    origin.commit({"file": "content"})
+    (tmp_path / "config").write_text(f"[http]\ncookieFile = {tmp_path}/cookies\nsaveCookies\n")
+    with run_front_end(set_cookie) as front_end:
+        origin.url = f"{front_end}/{os.path.basename(origin.url)}"
+        origin.clone(env={"GIT_CONFIG_GLOBAL": str(tmp_path / "config")})
+    assert cookies[0] is None and set(cookies[1:]) == {"session=one"}
+    assert "session\tone" in (tmp_path / "cookies").read_text()
+
+
+def test_a_name_whose_first_address_is_silent_is_reached_at_the_second(cluster, origin, tmp_path):
+    origin.commit({"file": "content"})
+    port = int(cluster.nodes[0].url.rpartition(":")[2])
+    addresses = f"cluster.localhost:{port}:127.0.0.2,127.0.0.1"
+    (tmp_path / "config").write_text(f"[http]\ncurloptResolve = {addresses}\n")
+    origin.url = origin.url.replace("127.0.0.1", "cluster.localhost")
+    # A listener whose backlog is full drops SYN packets, as a machine without power does.
+    with socket.create_server(("127.0.0.2", port), backlog=0) as listener:
+        with socket.create_connection(listener.getsockname()):
+            workspace = origin.clone(env={"GIT_CONFIG_GLOBAL": str(tmp_path / "config")})
+    assert (workspace.path / "file").read_text() == "content"
+
+
+@pytest.mark.parametrize("options", [[], ["--totals"]])
+def test_status_prints_the_local_state_while_the_server_is_silent(
+    git, start_cluster, tmp_path, options
+):
+    private = start_cluster(voters=1)
+    origin = Origin(git, tmp_path, private.get_url(private.create_repository()))
+    origin.commit({"edited-file": "old"})
+    workspace = origin.clone()
+    (workspace.path / "edited-file").write_text("edit")
+    private.nodes[0].pause()
+    result = workspace.run_weir("status", *options)
+    private.nodes[0].resume()
+    assert "edited-file" in result.stdout and "timed out" in result.stderr
 
 
 def clone_from_refusing_server(directory, challenge, host="127.0.0.1", user=""):

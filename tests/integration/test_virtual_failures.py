@@ -282,3 +282,18 @@ def test_file_system_exercisers(workspace):
         options += ["--verify=sha1", "--verify_state_save=0", "--numjobs=2", "--unlink=1"]
         run_command(["fio", "--name=exercise", f"--directory={workspace.path}", *options])
     assert workspace.get_git_status() == ["A  staged"]
+
+
+def test_mount_asks_the_helpers_when_its_token_is_revoked(git, start_cluster, tmp_path):
+    secure = SecureCluster(start_cluster(voters=1, has_authentication=True))
+    revoked_token, helper_token = (secure.create_token("--write", "game") for _ in range(2))
+    environment = secure.make_environment(revoked_token)
+    source = git.init(tmp_path / "source")
+    source.commit_files(FILES)
+    source.run("push", "-q", secure.get_url("game", revoked_token), "main", env=environment)
+    path = tmp_path / "workspace"
+    run_weir("clone", "--virtual", secure.cluster.get_url("game"), path, env=environment)
+    helper = f"!f() {{ echo username=a; echo password={helper_token}; }}; f"
+    git.open(path).run("config", "credential.helper", helper)
+    secure.run_admin("token", "revoke", revoked_token)
+    assert (path / "dir0/file").read_text() == "content 0\n"

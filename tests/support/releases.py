@@ -14,10 +14,10 @@ RELEASE_DIRECTORY = os.environ.get(
 )
 
 needs_first_release = pytest.mark.skipif(
-    not os.path.isdir(FIRST_RELEASE_DIRECTORY), reason="release 0.1.0 is not built"
+    not os.path.exists(f"{FIRST_RELEASE_DIRECTORY}/weir-server"), reason="release 0.1.0 is not built"
 )
 needs_release = pytest.mark.skipif(
-    not os.path.isdir(RELEASE_DIRECTORY), reason="release 0.2.0 is not built"
+    not os.path.exists(f"{RELEASE_DIRECTORY}/weir-server"), reason="release 0.2.0 is not built"
 )
 
 

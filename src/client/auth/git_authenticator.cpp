@@ -1,6 +1,9 @@
 #include "client/auth/git_authenticator.h"
 
+#include <atomic>
+
 #include "client/auth/netrc.h"
+#include "client/auth/token_variable.h"
 #include "util/environment.h"
 #include "util/text.h"
 #include "wire/token.h"
@@ -11,31 +14,7 @@ namespace {
 // A command has failed long before this. A daemon asks again, since the user may have logged in.
 constexpr Milliseconds kFillInterval = std::chrono::seconds(10);
 
-struct TokenVariable {
-  std::mutex mutex;
-  std::string value = find_environment_variable("WEIR_TOKEN").value_or("");
-  bool is_replaced = false;
-};
-
-TokenVariable& get_token_variable() {
-  static TokenVariable variable;
-  return variable;
-}
-
-bool is_token_variable_replaced() {
-  const std::scoped_lock lock(get_token_variable().mutex);
-  return get_token_variable().is_replaced;
-}
-
-std::string read_token_variable() {
-  const std::scoped_lock lock(get_token_variable().mutex);
-  // The variable is often filled from a file, with that file's line ending.
-  const std::string variable = get_token_variable().is_replaced
-                                   ? get_token_variable().value
-                                   : find_environment_variable("WEIR_TOKEN").value_or("");
-  const auto lines = split_trimmed_lines(variable);
-  return lines.empty() ? "" : std::string(lines.front());
-}
+std::atomic<bool> is_renewal_enabled = false;
 
 std::optional<NetrcLogin> read_netrc_login(const net::Url& url) {
   try {
@@ -48,24 +27,16 @@ std::optional<NetrcLogin> read_netrc_login(const net::Url& url) {
 
 }  // namespace
 
-bool replace_token_variable(std::string_view value) {
-  TokenVariable& variable = get_token_variable();
-  const std::scoped_lock lock(variable.mutex);
-  const bool is_new = std::exchange(variable.value, value) != value;
-  variable.is_replaced |= is_new;
-  return is_new;
+void enable_credential_renewal() {
+  is_renewal_enabled = true;
 }
 
 GitAuthenticator::GitAuthenticator(net::Url url, Options options)
     : git_dir_(std::move(options.git_dir)),
-      original_host_(url.address.host),
+      remote_origin_(url.get_origin()),
       is_proactive_(options.is_proactive),
       server_kind_(options.is_cluster ? ServerKind::cluster : ServerKind::unknown) {
   select_url(std::move(url));
-}
-
-bool GitAuthenticator::is_plain_text() const {
-  return url_.scheme == "http" && !url_.address.is_loopback();
 }
 
 void GitAuthenticator::select_url(net::Url url) {
@@ -74,17 +45,17 @@ void GitAuthenticator::select_url(net::Url url) {
   if (url_.password.empty() && url_.user.starts_with(wire::kTokenPrefix)) {
     url_.password = std::exchange(url_.user, {});
   }
-  const bool may_use_variable =
-      url_.address.host == original_host_ && !is_plain_text() && server_kind_ != ServerKind::other;
+  const bool may_use_variable = url_.get_origin() == remote_origin_ && !is_plain_text(url_) &&
+                                server_kind_ != ServerKind::other;
   const std::string token = may_use_variable ? read_token_variable() : "";
   credential_.reset();
   if (!token.empty() && server_kind_ == ServerKind::unknown) {
     authorization_.clear();
-    next_fill_time_ = Deadline::max();
+    has_explicit_token_ = true;
     return;
   }
   NetrcLogin login{url_.user, token.empty() ? url_.password : token};
-  next_fill_time_ = login.password.empty() ? Deadline::min() : Deadline::max();
+  has_explicit_token_ = !login.password.empty();
   if (login.password.empty()) {
     login = read_netrc_login(url_).value_or(login);
   }
@@ -94,7 +65,7 @@ void GitAuthenticator::select_url(net::Url url) {
 
 std::string GitAuthenticator::get_authorization() {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(is_proactive_, false)) {
+  if (std::exchange(is_proactive_, false) && !has_explicit_token_) {
     ask_credential_helpers("");
   }
   return authorization_;
@@ -115,16 +86,19 @@ bool GitAuthenticator::handle_refusal(const std::string& authorization,
     server_kind_ =
         challenge == net::kAuthenticationChallenge ? ServerKind::cluster : ServerKind::other;
     select_url(url_);
-  } else if (authorization == authorization_ && is_token_variable_replaced()) {
-    select_url(url_);
   }
   if (authorization == authorization_) {
     if (const auto refused = std::exchange(credential_, std::nullopt)) {
       refused->reject();
     }
+    if (is_renewal_enabled) {
+      select_url(url_);
+    }
+  }
+  if (authorization == authorization_ && (!has_explicit_token_ || is_renewal_enabled)) {
     ask_credential_helpers(challenge);
   }
-  if (authorization_.empty() && is_plain_text() && !read_token_variable().empty()) {
+  if (authorization_.empty() && is_plain_text(url_) && !read_token_variable().empty()) {
     throw Error(ErrorCode::permission_denied,
                 "{} asks for a token, and WEIR_TOKEN is not sent in plain text; use an https URL",
                 url_.get_origin());
@@ -138,6 +112,7 @@ void GitAuthenticator::handle_redirect(std::string_view url) {
   const std::scoped_lock lock(mutex_);
   if (target.get_origin() != url_.get_origin()) {
     server_kind_ = ServerKind::unknown;
+    next_fill_time_ = Deadline::min();
     select_url(std::move(target));
   }
 }

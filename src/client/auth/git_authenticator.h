@@ -12,8 +12,7 @@ namespace weir::client {
 // then, if the server asks for one, through `git credential`. A helper is told to store a token
 // that works and to erase one that is refused, and is asked again when a working token expires.
 //
-// WEIR_TOKEN names no host, so it goes only to one that is known to be a cluster, or that asks as a
-// node does, and never across a network in plain text.
+// The remote's origin gets WEIR_TOKEN only if it is known to be a cluster, or asks as a node does.
 class GitAuthenticator final : public net::Authenticator {
  public:
   struct Options {
@@ -33,24 +32,23 @@ class GitAuthenticator final : public net::Authenticator {
   enum class ServerKind : uint8_t { unknown, cluster, other };
 
   void select_url(net::Url url);
-  bool is_plain_text() const;
   void ask_credential_helpers(std::string_view challenge);
 
   const Path git_dir_;
-  const std::string original_host_;  // WEIR_TOKEN is sent after no redirect to another.
+  const std::string remote_origin_;  // WEIR_TOKEN follows no redirect to another origin.
   std::mutex mutex_;                 // Held while a helper runs, so the user is asked once.
   bool is_proactive_;
   ServerKind server_kind_;  // The first refusal determines it.
   net::Url url_;
   std::string authorization_;
-  // The helpers are not asked before this time. It is Deadline::max() for an explicit token.
-  Deadline next_fill_time_;
+  bool has_explicit_token_ = false;  // In WEIR_TOKEN or the URL. Its refusal ends a command.
+  Deadline next_fill_time_ = Deadline::min();  // The helpers are not asked before this time.
   std::optional<GitCredential> credential_;  // The source of `authorization_`, if that is a helper.
   bool is_approved_ = false;
 };
 
-// Makes `value` count as the value of WEIR_TOKEN, from the next refusal on, in a process that
-// outlives its token. Returns whether that changes it. Thread-safe.
-bool replace_token_variable(std::string_view value);
+// For a process that outlives its tokens: after a refusal, every source is read again, and the
+// helpers are asked even if a token was given. Thread-safe.
+void enable_credential_renewal();
 
 }  // namespace weir::client

@@ -203,9 +203,9 @@ HttpSettings load_http_settings(std::string_view url, const Config& config, cons
   client.tls.ca_file =
       expand_home_directory(settings.get_string("sslcainfo", "GIT_SSL_CAINFO").value_or(""));
   client.headers = load_headers(settings);
-  client.authenticator = get_authenticator(url, {.git_dir = owner.git_dir,
-                                                 .is_proactive = is_proactive,
-                                                 .is_cluster = owner.has_seen_cluster});
+  client.authenticator = get_authenticator(
+      url,
+      {.git_dir = owner.git_dir, .is_proactive = is_proactive, .is_cluster = owner.is_cluster});
   add_tls_options(settings, client.curl_options);
   add_direct_options(settings, client.curl_options);
   add_key_passwords(settings, owner.git_dir, client.curl_options);

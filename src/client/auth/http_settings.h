@@ -9,7 +9,7 @@ namespace weir::client {
 struct UrlOwner {
   Path git_dir;
   std::string remote_name;
-  bool has_seen_cluster = false;  // A cluster has answered the repository at this URL before.
+  bool is_cluster = false;  // A cluster has answered the repository at this URL before.
 };
 
 struct HttpSettings {

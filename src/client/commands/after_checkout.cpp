@@ -1,7 +1,7 @@
 #include "client/commands/after_checkout.h"
 
+#include "client/fetch/object_fetcher.h"
 #include "client/host_store/host_store.h"
-#include "client/store/git_command.h"
 
 namespace weir::client {
 namespace {
@@ -22,7 +22,7 @@ void update_submodules(const LocalRepository& repository, const SubmoduleUpdate&
     if (update.is_forced) {
       arguments.insert(arguments.begin(), {"-c", "core.hooksPath=/dev/null"});
     }
-    const GitResult result = try_run_git(directory, {std::move(arguments)});
+    const GitResult result = try_run_git_with_token(repository, {std::move(arguments)});
     if (result.exit_code != 0) {
       throw Error(ErrorCode::conflict, "HEAD has moved, but Git cannot update the submodules: {}",
                   result.describe_errors());

@@ -1,6 +1,6 @@
 #include "client/commands/fetch_settings.h"
 
-#include "client/store/git_command.h"
+#include "client/fetch/object_fetcher.h"
 #include "client/workspace/history/tracking.h"
 
 namespace weir::client {
@@ -55,7 +55,7 @@ FetchRules read_fetch_rules(const LocalRepository& repository,
 
 void fetch_other_repositories(const LocalRepository& repository) {
   const auto run_fetch = [&](std::vector<std::string> arguments) {
-    const GitResult result = try_run_git(repository.get_directory(), {std::move(arguments)});
+    const GitResult result = try_run_git_with_token(repository, {std::move(arguments)});
     if (result.exit_code != 0) {
       throw Error(ErrorCode::unavailable, "Git cannot fetch another repository: {}",
                   result.describe_errors());

@@ -28,19 +28,22 @@ constexpr int kMaxSupersededCount = 100;
 constexpr std::string_view kGlobCharacters = "*?[";
 
 proto::LockResponse send_message(ObjectFetcher& fetcher, std::string_view endpoint,
-                                 const auto& message) {
+                                 const auto& message, Deadline deadline = Deadline::max()) {
   const Bytes body = message.SerializeAsString();
   Bytes buffer;
   proto::LockResponse response;
   fetcher.get_remote().download(
-      {.endpoint = std::string(endpoint), .body = body}, buffer, [&](ByteView bytes) {
+      {.endpoint = std::string(endpoint), .body = body, .deadline = deadline}, buffer,
+      [&](ByteView bytes) {
         response = parse_message<proto::LockResponse>(bytes, ErrorCode::corruption);
       });
   return response;
 }
 
-std::vector<HeldLock> query_locks(ObjectFetcher& fetcher, const proto::LockQuery& query) {
-  const proto::LockResponse response = send_message(fetcher, wire::kQueryLocksEndpoint, query);
+std::vector<HeldLock> query_locks(ObjectFetcher& fetcher, const proto::LockQuery& query,
+                                  Deadline deadline = Deadline::max()) {
+  const proto::LockResponse response =
+      send_message(fetcher, wire::kQueryLocksEndpoint, query, deadline);
   std::vector<HeldLock> locks;
   for (const proto::HeldLock& lock : response.locks()) {
     locks.push_back({lock.path(), lock.owner(), lock.owner() == response.caller(),
@@ -355,7 +358,7 @@ std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path
 
 std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fetcher,
                                  const std::vector<std::string>& paths,
-                                 const std::optional<std::string>& branch) {
+                                 const std::optional<std::string>& branch, Deadline deadline) {
   if (paths.empty()) {
     return {};
   }
@@ -363,7 +366,7 @@ std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fet
   const size_t count = std::min(paths.size(), wire::kMaxPathsPerLockRequest);
   query.mutable_paths()->Assign(paths.begin(), paths.begin() + static_cast<ptrdiff_t>(count));
   query.set_branch(get_server_branch(repository, branch));
-  return query_locks(fetcher, query);
+  return query_locks(fetcher, query, deadline);
 }
 
 }  // namespace weir::client

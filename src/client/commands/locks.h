@@ -49,6 +49,7 @@ std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path
 // The locks on `paths` in the scope of `branch`, which is as in LockOptions.
 std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fetcher,
                                  const std::vector<std::string>& paths,
-                                 const std::optional<std::string>& branch = {});
+                                 const std::optional<std::string>& branch = {},
+                                 Deadline deadline = Deadline::max());
 
 }  // namespace weir::client

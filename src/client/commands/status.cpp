@@ -8,11 +8,14 @@
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/resolution.h"
 #include "util/algorithm.h"
+#include "wire/protocol.h"
 
 namespace weir::client {
 namespace {
 
 constexpr std::chrono::seconds kRetryTimeout{2};
+// The local state is printed after this, whatever the cluster does.
+constexpr std::chrono::seconds kServerTimeout{4};
 
 std::vector<git::ObjectId> list_present_blobs(const ObjectStore& objects) {
   std::vector<git::ObjectId> blobs = list_packed_blobs(objects, objects.get_packs());
@@ -38,6 +41,11 @@ std::optional<BlobTotals> count_promised_blobs(LocalRepository& repository, Obje
                                                const std::vector<git::ObjectId>& tips,
                                                const std::vector<git::ObjectId>& present) {
   try {
+    // A survey may take long, so a short request first shows that the cluster answers.
+    fetcher.get_remote().download_message<wire::RefList>(
+        {.endpoint = std::string(wire::kRefsEndpoint),
+         .body = wire::RefsRequest{{"HEAD"}}.encode(),
+         .deadline = get_deadline_after(kServerTimeout)});
     const wire::Survey survey = survey_blobs(repository, fetcher, tips, present);
     BlobTotals totals{survey.reachable_count, survey.reachable_bytes};
     for (const wire::SurveyedBlob& blob : survey.blobs) {
@@ -76,7 +84,7 @@ std::optional<std::vector<HeldLock>> find_locks_on_changes(LocalRepository& repo
     paths.insert(paths.end(), list->begin(), list->end());
   }
   try {
-    return find_locks(repository, fetcher, paths);
+    return find_locks(repository, fetcher, paths, std::nullopt, get_deadline_after(kServerTimeout));
   } catch (const Error& error) {
     fetcher.get_progress().warn(fmt::format("cannot list the locks: {}", error.what()));
     return std::nullopt;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/auth/token_variable.h"
 #include "client/fetch/haves.h"
 #include "client/fetch/history_fetch.h"
 #include "client/host_store/host_store.h"
@@ -25,6 +26,10 @@ constexpr size_t kMaxRunningBatchCount = 4;
 constexpr size_t kMaxWantsPerPlan = 1'000'000;
 constexpr size_t kMaxMediumPackCount = 128;
 constexpr std::chrono::seconds kMinMergedPackAge{2};
+
+Path get_node_file_path(const LocalRepository& repository) {
+  return repository.get_directory().get_weir_directory() / "nodes";
+}
 
 std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& repository,
                                                          const CommitRequest& request) {
@@ -56,10 +61,10 @@ Remote& ObjectFetcher::get_remote() {
     if (updates_node_file_) {
       create_directories_durably(directory.get_weir_directory());
     }
-    const Path node_file = directory.get_weir_directory() / "nodes";
-    RemoteOptions options = load_remote_options(
-        url, repository_.get_config(),
-        {directory.git_dir, repository_.get_remote_name(), has_remembered_nodes(node_file, url)});
+    const Path node_file = get_node_file_path(repository_);
+    RemoteOptions options = load_remote_options(url, repository_.get_config(),
+                                                {directory.git_dir, repository_.get_remote_name(),
+                                                 !read_remembered_nodes(node_file, url).empty()});
     options.nodes.node_file = node_file;
     options.nodes.updates_node_file = updates_node_file_;
     options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
@@ -229,6 +234,17 @@ void ObjectFetcher::merge_packs() {
   if (HostStore* host_store = remote_ ? remote_->get_host_store() : nullptr) {
     host_store->update_packs(old_packs, repository_.get_objects());
   }
+}
+
+GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command) {
+  const std::string url = repository.get_remote_url();
+  // The node file exists only if the remote is a cluster.
+  std::vector<std::string> origins = read_remembered_nodes(get_node_file_path(repository), url);
+  if (!origins.empty()) {
+    origins.push_back(url);
+  }
+  add_token_helper(origins, command);
+  return try_run_git(repository.get_directory(), command);
 }
 
 RemoteOptions load_remote_options(std::string_view url, const Config& config,

@@ -2,6 +2,7 @@
 
 #include "client/auth/http_settings.h"
 #include "client/fetch/miss_batcher.h"
+#include "client/store/git_command.h"
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
 #include "wire/history.h"
@@ -85,6 +86,10 @@ class ObjectFetcher {
   mutable std::mutex remote_mutex_;
   std::optional<Remote> remote_;  // Set on first use, and constant from then on.
 };
+
+// Runs a Git command that fetches other repositories, such as submodules. Those on the remote's
+// cluster get WEIR_TOKEN.
+GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command);
 
 // Returns the HTTP settings for `url`, the host store, weir.retryTimeout and weir.cluster.
 RemoteOptions load_remote_options(std::string_view url, const Config& config,

@@ -42,6 +42,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
               .body = request.body.value_or(ByteView()),
               .connect_timeout = connect_timeout_,
               .stall_timeout = stall_timeout,
+              .deadline = request.deadline,
               .stop_token = stop_source_.get_token(),
               .is_error_status_accepted = true};
   if (delay_callback_) {

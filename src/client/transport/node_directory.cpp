@@ -20,8 +20,8 @@ std::string get_entry_url(const net::Url& url) {
 
 }  // namespace
 
-bool has_remembered_nodes(const Path& node_file, std::string_view url) {
-  return !read_node_file(node_file, get_entry_url(net::Url::parse(url))).empty();
+std::vector<std::string> read_remembered_nodes(const Path& node_file, std::string_view url) {
+  return read_node_file(node_file, get_entry_url(net::Url::parse(url)));
 }
 
 NodeDirectory::NodeDirectory(std::string_view url, NodeDirectoryOptions options)
@@ -154,7 +154,7 @@ void NodeDirectory::remember_nodes(const std::vector<std::string>& urls, bool ha
                     get_entry_node() == 0 ? urls : std::vector<std::string>());
   }
   if (!options_.cluster_file.empty() && has_new_node) {
-    update_cluster_file(options_.cluster_file, urls);
+    update_cluster_file(options_.cluster_file, nodes_.get_url(get_entry_node()), urls);
   }
 }
 

@@ -20,8 +20,8 @@ struct NodeDirectoryOptions {
   std::vector<std::vector<std::string>> configured_clusters;
 };
 
-// Whether `node_file` has the nodes of a cluster that answered at `url`.
-bool has_remembered_nodes(const Path& node_file, std::string_view url);
+// Returns the nodes that `node_file` has for the cluster at `url`, or none.
+std::vector<std::string> read_remembered_nodes(const Path& node_file, std::string_view url);
 
 // A node's URL is SCHEME://HOST:PORT, and for the *entry node*, which the repository's URL names,
 // also the path prefix of a proxy. Thread-safe.

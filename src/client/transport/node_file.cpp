@@ -14,8 +14,9 @@ namespace {
 
 using Lines = std::vector<std::string>;
 
-// A cluster file is this line, then one line of space-separated node URLs for each cluster.
-constexpr std::string_view kClusterFileHeader = "weir-clusters 1";
+// A cluster file is this line, then a line for each entry node: its URL and the URLs that it
+// lists, separated by spaces.
+constexpr std::string_view kClusterFileHeader = "weir-clusters 2";
 constexpr size_t kMaxClusterCount = 32;
 
 // A node file is this line, then one node URL a line.
@@ -52,10 +53,6 @@ void write_lines(const Path& path, std::string_view header, const Lines& lines) 
   }
 }
 
-std::vector<std::string> split_urls(const std::string& line) {
-  return absl::StrSplit(line, ' ');
-}
-
 }  // namespace
 
 std::vector<std::string> read_node_file(const Path& path, std::string_view repository_url) {
@@ -67,25 +64,25 @@ void write_node_file(const Path& path, std::string_view repository_url,
   write_lines(path, format_node_file_header(repository_url), node_urls);
 }
 
-std::vector<std::string> read_cluster_file(const Path& path, std::string_view node_url) {
+std::vector<std::string> read_cluster_file(const Path& path, std::string_view entry_url) {
+  const std::string prefix = fmt::format("{} ", entry_url);
   for (const std::string& line : read_lines(path, kClusterFileHeader)) {
-    std::vector<std::string> urls = split_urls(line);
-    if (std::ranges::count(urls, node_url) > 0) {
-      return urls;
+    if (line.starts_with(prefix)) {
+      return absl::StrSplit(line.substr(prefix.size()), ' ');
     }
   }
   return {};
 }
 
-void update_cluster_file(const Path& path, const std::vector<std::string>& node_urls) {
-  const std::string new_line = fmt::to_string(fmt::join(node_urls, " "));
+void update_cluster_file(const Path& path, std::string_view entry_url,
+                         const std::vector<std::string>& node_urls) {
+  const std::string prefix = fmt::format("{} ", entry_url);
+  const std::string new_line = fmt::format("{}{}", prefix, fmt::join(node_urls, " "));
   Lines lines = read_lines(path, kClusterFileHeader);
   if (std::ranges::count(lines, new_line) > 0) {
     return;
   }
-  std::erase_if(lines, [&](const std::string& line) {
-    return std::ranges::find_first_of(node_urls, split_urls(line)) != node_urls.end();
-  });
+  std::erase_if(lines, [&](const std::string& line) { return line.starts_with(prefix); });
   lines.insert(lines.begin(), new_line);
   lines.resize(std::min(lines.size(), kMaxClusterCount));
   write_lines(path, kClusterFileHeader, lines);

@@ -16,11 +16,12 @@ std::vector<std::string> read_node_file(const Path& path, std::string_view repos
 void write_node_file(const Path& path, std::string_view repository_url,
                      const std::vector<std::string>& node_urls);
 
-// A user's cluster file lists the nodes of the most recently changed clusters. Returns those of the
-// cluster that has a node at `node_url`, or none.
-std::vector<std::string> read_cluster_file(const Path& path, std::string_view node_url);
+// A user's cluster file has the node lists of the most recently changed clusters. A list counts
+// only for the entry node that gave it: any server can claim another's node as its own, and would
+// then receive that node's token.
+std::vector<std::string> read_cluster_file(const Path& path, std::string_view entry_url);
 
-// Records a cluster, in place of those that share a node with it.
-void update_cluster_file(const Path& path, const std::vector<std::string>& node_urls);
+void update_cluster_file(const Path& path, std::string_view entry_url,
+                         const std::vector<std::string>& node_urls);
 
 }  // namespace weir::client

@@ -183,7 +183,8 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
         request.is_for_tracker ? state_->nodes.acquire_owner(*request.affinity, excluded)
                                : state_->nodes.acquire(request.affinity, excluded);
     if (!node) {
-      sleep_unless_stopped(stop_token_, policy.finish_round());
+      sleep_unless_stopped(stop_token_, std::min<Clock::duration>(policy.finish_round(),
+                                                                  request.deadline - Clock::now()));
       continue;
     }
     const bool is_entry_node = *node == state_->directory.get_entry_node();
@@ -200,7 +201,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
         continue;
       }
       const std::optional<FailureKind> kind = attempt.classify_failure(error);
-      if (!kind) {
+      if (!kind || Clock::now() >= request.deadline) {
         throw;
       }
       state_->mark_failed(*node, error.get_code());

@@ -36,6 +36,7 @@ struct RemoteRequest {
   std::optional<uint64_t> affinity;
   // For stream(): replaces the default, for a request whose response starts late.
   std::optional<Milliseconds> stall_timeout;
+  Deadline deadline = Deadline::max();  // For all attempts together.
   // If set, `endpoint` is a service of Git's smart HTTP protocol, directly below the repository.
   bool is_git_service = false;
   net::Headers headers;

@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "client/auth/git_authenticator.h"
+#include "client/auth/token_variable.h"
 #include "client/daemon/local_socket.h"
 #include "client/virtual/fuse/control_file_system.h"
 #include "client/virtual/fuse/tree_file_system.h"

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/weir/commands.h"
+#include "client/auth/git_authenticator.h"
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/workspace_registry.h"
 #include "client/promises/pins.h"
@@ -44,6 +45,7 @@ void send_report(std::string_view report) {
 void serve_mount(const Path& work_tree, mode_t umask) {
   ::umask(umask);
   limit_allocator_retention();
+  client::enable_credential_renewal();
   try {
     const auto workspace = client::VirtualWorkspace::find_at(work_tree);
     if (!workspace) {
@@ -78,6 +80,7 @@ Milliseconds renew_pins(const Path& work_tree, Console& console) {
   if (!directory) {
     return {};
   }
+  client::enable_credential_renewal();
   client::LocalRepository repository(*directory);
   if (!repository.get_remote_setting("promisor")) {
     return {};

@@ -139,14 +139,29 @@ TEST(RemoteTest, ARememberedClusterIsUsedOnlyWhileItListsTheNodeInTheUrl) {
   std::optional<FakeNode> stopped(std::in_place, answer_refs);
   const std::string url = stopped->get_url();
   survivor.set_node_list({survivor.get_origin(), stopped->get_origin()});
+  stopped->set_node_list({survivor.get_origin(), stopped->get_origin()});
+  Remote(url, options).discover_nodes();
   stopped.reset();
-  Remote(survivor.get_url(), options).discover_nodes();
   EXPECT_EQ(Remote(url, options).list_refs({}).version, 42);
 
   survivor.set_node_list({survivor.get_origin()});
   EXPECT_THAT([&] { Remote(url, options).list_refs({}); },
               ThrowsError(ErrorCode::unavailable, "no node is reachable"));
   EXPECT_EQ(survivor.get_request_count(), 1);
+}
+
+TEST(RemoteTest, AServerThatClaimsTheNodeOfAnotherClusterGetsNoRequestForIt) {
+  const TemporaryDirectory directory;
+  RemoteOptions options = make_direct_options();
+  options.nodes.cluster_file = directory.get_path() / "weir" / "clusters";
+  FakeNode other(answer_refs);
+  std::optional<FakeNode> stopped(std::in_place, answer_refs);
+  const std::string url = stopped->get_url();
+  other.set_node_list({other.get_origin(), stopped->get_origin()});
+  stopped.reset();
+  Remote(other.get_url(), options).discover_nodes();
+  EXPECT_THAT([&] { Remote(url, options).list_refs({}); },
+              ThrowsError(ErrorCode::unavailable, "no node is reachable (1 tried)"));
 }
 
 TEST(RemoteTest, AConfiguredClusterReplacesADeadNodeInTheUrl) {
