@@ -14,7 +14,7 @@ def run_fleet(tmp_path, *options):
     command += [PROJECT_ROOT / "bench" / "run", "fleet", "--git=git", "--plan", tmp_path / "plan"]
     run_command([*command, "plan", "--servers=127.0.0.1:7443", "--generator=--preset small"])
 
-    command += ["local", "--runs=1", "--load-seconds=1", *options]
+    command += ["local", "--runs=1", "--load-seconds=1", "--topic-seconds=1", *options]
     result = run_command([*command, "--work-dir", tmp_path / "work", "--output", tmp_path / "out"])
     return [json.loads(line) for line in result.stdout.splitlines()], result.stderr
 

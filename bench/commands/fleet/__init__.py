@@ -1,8 +1,9 @@
 """Times the checkout storm with real clients on separate machines.
 
 `plan` writes a directory that every machine needs a copy of. Then every machine runs `prepare`, and
-then `storm` or `clone`, with its own --machine number: the servers come first, and the rest are
-agents. The machines talk to each other only through the repository. `report` reads their outputs.
+then `storm` or `clone`, with its own --machine number: the servers come first, then the observer,
+and the rest are agents. The machines talk to each other only through the repository. `report`
+reads their outputs.
 `advance` leads from one storm to the next, with another merge and without new clones.
 `local` does all of that on this machine.
 """
@@ -16,6 +17,7 @@ from pathlib import Path
 
 from commands.fleet.agents import AgentMachine
 from commands.fleet.faults import FAULTS
+from commands.fleet.observer import ObserverMachine
 from commands.fleet.plan import Plan, Scenario, create_plan
 from commands.fleet.report import add_run_results
 from commands.fleet.server import ServerMachine
@@ -28,7 +30,8 @@ def run_step(context: Context, step: str, machine_index: int, side: str, label: 
     values = {field.name: getattr(options, field.name) for field in dataclasses.fields(Scenario)}
     scenario = dataclasses.replace(Scenario(**values), side=side)
     directory = (options.work_dir / f"machine-{machine_index}").resolve()
-    machine_type = ServerMachine if machine_index < len(plan.servers) else AgentMachine
+    machine_types = [*[ServerMachine] * len(plan.servers), ObserverMachine, AgentMachine]
+    machine_type = machine_types[min(machine_index, len(machine_types) - 1)]
     machine = machine_type(plan, scenario, machine_index, directory, context.programs.git)
     record = getattr(machine, f"run_{step}")()
     if record:
@@ -39,7 +42,7 @@ def run_step(context: Context, step: str, machine_index: int, side: str, label: 
 
 def run_locally(context: Context) -> None:
     options = context.options
-    machines = range(len(Plan.load(options.plan).servers) + 1)
+    machines = range(len(Plan.load(options.plan).servers) + 2)
 
     def run_everywhere(step: str, side: str, label: str) -> None:
         with ThreadPoolExecutor(len(machines)) as pool:
@@ -62,6 +65,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--servers", nargs="+", metavar="HOST:PORT", help="each takes 3 ports")
     group.add_argument("--edges", type=int, default=0, help="how many of the last are edges")
     group.add_argument("--generator", default="--preset storm", help="for bench/run generate")
+    group.add_argument("--source", help="a repository that every server and the observer can clone")
     group.add_argument("--merges", type=int, default=1, help="one for each storm")
     group = parser.add_argument_group("options of the steps on each machine")
     group.add_argument("--machine", type=int, default=0)
@@ -70,6 +74,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--label", default="0", help="names the run; runs are sorted by it")
     group.add_argument("--name", help="names the side in the report")
     group.add_argument("--side", choices=["weir", "peer"], default="weir")
+    group.add_argument("--client", choices=["weir", "git"], default="weir", help="of side weir")
+    group.add_argument("--topic-seconds", type=float, default=10, help="from the branch's push")
     group.add_argument("--agents", type=int, default=1, help="on each agent machine")
     group.add_argument("--profiles", default="", help="a prefix of names; '' is the whole tree")
     group.add_argument("--virtual-percent", type=int, default=0, help="of the agents")

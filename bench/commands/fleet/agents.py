@@ -22,7 +22,7 @@ GITLINK_MODE = "160000"
 JOB_THREAD_COUNT = 8
 CLONES_PER_CORE = 2
 # What a tuned agent adds to harness.programs.GIT_SETTINGS.
-PEER_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
+GIT_AGENT_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
 
 
 def draw_skewed(generator: random.Random, choices: list[Any]) -> Any:
@@ -32,13 +32,13 @@ def draw_skewed(generator: random.Random, choices: list[Any]) -> Any:
 class Agent:
     def __init__(self, machine: Machine, index: int) -> None:
         self.plan, self.scenario = machine.plan, machine.scenario
-        self.is_peer = machine.is_peer
+        self.uses_git = machine.is_peer or machine.scenario.client == "git"
         self.generator = random.Random(f"{self.scenario.seed} {machine.index} {index}")
         self.base = draw_skewed(self.generator, self.plan.bases)
         names = [name for name in self.plan.profiles if name.startswith(self.scenario.profiles)]
         self.profile = draw_skewed(self.generator, names) if self.scenario.profiles else None
         draw = self.generator.randrange(100)
-        self.is_virtual = draw < self.scenario.virtual_percent and not self.is_peer
+        self.is_virtual = draw < self.scenario.virtual_percent and not self.uses_git
         draw = random.Random(f"fault {self.scenario.seed} {machine.index} {index}").randrange(100)
         self.is_faulty = bool(self.scenario.fault) and draw < self.scenario.fault_percent
         self.report: Record = {}
@@ -47,7 +47,7 @@ class Agent:
         self.workspace = self.home / "workspace"
         settings = dict(text.split("=", 1) for text in self.scenario.config)
         self.programs = machine.make_programs(
-            PEER_SETTINGS if self.is_peer else settings,
+            {**GIT_AGENT_SETTINGS, **machine.get_token_setting()} if self.uses_git else settings,
             HOME=str(self.home),
             XDG_CACHE_HOME=str(self.home / "cache"),
             XDG_RUNTIME_DIR=str(self.home),
@@ -57,7 +57,7 @@ class Agent:
     def clone(self, revision: str) -> None:
         self.home.mkdir(mode=0o700, parents=True)
         options = [f"--depth={self.scenario.depth}"] if self.scenario.depth else []
-        if not self.is_peer:
+        if not self.uses_git:
             options += ["--profile", self.profile] if self.profile else []
             options += ["--virtual"] if self.is_virtual else []
             options += ["--revision", revision] if revision != BRANCH else []
@@ -74,7 +74,7 @@ class Agent:
         self.programs.run_git(self.workspace, "checkout", revision)
 
     def sync(self, revision: str) -> None:
-        if self.is_peer:
+        if self.uses_git:
             self.programs.run_git(self.workspace, "fetch")
             self.programs.run_git(self.workspace, "checkout", revision)
         else:

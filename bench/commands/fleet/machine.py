@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 from typing import Any, Callable, Optional
 
-from commands.fleet.plan import BRANCH, Plan, Scenario
+from commands.fleet.plan import BRANCH, Plan, Scenario, create_source
 from harness.programs import BenchmarkError, Programs
 from harness.servers import REPOSITORY_NAME, encode_packets
 from support.programs import find_program
@@ -60,6 +60,16 @@ class Machine:
         self.is_peer = scenario.side == "peer"
         self.token_file = directory / "token"
 
+    def run_stop(self) -> None:
+        """Ends what `prepare` has started."""
+
+    def run_advance(self) -> None:
+        """Leads from the last storm to the next."""
+
+    def run_clone(self) -> Optional[Record]:
+        """Only the agents clone."""
+        return None
+
     def get_url(self, server_index: int) -> str:
         return f"https://{self.plan.servers[server_index]}/{REPOSITORY_NAME}.git"
 
@@ -83,6 +93,10 @@ class Machine:
         if not self.is_peer:
             variables["WEIR_TOKEN"] = self.token_file.read_text()
         return Programs(self.git, settings, **variables)
+
+    def get_token_setting(self) -> dict[str, str]:
+        """For stock Git."""
+        return {"http.extraHeader": f"Authorization: Bearer {self.token_file.read_text()}"}
 
     def retry_on_servers(
         self, server_index: int, interval_seconds: float, action: Callable[[Connection], bool]
@@ -156,3 +170,21 @@ class Machine:
         }
         connection.request("POST", f"/{REPOSITORY_NAME}.git/{service}", body, headers)
         return connection.getresponse().read()
+
+
+class SourceMachine(Machine):
+    """A machine that has the whole repository, and pushes from it with stock Git."""
+
+    @property
+    def source(self) -> Path:
+        return self.directory / "source.git"
+
+    def create_source(self) -> None:
+        self.directory.mkdir(parents=True, exist_ok=True)
+        if not self.source.exists():
+            create_source(Programs(self.git), self.plan.generator, self.plan.source, self.source)
+
+    def push_commit(self, server_index: int, commit: str, branch: str) -> None:
+        programs = self.make_programs(self.get_token_setting())
+        refspec = f"{commit}:refs/heads/{branch}"
+        programs.run_git(self.source, "push", self.get_url(server_index), refspec)

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import json
+import os
 import shlex
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import NamedTuple, Optional
 from harness.context import Context
 from harness.engine import run_engine
 from harness.git_peer import create_certificate
+from harness.programs import Programs
 from support.programs import find_program
 
 BRANCH = "storm"
@@ -43,6 +45,8 @@ class Scenario:
     load_seconds: float
     seed: int
     agent_machines: int = 0
+    client: str = "weir"
+    topic_seconds: float = 0
 
 
 def get_merge_file(directory: Path, name: str, merge_index: int) -> Path:
@@ -54,6 +58,7 @@ class Plan:
     directory: Path
     servers: list[str]
     generator: list[str]
+    source: Optional[str]  # An existing repository, in place of the generator's.
     target: str
     bases: list[str]  # The newest first. It is the branch's value before the merge.
     profiles: dict[str, list[str]]
@@ -66,8 +71,8 @@ class Plan:
 
     @functools.cached_property
     def target_files(self) -> list[ExpectedFile]:
-        text = get_merge_file(self.directory, "files", self.merge_index).read_text()
-        rows = (row.split("\t", 1) for row in text.splitlines())
+        text = os.fsdecode(get_merge_file(self.directory, "files", self.merge_index).read_bytes())
+        rows = (row.split("\t", 1) for row in text.split("\0")[:-1])
         return [ExpectedFile(header.split()[0], header.split()[2], path) for header, path in rows]
 
     def get_node_config(self, index: int) -> Path:
@@ -77,8 +82,13 @@ class Plan:
         return self.directory / ("certificate.pem" if side == "peer" else "nodes/ca.pem")
 
 
-def generate_source(arguments: list[str], directory: Path) -> None:
-    run_engine("generate", directory, *arguments)
+def create_source(
+    programs: Programs, generator: list[str], source: Optional[str], directory: Path
+) -> None:
+    if source:
+        programs.run(programs.git, "clone", "--bare", "--single-branch", source, directory)
+    else:
+        run_engine("generate", directory, *generator)
 
 
 def create_plan(context: Context) -> None:
@@ -86,19 +96,20 @@ def create_plan(context: Context) -> None:
     options.plan.mkdir(parents=True)
     generator = [*shlex.split(options.generator), f"--extra-merges={options.merges - 1}"]
     with context.make_server_directory() as parent:
-        generate_source(generator, parent / "source.git")
+        create_source(programs, generator, options.source, parent / "source.git")
 
         def read_lines(*arguments: str) -> list[str]:
             return programs.run_git(parent / "source.git", *arguments).decode().splitlines()
 
-        names = read_lines("ls-tree", "--name-only", "HEAD:.weir/profiles")
-        profiles = {name: read_lines("show", f"HEAD:.weir/profiles/{name}") for name in names}
+        paths = read_lines("ls-tree", "--name-only", "HEAD", ".weir/profiles/")
+        profiles = {Path(path).name: read_lines("show", f"HEAD:{path}") for path in paths}
         merges = read_lines("rev-list", "--first-parent", "--merges", f"-{options.merges}", "HEAD")
         for index, target in enumerate(reversed(merges)):
             bases = read_lines("rev-list", "--first-parent", f"-{BASE_COUNT}", f"{target}^")
-            files = "\n".join(read_lines("ls-tree", "-r", target))
-            get_merge_file(options.plan, "files", index).write_text(files)
-            plan = Plan(options.plan, options.servers, generator, target, bases, profiles, index)
+            files = programs.run_git(parent / "source.git", "ls-tree", "-rz", target)
+            get_merge_file(options.plan, "files", index).write_bytes(files)
+            origin = (generator, options.source)
+            plan = Plan(options.plan, options.servers, *origin, target, bases, profiles, index)
             fields = dataclasses.asdict(plan)
             del fields["directory"]
             get_merge_file(options.plan, "plan.json", index).write_text(json.dumps(fields))

@@ -29,14 +29,22 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
         end_time = compute_percentile(end_times, 99)
         metrics["push_to_tree_p99_seconds"] = end_time - pusher["push_start_time"]
         metrics["merge_push_seconds"] = pusher["merge_push_seconds"]
-        metrics["small_push_p99_seconds"] = max(server["push_p99_seconds"] for server in servers)
-    if reads := [seconds for server in servers for seconds in server.get("blob_read_seconds", [])]:
-        metrics["blob_read_p99_seconds"] = compute_percentile(reads, 99)
+        metrics["topic_push_seconds"] = pusher["topic_push_seconds"]
+    start_time = min(host["start_time"] for host in machines)
+    end_time = max(agent["start"] + agent["tree_seconds"] for agent in verified)
+    for observer in (record for record in records if "samples" in record):
+        for name, samples in observer["samples"].items():
+            if values := [took for at, took in samples if at < end_time and at + took > start_time]:
+                metrics[f"{name}_p50_seconds"] = compute_percentile(values, 50)
+                metrics[f"{name}_p99_seconds"] = compute_percentile(values, 99)
     for name in ("cpu_seconds", "written_bytes", "received_bytes", "accepted_connections"):
         metrics[f"agent_{name}"] = sum(host["agent_usage"][name] for host in machines) / len(agents)
     for name in ("cpu_seconds", "sent_bytes", "accepted_connections") if servers else ():
         total = sum(server["server_usage"][name] for server in servers)
         metrics[f"server_{name}_per_agent"] = total / len(agents)
+    if servers:
+        sent_bytes = [server["server_usage"]["sent_bytes"] for server in servers]
+        metrics["busiest_server_share"] = max(sent_bytes) / max(1, sum(sent_bytes))
     return metrics
 
 

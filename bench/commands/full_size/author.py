@@ -19,7 +19,7 @@ from typing import Callable
 
 from commands.fleet.machine import Machine, Record
 from commands.fleet.plan import BRANCH
-from commands.fleet.server import MERGE_DELAY_SECONDS, PUSH_INTERVAL_SECONDS
+from commands.fleet.server import MERGE_DELAY_SECONDS
 from commands.full_size.deployment import PEER, TIER, Deployment, call_admin, is_fully_stored
 from commands.full_size.deployment import make_machine_arguments
 from commands.full_size.history import TIP_REF, History
@@ -32,6 +32,7 @@ from support.programs import find_program
 from support.waiting import wait_until
 
 TIMEOUT_SECONDS = 3600
+PUSH_INTERVAL_SECONDS = 0.5
 LARGE_FILE_DIRECTORY = "cinematics"
 LARGE_FILE_PATH = f"{LARGE_FILE_DIRECTORY}/opening.mov"
 BLOCK_BYTES = 10**7

@@ -56,7 +56,7 @@ def make_machine_arguments(context: Context, side: str, kind: str, **changes: An
     """Returns the arguments of a Machine of `fleet`. Its plan names no commits yet."""
     options = context.options
     servers = Deployment.load(options.plan).list_servers(side)
-    plan = Plan((options.plan / side).resolve(), servers, [], "", [], {})
+    plan = Plan((options.plan / side).resolve(), servers, [], None, "", [], {})
     scenario = Scenario(
         side="weir",
         agents=options.agents,
