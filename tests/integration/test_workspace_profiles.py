@@ -155,3 +155,12 @@ def test_status_reports_a_profile_that_a_rebase_changed(origin):
     assert (workspace.path / "audio/c").exists()
     assert workspace.get_output("branch", "--show-current") == "main"
     assert workspace.run_weir("status").stderr == ""
+
+
+def test_submit_applies_a_profile_that_a_rebase_changed(origin):
+    workspace = rebase_onto_changed_profile(origin)
+    commit = workspace.resolve_revision()
+    workspace.run_weir("submit")
+    assert (workspace.path / "audio/c").read_text() == "audio"
+    assert workspace.resolve_revision() == commit
+    assert workspace.get_git_status() == []

@@ -8,6 +8,7 @@
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/tracking.h"
+#include "client/workspace/sparse/resolution.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "wire/submit.h"
@@ -76,7 +77,9 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
   {
     const WorkspaceLock lock(repository, fetcher);
     fetch(repository, fetcher, {.ref_names = {{summary.branch}}, .commit = summary.landed_id});
-    if (summary.landed_id == summary.submitted_id) {
+    // A rebase by stock Git may have brought a changed profile, which the checkout applies.
+    if (summary.landed_id == summary.submitted_id &&
+        (repository.read_head() != head || !is_profile_stale(repository, fetcher, true))) {
       return;
     }
     if (repository.read_head() != head) {
@@ -86,7 +89,9 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
                   ->check_out({.head = {head.branch, summary.landed_id},
                                .branch_base = head.branch ? head.commit : std::nullopt},
                               {})};
-    write_orig_head(repository, summary.submitted_id);
+    if (summary.landed_id != summary.submitted_id) {
+      write_orig_head(repository, summary.submitted_id);
+    }
   }
   finish_sync(repository, *result, {}, std::nullopt);
 }
