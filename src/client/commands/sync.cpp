@@ -5,8 +5,6 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/sync_target.h"
 #include "client/store/promisor_objects.h"
-#include "client/virtual/state/layout.h"
-#include "client/workspace/checkout/concurrent_checkouts.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/history/special_refs.h"
@@ -67,10 +65,6 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
   if (!options.revision && !head.branch && !options.selection) {
     throw Error(ErrorCode::invalid_input,
                 "HEAD is detached, so there is no branch to fast-forward; name a revision");
-  }
-  std::optional<SyncTicket> ticket;
-  if (!is_virtual_workspace(repository.get_directory())) {
-    ticket.emplace(Directory::open_root(repository.get_directory().work_tree));
   }
   repository.get_reflog().prefetch_signature();
   check_only_commits_replaced(repository);

@@ -347,7 +347,7 @@ class Checkout {
   }
 
   void write_files(const CheckoutContext& context) {
-    FileWriter writer(context, plan_, progress_);
+    FileWriter writer(context, plan_, progress_, initial_dirty_bytes_);
     if (is_streamed_) {
       blobs_.stream_files(plan_.changes, writer, keeps_blobs_);
       progress_.finish_phase("blobs");
@@ -445,6 +445,7 @@ class Checkout {
   CheckoutIntent intent_;
   const git::ObjectId target_tree_;
   const bool keeps_blobs_;
+  const uint64_t initial_dirty_bytes_ = read_dirty_bytes();
   const WorkingDirectory tree_;
   const LockablePolicy lockable_;
   PlanOptions options_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include "client/workspace/checkout/concurrent_checkouts.h"
 #include "client/workspace/files/batches.h"
 
 namespace weir::client {
@@ -19,12 +18,19 @@ constexpr Milliseconds kWritebackInterval{50};
 constexpr uint64_t kMinWritebackBytes = 32 * kMebibyte;
 // A sync of one file costs about as much as waiting for this many bytes.
 constexpr uint64_t kSyncCostBytes = 64 * kKibibyte;
-// A flush that takes longer is waiting for foreign data, and its own is probably written.
-constexpr std::chrono::seconds kMaxAnnouncementAge{2};
 // The rounding to a page, and the inode.
 constexpr uint64_t kFileOverheadBytes = 4 * kKibibyte;
 
-// Returns what the machine has yet to write to its disks, or zero if that is unknown.
+void run_syncs(size_t task_count, absl::FunctionRef<void(size_t)> sync) {
+  run_on_threads(task_count, std::min(task_count / kSyncsPerThread, kMaxSyncThreadCount), sync);
+}
+
+bool is_written_file(const FileChange& change) {
+  return change.writes_blob() && change.disk_state != DiskState::foreign;
+}
+
+}  // namespace
+
 uint64_t read_dirty_bytes() {
   constexpr int kDecimalBase = 10;
   const Bytes text = read_file_if_exists("/proc/meminfo").value_or("");
@@ -37,19 +43,11 @@ uint64_t read_dirty_bytes() {
   return kibibytes * kKibibyte;
 }
 
-void run_syncs(size_t task_count, absl::FunctionRef<void(size_t)> sync) {
-  run_on_threads(task_count, std::min(task_count / kSyncsPerThread, kMaxSyncThreadCount), sync);
-}
-
-bool is_written_file(const FileChange& change) {
-  return change.writes_blob() && change.disk_state != DiskState::foreign;
-}
-
-}  // namespace
-
-FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> changes)
+FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> changes,
+                         uint64_t initial_dirty_bytes)
     : root_(root),
       changes_(changes),
+      had_foreign_dirty_data_(initial_dirty_bytes > changes.size() * kSyncCostBytes),
       syncs_separately_(changes.size() <= kMaxSeparatelySyncedChanges) {
   if (!syncs_separately_ && !root.is_in_memory()) {
     writeback_.emplace("writeback", kWritebackInterval,
@@ -67,13 +65,7 @@ void FileFlusher::add_written_file(const File& file, uint64_t byte_count) {
 void FileFlusher::flush() {
   const bool was_watching = writeback_.has_value();
   writeback_.reset();
-  std::optional<FlushAnnouncement> announcement;
-  if (was_watching && !syncs_separately_) {
-    announcement.emplace(root_, written_bytes_ - synced_bytes_);
-    syncs_separately_ =
-        has_foreign_dirty_data(announcement->count_other_bytes(kMaxAnnouncementAge));
-  }
-  if (syncs_separately_) {
+  if (syncs_separately_ || (was_watching && had_foreign_dirty_data_ && has_foreign_dirty_data())) {
     sync_separately();
   } else {
     root_.sync_file_system();
@@ -85,7 +77,7 @@ void FileFlusher::write_back() {
   if (written_bytes - synced_bytes_ < kMinWritebackBytes) {
     return;
   }
-  if (syncs_separately_ || has_foreign_dirty_data(0)) {
+  if (syncs_separately_ || has_foreign_dirty_data()) {
     syncs_separately_ = true;
   } else {
     root_.write_back();
@@ -93,9 +85,8 @@ void FileFlusher::write_back() {
   }
 }
 
-bool FileFlusher::has_foreign_dirty_data(uint64_t other_checkouts_bytes) const {
-  return read_dirty_bytes() >
-         written_bytes_ - synced_bytes_ + other_checkouts_bytes + changes_.size() * kSyncCostBytes;
+bool FileFlusher::has_foreign_dirty_data() const {
+  return read_dirty_bytes() > written_bytes_ - synced_bytes_ + changes_.size() * kSyncCostBytes;
 }
 
 void FileFlusher::sync_separately() const {

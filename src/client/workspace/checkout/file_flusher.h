@@ -1,9 +1,10 @@
 // Makes the files of a checkout durable (journal/file-flush.md).
 //
 // syncfs(2) is the cheapest way for many files, but it waits for the dirty data of every process on
-// the file system. So it is used only while the machine has little dirty data but that of this
-// checkout and of others that are being flushed. Otherwise, and for few files, each file and
-// directory is synced at the end.
+// the file system. So it is used only if the machine has little dirty data but that of this
+// checkout, or had little when the checkout began. What appeared since is then either that of
+// concurrent checkouts, which must be written anyway, or bounded by the checkout's own duration.
+// Otherwise, and for few files, each file and directory is synced at the end.
 
 #pragma once
 
@@ -15,10 +16,15 @@
 
 namespace weir::client {
 
+// Returns what the machine has yet to write to its disks, or zero if that is unknown.
+uint64_t read_dirty_bytes();
+
 class FileFlusher {
  public:
-  // The arguments must outlive the flusher.
-  FileFlusher(const Directory& root, std::span<const FileChange> changes);
+  // `initial_dirty_bytes` is from before the checkout's download. The other arguments must outlive
+  // the flusher.
+  FileFlusher(const Directory& root, std::span<const FileChange> changes,
+              uint64_t initial_dirty_bytes);
 
   // Reports that `byte_count` bytes were written to `file`. Thread-safe.
   void add_written_file(const File& file, uint64_t byte_count);
@@ -28,11 +34,12 @@ class FileFlusher {
 
  private:
   void write_back();
-  bool has_foreign_dirty_data(uint64_t other_checkouts_bytes) const;
+  bool has_foreign_dirty_data() const;
   void sync_separately() const;
 
   const Directory& root_;
   const std::span<const FileChange> changes_;
+  const bool had_foreign_dirty_data_;
   std::atomic<bool> syncs_separately_;  // Once set, it stays set.
   std::atomic<uint64_t> written_bytes_ = 0;
   uint64_t synced_bytes_ = 0;

@@ -51,13 +51,14 @@ std::pair<size_t, size_t> find_changed_range(ByteView old_content, ByteView cont
 
 }  // namespace
 
-FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress)
+FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress,
+                       uint64_t initial_dirty_bytes)
     : context_(context),
       root_(context.tree.root),
       plan_(plan),
       progress_(progress),
       remover_(context, progress),
-      flusher_(root_, plan.changes) {
+      flusher_(root_, plan.changes, initial_dirty_bytes) {
   progress_.add_expected_files(plan.changes.size());
   remover_.remove_files(plan.changes);
   progress_.add_finished_files(std::ranges::count_if(plan.changes, &FileChange::is_removal), 0);

@@ -22,8 +22,10 @@ namespace weir::client {
 // paths alone, and a file that was edited after the inspection becomes one.
 class FileWriter {
  public:
-  // Carries out the removals. The arguments must outlive the writer.
-  FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress);
+  // Carries out the removals. The references must outlive the writer. The FileFlusher gets
+  // `initial_dirty_bytes`.
+  FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress,
+             uint64_t initial_dirty_bytes);
 
   // Writes the file of `change` now, from the verified `blob`, unless Git has to write it.
   // `resembles_old_file` makes it look for pages that need no write. Thread-safe.
