@@ -97,3 +97,22 @@ The targets are still missed, and **the script above had flattered the change**.
 first run, with memory that the host had taken back, had 27% in first touches. And the agents again end together, after 4 s in `syncfs`, while beside the writer, where each
 syncs its own files, p50 is lower. The likely cause is that the kernel's one writeback thread starves while the queue keeps every core busy. The next thing to try is
 `fsync` on few threads without `sync_file_range` whenever the queue is in use.
+
+## The queue and the announcements are gone
+Any local user could take the same range locks, and delay every sync by 30 s. So each mechanism was measured by itself, with switches in one binary: 24 agents with `team-`
+profiles of a `storm` preset of 2,000 commits, forced syncs on 4 cores, ext4 on a loop device. Other work kept the machine's load average at 70 to 95, and its dirty
+data in gigabytes, so the method of the flush was set by a switch: `syncfs` is the best that announcements can achieve. Three alternating runs:
+
+| Variant | p50 s | Slowest s | CPU-seconds |
+|---|---|---|---|
+| Queue, `syncfs` | 1.41, 1.57, 1.30 | 1.96, 2.10, 1.84 | 3.6, 3.9, 3.9 |
+| **No queue, `syncfs`** | 1.81, 2.33, 1.56 | 1.85, 2.39, 1.58 | 4.0, 4.3, 3.4 |
+| Queue, `fsync` for each file | 1.82, 2.07, 1.85 | 2.61, 2.91, 2.61 | 5.3, 5.7, 5.4 |
+| No queue, `fsync` | 2.72, 2.81, 1.78 | 2.76, 3.24, 2.37 | 5.0, 6.0, 4.8 |
+| The same on 4 threads in place of 32 | 2.81, 2.32, 2.12 | 3.03, 2.62, 2.36 | 5.6, 4.9, 4.8 |
+
+**The queue** takes 17 to 33% off the median and nothing off the slowest agent, for which a build waits. It was deleted; commit `789597e` has it.
+
+**`syncfs`** takes 26 to 33% off the slowest, so its choice had to survive without the locks. A checkout now reads the machine's dirty bytes before its download too, and uses `syncfs` if
+either reading is low. Agents that start together all see a clean machine, and a build that was already writing shows in both readings. An agent that starts late takes the others for foreign writers,
+which costs it the difference above. How often that happens was not measured, since the machine was never clean.

@@ -35,6 +35,9 @@ probably because this VM returns free huge pages to its host. Ordinary pages gai
 12% on ext4. The kept form is a compromise that was not measured by itself: only blobs up to 64 KiB, whose
 lookups cost most for each byte, and at most 256 MiB.
 
+The arena was later turned off by itself, for the merge of a `storm` preset on ext4. With it, three alternating runs took 5.6, 14.0 and 7.8 CPU-seconds
+and 750 to 790 MB. Without it they took 6.6, 17.1 and 10.5, and about 1,100 MB, since each delta is then applied to a base from its pack. The load average was 55 to 90, and wall times were equal. It stays.
+
 ## Waiting for the disk
 Git does not sync working-tree files. Weir does, before it replaces the index, because a file rewritten in
 place can come back from a power loss with its new size and time and its old content, which Git would call

@@ -63,6 +63,9 @@ Chunk boundaries are not block-aligned, so chunks cannot be reflinked. The store
 working-tree file instead. A checkout clones it, and then *compares* the verified stream with the clone and
 writes only what differs. That one mechanism checks the clone, repairs it, and shares blocks between versions.
 
+Turned off by itself on XFS, five clones of a 200 MiB file took 1,202 MiB in place of 402. Each later clone cost 0.24 CPU-seconds without it, and 0.25, 0.78 and 0.72 with it, on a
+busy machine. It stays for the space.
+
 ## Locks
 The shared cache's lock was keyed by the target tree, so agents with disjoint profiles waited for each other.
 The key now includes the profile.

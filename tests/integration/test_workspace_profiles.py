@@ -130,7 +130,7 @@ def test_sparse_file_with_quoted_paths_and_comments(origin):
     )
 
 
-@pytest.mark.parametrize("line", ["art #models", '"src\\game"', '"art\\textures"', '"art', '"a" "b"'])
+@pytest.mark.parametrize("line", ["art #models", '"src\\game"', '"art\\top"', '"art', '"a" "b"'])
 def test_ambiguous_line_is_refused(origin, line):
     workspace = origin.clone()
     sparse_file = origin.write_sparse_file("audio", line)
