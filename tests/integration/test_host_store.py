@@ -295,6 +295,23 @@ def test_damaged_pack_that_the_workspace_shares_is_fetched_again(origin, size, o
     origin.check_workspace(host.clone("second", "--revision", old_commit)[0], old_commit)
 
 
+@pytest.mark.parametrize("size", [20_000, 9 << 20], ids=["small", "large"])
+def test_forced_sync_needs_no_damaged_delta_base(origin, size):
+    versions = make_versions(size, 2)
+    origin.commit({"art": next(versions)})
+    host = Host(origin)
+    workspace, _ = host.clone("first")
+    [path] = [path for path in workspace.path.rglob("*.pack") if path.stat().st_size > size]
+    path.chmod(0o644)
+    with path.open("r+b") as file:
+        file.seek(size // 2)
+        file.write(b"DAMAGE")
+    (workspace.path / "art").write_text("edited")
+    origin.commit({"art": next(versions)})
+    workspace.run_weir("sync", "--force", "main", env=host.env)
+    origin.check_workspace(workspace, "main")
+
+
 def test_store_on_another_file_system_copies_nothing(origin):
     commit_random_files(origin, "src")
     origin.commit({"art/large": random.Random(2).randbytes(9 << 20)})
