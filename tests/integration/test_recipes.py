@@ -82,6 +82,18 @@ def test_runner_that_fetches_by_url_keeps_the_filter(origin, base_commit, tmp_pa
     agent.check_integrity()
 
 
+def test_watch_script_ends_when_a_job_fails_and_then_repeats_it(origin, tmp_path):
+    commits = [origin.commit({"file": str(number)}) for number in range(3)]
+    (tmp_path / "position").write_text("0\n")
+    for failing_commit in commits[1:]:
+        job = f'start_ci_job() {{ echo $2 >>jobs; [ $2 != {failing_commit} ] || return 42; }}\n'
+        script = job + read_script("watch.md", "Starting CI jobs").replace("start-ci-", "start_ci_")
+        env = {"URL": origin.url}
+        assert run_command(["sh", "-c", script], tmp_path, check=False, env=env).returncode == 42
+    expected_jobs = [commits[0], commits[1], commits[1], commits[2]]
+    assert (tmp_path / "jobs").read_text().split() == expected_jobs
+
+
 def land_edit(user, path):
     user.run_weir("sync")
     user.clone.commit_files({path: "theirs"})
