@@ -4,7 +4,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
+#include <new>
 
 #include "util/file.h"
 #include "util/threads.h"
@@ -13,6 +15,9 @@ namespace weir {
 namespace {
 
 constexpr int kMinMappedBlockBytes = 4 * kMebibyte;
+
+std::atomic<uint64_t> allocation_failure_count = 0;
+std::atomic<Clock::time_point> last_allocation_failure_time;
 
 // A group is also bound by the limits of its ancestors.
 uint64_t read_hierarchy_limit_bytes(const Path& root, Path group, std::string_view file_name) {
@@ -65,6 +70,18 @@ uint64_t read_memory_limit_bytes() {
   const auto machine_bytes =
       static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   return std::min({machine_bytes, uint64_t{data_limit.rlim_cur}, read_control_group_limit_bytes()});
+}
+
+void record_allocation_failures() {
+  std::set_new_handler([] {
+    last_allocation_failure_time = Clock::now();
+    ++allocation_failure_count;
+    throw std::bad_alloc();
+  });
+}
+
+AllocationFailures get_allocation_failures() {
+  return {allocation_failure_count, last_allocation_failure_time};
 }
 
 }  // namespace weir

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "util/clock.h"
+
 namespace weir {
 
 // The memory that this process may use: the least of the machine's memory, the limits of its
@@ -16,5 +18,14 @@ void limit_allocator_retention();
 // Returns the free pages inside malloc's arenas to the kernel. It visits every free block, so call
 // it only after a large job.
 void release_free_memory();
+
+struct AllocationFailures {
+  uint64_t count = 0;
+  Clock::time_point last_time;  // Valid unless `count` is zero.
+};
+
+// Makes operator new record each failure before it throws std::bad_alloc, wherever that is caught.
+void record_allocation_failures();
+AllocationFailures get_allocation_failures();
 
 }  // namespace weir

@@ -1,15 +1,26 @@
 #include "server/admin/readiness_check.h"
 
+#include "util/memory_limit.h"
+#include "util/text.h"
+
 namespace weir::server {
 namespace {
 
 constexpr std::chrono::seconds kBarrierTimeout{2};
 // A node stores the commits and trees of each push, also below storage.reserved_space.
 constexpr uint64_t kMinAvailableBytes = kMebibyte;
+// Longer than the pauses between the retries of a background task.
+constexpr std::chrono::seconds kAllocationFailurePeriod{10};
 
 }  // namespace
 
 std::optional<std::string> ReadinessCheck::find_problem() const {
+  if (const AllocationFailures failures = get_allocation_failures();
+      failures.count > 0 && Clock::now() < failures.last_time + kAllocationFailurePeriod) {
+    return fmt::format(
+        "the node is out of memory: an allocation failed {:.0f} s ago, with a limit of {}",
+        get_seconds_since(failures.last_time), format_byte_count(read_memory_limit_bytes()));
+  }
   try {
     replica.read_current_state(kBarrierTimeout);
     if (replica.get_options().self.role == replication::Role::voter) {

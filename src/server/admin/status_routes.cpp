@@ -3,6 +3,7 @@
 #include "replication/model/format_level.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/admin/repository_routes.h"
+#include "server/auth/expiring_tokens.h"
 #include "server/http/json_body.h"
 #include "server/repository/segment_repair.h"
 #include "server/tier/routes.h"
@@ -90,6 +91,17 @@ std::vector<std::string> list_format_level_blockers(const std::vector<nlohmann::
   return names.size() == nodes.size() ? std::vector<std::string>() : names;
 }
 
+nlohmann::json describe_expiring_tokens(const replication::State& state) {
+  nlohmann::json tokens = nlohmann::json::array();
+  for (const ExpiringToken& token : list_expiring_tokens(state, get_unix_time())) {
+    tokens.push_back({{"id", token.id},
+                      {"identity", token.identity},
+                      {"remaining_seconds", token.remaining_seconds},
+                      {"is_admin", token.is_admin}});
+  }
+  return tokens;
+}
+
 void send_cluster_status(const StatusRouteParts& parts, net::Request& /*request*/,
                          net::Response& response) {
   const std::vector<Peer> members = parts.replica.get_membership().members;
@@ -108,6 +120,7 @@ void send_cluster_status(const StatusRouteParts& parts, net::Request& /*request*
   const replication::FormatLevel level = get_format_level(*parts.replica.get_state());
   send_json(response, {{"nodes", nodes},
                        {"object_store", tier},
+                       {"expiring_tokens", describe_expiring_tokens(*parts.replica.get_state())},
                        {"format_level", level},
                        {"format_level_held_back_by", list_format_level_blockers(nodes, level)},
                        {"under_replicated_bytes", missing_bytes},

@@ -174,7 +174,6 @@ void LockTransaction::supersede_earlier_requests() {
 void LockTransaction::release_locks(const std::vector<LockRecord>& locks, bool is_forced) {
   const auto ticket = admission_.admit(CostClass::push);
   replication::ChangeLocks command = make_command();
-  size_t foreign_count = 0;
   for (const LockRecord& lock : locks) {
     if (lock.owner != caller_.identity && !(is_forced && caller_.may_break_locks)) {
       record_refusal();
@@ -183,13 +182,14 @@ void LockTransaction::release_locks(const std::vector<LockRecord>& locks, bool i
                   "use --force",
                   quote_text(lock.path), escape_text(lock.owner));
     }
-    foreign_count += lock.owner != caller_.identity ? 1 : 0;
     command.change.add_released_lock_ids(lock.id);
   }
   submit(command);
-  if (foreign_count > 0 && superseding_number_ == 0) {
-    spdlog::info("{} released {} locks of others in repository {}", quote_text(caller_.identity),
-                 foreign_count, repository_.get_name());
+  for (const LockRecord& lock : locks) {
+    if (lock.owner != caller_.identity && superseding_number_ == 0) {
+      spdlog::info("{} broke the lock of {} on {} in repository {}", quote_text(caller_.identity),
+                   quote_text(lock.owner), quote_text(lock.path), repository_.get_name());
+    }
   }
 }
 

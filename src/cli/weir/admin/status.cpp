@@ -38,6 +38,23 @@ std::string describe_format_level(const nlohmann::json& status) {
                                      escape_text(fmt::to_string(fmt::join(names, ", "))));
 }
 
+// Returns a line, or nothing if no token is about to expire.
+std::string describe_expiring_tokens(const nlohmann::json& tokens) {
+  constexpr size_t kMaxListedTokenCount = 5;
+  constexpr double kSecondsPerDay = 24 * 60 * 60;
+  std::vector<std::string> items;
+  for (size_t index = 0; index < std::min(tokens.size(), kMaxListedTokenCount); ++index) {
+    const nlohmann::json& token = tokens[index];
+    items.push_back(fmt::format("{} of {}{} in {:.1f} days", token.at("id").get<std::string>(),
+                                quote_text(token.at("identity").get<std::string>()),
+                                token.at("is_admin") ? " (admin)" : "",
+                                token.at("remaining_seconds").get<double>() / kSecondsPerDay));
+  }
+  return items.empty() ? ""
+                       : fmt::format("Tokens about to expire: {}, such as {}\n", tokens.size(),
+                                     fmt::join(items, ", "));
+}
+
 std::string format_status(const nlohmann::json& status) {
   std::vector<TableRow> rows = {
       {"NODE", "ROLE", "URL", "STATE", "LAG", "MISSING", "UNREFERENCED", "DISK FREE", "VERSION"}};
@@ -50,6 +67,7 @@ std::string format_status(const nlohmann::json& status) {
       }
     }
   }
+  problems += describe_expiring_tokens(status.value("expiring_tokens", nlohmann::json::array()));
   return fmt::format(
       "{}\n\n{}Under-replicated on reachable voters: {}\nRetention: {}\nFormat level: {}\n"
       "Object store: {}\n\n{}",
