@@ -101,3 +101,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Uploads to the object store have not caught up for two hours"
+
+      - alert: WeirAdminTokenExpires
+        expr: max(weir_expiring_tokens{scope="admin"}) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "An administrator's token expires within 14 days; 'weir admin status' names it"
+
+      - alert: WeirOutOfMemory
+        expr: increase(weir_allocation_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Memory allocations fail on {{ $labels.instance }}"

@@ -4,7 +4,6 @@
 #include <array>
 #include <limits>
 
-#include "net/aws_signature.h"
 #include "util/environment.h"
 #include "util/text.h"
 
@@ -94,13 +93,7 @@ void configure_body(CURL* easy, const ClientRequest& request) {
 }
 
 CurlList list_header_lines(const HttpClientOptions& options, const ClientRequest& request) {
-  Headers headers = {{"User-Agent", "weir/" WEIR_VERSION}};
-  if (options.aws_signature) {
-    // With libcurl's `Expect`, a store refuses an upload before its body is sent.
-    add_aws_signature(*options.aws_signature, request, headers);
-  } else {
-    headers.set("Expect", "");
-  }
+  Headers headers = {{"User-Agent", "weir/" WEIR_VERSION}, {"Expect", ""}};
   if (request.method != "GET" && request.method != "HEAD") {
     headers.set("Content-Type", kBinaryContentType);
   }

@@ -36,14 +36,6 @@ class Authenticator {
   virtual void handle_redirect(std::string_view url) = 0;
 };
 
-// Credentials with which every request to an S3-compatible store is signed (SigV4). The caller
-// sorts and encodes the query.
-struct AwsSignature {
-  std::string region;
-  std::string access_key;
-  std::string secret_key;
-};
-
 // A CURLOPT_ constant and its value.
 struct CurlOption {
   int name = 0;
@@ -58,7 +50,6 @@ struct HttpClientOptions {
   std::shared_ptr<Authenticator> authenticator;
   // nullopt follows the proxy variables, and "" connects directly. no_proxy applies in any case.
   std::optional<std::string> proxy = "";
-  std::optional<AwsSignature> aws_signature;
   // Applied last, so they override the other members.
   std::vector<CurlOption> curl_options;
   // For an untrusted certificate, and for a proxy that refuses the credentials. The default suits a
@@ -91,8 +82,6 @@ struct ClientRequest {
 
   uint64_t max_response_bytes = kGibibyte;  // For send() only.
   bool is_error_status_accepted = false;
-  // Added to the local time in an AWS signature.
-  std::chrono::seconds server_clock_offset{0};
   // If not empty, the server must own the key with this digest (SHA-256 of the DER form), and its
   // certificate's authority and names do not matter.
   Bytes server_key_digest;

@@ -6,6 +6,7 @@ namespace weir {
 namespace {
 
 thread_local BlockingListener* innermost_listener = nullptr;
+thread_local int scope_depth = 0;
 
 }  // namespace
 
@@ -16,12 +17,18 @@ BlockingListener::~BlockingListener() {
 }
 
 BlockingScope::BlockingScope() {
+  if (scope_depth++ > 0) {
+    return;
+  }
   for (auto* listener = innermost_listener; listener != nullptr; listener = listener->outer_) {
     listener->handle_block();
   }
 }
 
 BlockingScope::~BlockingScope() {
+  if (--scope_depth > 0) {
+    return;
+  }
   for (auto* listener = innermost_listener; listener != nullptr; listener = listener->outer_) {
     listener->handle_unblock();
   }

@@ -21,7 +21,7 @@ class BlockingListener {
   BlockingListener* const outer_;
 };
 
-// Marks a wait on the current thread. Scopes do not nest.
+// Marks a wait on the current thread. Of nested scopes, only the outermost is reported.
 class BlockingScope {
  public:
   BlockingScope();

@@ -11,8 +11,11 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from support import Cluster, Git, run_weir  # noqa: E402
+from support.installers import install_or_skip  # noqa: E402
 from support.mounts import Daemon, list_mount_points  # noqa: E402
+from support.object_store import StoreProxy, run_minio, run_object_store  # noqa: E402
 from support.programs import run_command  # noqa: E402
+from support.tiered_project import TieredProject  # noqa: E402
 from support.users import HERO, User  # noqa: E402
 from support.workspaces import Origin  # noqa: E402
 
@@ -89,6 +92,43 @@ def start_cluster(tmp_path_factory):
             # pytest shows captured output only for a test that failed.
             stack.callback(lambda: print(private.read_logs()))
             return stack.enter_context(private)
+
+        yield start
+
+
+@pytest.fixture(scope="module")
+def seaweedfs(tmp_path_factory):
+    install_or_skip("install-object-store")
+    directory = tmp_path_factory.mktemp("seaweedfs")
+    with run_object_store(directory) as running:
+        yield running
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    program = install_or_skip("install-object-store", "minio")
+    directory = tmp_path_factory.mktemp("minio")
+    with run_minio(program, directory) as running:
+        yield running
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def store(minio):
+    """The object store behind `start_project`. A module may override it."""
+    return minio
+
+
+@pytest.fixture
+def start_project(git, store, start_cluster, tmp_path):
+    """A function that starts a private cluster whose voters reach `store` through a proxy."""
+    with StoreProxy(store) as proxy:
+
+        def start(cache_size="2MiB", settings=(), **options):
+            tier = [f"{key}={value}" for key, value in proxy.make_settings(cache_size).items()]
+            cluster = start_cluster(settings=[*tier, *settings], **options)
+            return TieredProject(git, cluster, proxy, tmp_path)
 
         yield start
 

@@ -1,88 +1,22 @@
-"""The object-store tier, on SeaweedFS, with a store that is healthy, slow, down or wrong."""
+"""The object-store tier, on SeaweedFS and MinIO, when it is healthy, slow, down or wrong."""
 
-import random
 import shutil
 
 import pytest
 from support import run_weir, send_request, wait_until
 from support.voters import delete_markers, replace_data_directory
-from support.installers import install_or_skip
-from support.object_store import StoreProxy, run_object_store
-from support.packs import ZERO_ID, encode_packet, push_change, send_push
+from support.object_store import StoreProxy
+from support.packs import ZERO_ID, encode_packet, send_push
 from support.programs import find_program, is_sanitized, make_clock_environment, run_command
-
-MEBIBYTE = 1 << 20
-FILE_BYTES = 9 * MEBIBYTE
+from support.tiered_project import FILE_BYTES, MEBIBYTE, TieredProject
 
 
-@pytest.fixture(scope="module")
-def store(tmp_path_factory):
-    install_or_skip("install-object-store")
-    directory = tmp_path_factory.mktemp("store")
-    with run_object_store(directory) as running:
-        yield running
-    shutil.rmtree(directory)
+@pytest.fixture(params=["seaweedfs", "minio"])
+def store(request):
+    return request.getfixturevalue(request.param)
 
 
-class TieredProject:
-    """A cluster with access to the store, and a repository in it."""
-
-    def __init__(self, git, cluster, proxy, path):
-        self.git = git
-        self.cluster = cluster
-        self.proxy = proxy
-        self.path = path
-        self.name = cluster.create_repository()
-        self.clone_count = 0
-
-    def run_admin(self, *arguments, **options):
-        return run_weir("admin", "--url", self.cluster.nodes[0].url, *arguments, **options)
-
-    def get_status(self):
-        return self.cluster.nodes[0].call_admin("GET", "status")
-
-    def push_file(self, branch, size=FILE_BYTES):
-        """Returns the commit, the tree and the blob."""
-        content = random.Random(branch).randbytes(size)
-        return push_change(self.cluster.get_url(self.name), f"refs/heads/{branch}", content)
-
-    def count_large_files(self):
-        files = [path for node in self.cluster.voters for path in node.list_segment_files()]
-        try:
-            return sum(path.stat().st_size > 4 * MEBIBYTE for path in files)
-        except FileNotFoundError:
-            return self.count_large_files()
-
-    def list_keys(self):
-        return self.proxy.store.list_keys(self.get_status()["object_store"]["cluster_id"])
-
-    def offload_file(self, branch="main"):
-        self.run_admin("object-store", "enable", "--redundant")
-        objects = self.push_file(branch)
-        wait_until(lambda: self.count_large_files() == 0, "every voter evicts the segment")
-        return objects
-
-    def clone_and_check(self, node_index=0, name=None):
-        self.clone_count += 1
-        url = self.cluster.get_url(name or self.name, node_index)
-        clone = self.git.clone(url, self.path / f"clone-{self.clone_count}", "--mirror")
-        clone.run("fsck", "--full")
-        return clone
-
-
-@pytest.fixture
-def start_project(git, store, start_cluster, tmp_path):
-    with StoreProxy(store) as proxy:
-
-        def start(cache_size="2MiB", settings=(), **options):
-            tier = [f"{key}={value}" for key, value in proxy.make_settings(cache_size).items()]
-            cluster = start_cluster(settings=[*tier, *settings], **options)
-            return TieredProject(git, cluster, proxy, tmp_path)
-
-        yield start
-
-
-def test_dev_cluster_starts_a_store_and_uses_it(git, store, start_cluster, tmp_path):
+def test_dev_cluster_starts_a_store_and_uses_it(git, seaweedfs, start_cluster, tmp_path):
     settings = ["object_store.min_segment_size=4MiB", "object_store.cache_size=2MiB"]
     cluster = start_cluster(voters=1, has_object_store=True, settings=settings)
     project = TieredProject(git, cluster, None, tmp_path)
@@ -184,7 +118,7 @@ def test_nothing_is_evicted_while_uploads_read_back_wrong(start_project):
 
 
 def test_pushes_and_cached_reads_go_on_while_the_store_is_down(start_project):
-    project = start_project(cache_size="16MiB")
+    project = start_project(cache_size="16MiB", settings=["admission.outage_timeout=1s"])
     project.run_admin("object-store", "enable", "--redundant")
     cold = project.push_file("cold")
     wait_until(lambda: project.count_large_files() == 0, "every voter evicts the segment")
@@ -462,13 +396,27 @@ def test_a_large_segment_is_uploaded_in_parts_and_a_failure_leaves_none(start_pr
     project = start_project(voters=1, settings=["object_store.part_size=5MiB"])
     project.run_admin("object-store", "enable", "--redundant")
     write_count = project.proxy.write_count
-    project.proxy.failing_write_numbers = [write_count + 2]
+    # Every attempt to send the second part.
+    project.proxy.failing_write_numbers = range(write_count + 2, write_count + 8)
 
     project.push_file("main", size=11 * MEBIBYTE)
 
     wait_until(lambda: project.count_large_files() == 0, "the voter evicts the segment")
-    assert project.proxy.write_count - write_count == 2 + 3
+    assert project.proxy.write_count - write_count == 1 + 6 + 3
     assert "<UploadId>" not in project.proxy.store.send_request("GET", "/?uploads=")
+    project.clone_and_check()
+
+
+def test_a_failed_part_is_sent_again_alone(start_project):
+    project = start_project(voters=1, settings=["object_store.part_size=5MiB"])
+    project.run_admin("object-store", "enable", "--redundant")
+    write_count = project.proxy.write_count
+    project.proxy.failing_write_numbers = [write_count + number for number in (2, 4, 5)]
+
+    project.push_file("main", size=11 * MEBIBYTE)
+
+    wait_until(lambda: project.count_large_files() == 0, "the voter evicts the segment")
+    assert project.proxy.write_count - write_count == 3 + 3
     project.clone_and_check()
 
 

@@ -8,18 +8,19 @@ from pathlib import Path
 from support.programs import PROJECT_ROOT
 
 
-def run_installer(script_name: str) -> Path:
+def run_installer(script_name: str, *arguments: str) -> Path:
     """Runs scripts/`script_name`, and returns the path of the program that it has installed."""
     script = PROJECT_ROOT / "scripts" / script_name
     # flock serializes parallel tests.
-    result = subprocess.run(["flock", script, script], check=True, stdout=subprocess.PIPE)
+    command = ["flock", str(script), str(script), *arguments]
+    result = subprocess.run(command, check=True, stdout=subprocess.PIPE)
     return Path(os.fsdecode(result.stdout.strip()))
 
 
-def install_or_skip(script_name: str) -> Path:
+def install_or_skip(script_name: str, *arguments: str) -> Path:
     """Like `run_installer`, but skips the calling test if the script lacks micromamba."""
     try:
-        return run_installer(script_name)
+        return run_installer(script_name, *arguments)
     except subprocess.CalledProcessError:
         if shutil.which("micromamba"):
             raise

@@ -4,6 +4,9 @@ import contextlib
 import http.client
 import http.server
 import json
+import socket
+import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -12,7 +15,8 @@ from urllib.parse import urlsplit
 
 from support.cluster import Cluster
 from support.installers import run_installer
-from support.programs import run_command
+from support.programs import make_environment, run_command
+from support.waiting import wait_until
 
 _ERROR_BODY = "<Error><Code>{}</Code></Error>"
 
@@ -27,29 +31,68 @@ def run_object_store(directory: Path) -> Iterator["ObjectStore"]:
     """`dev-cluster` starts the store. Its one voter is not needed, and is stopped."""
     with Cluster(directory, voters=1, has_object_store=True) as cluster:
         cluster.nodes[0].kill()
-        yield ObjectStore(directory)
+        url = json.loads((directory / "cluster.json").read_text())["object_store"]["url"]
+        yield ObjectStore(url, directory / "object-store" / "secret-key")
+
+
+@contextlib.contextmanager
+def run_minio(program: Path, directory: Path) -> Iterator["ObjectStore"]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    store = ObjectStore(f"http://{address}/weir", directory / "secret-key")
+    store.secret_key_file.write_text("secret-of-the-tests")
+    settings = {"MINIO_ROOT_USER": "weir", "MINIO_ROOT_PASSWORD": store.secret_key_file.read_text()}
+    settings |= {"MINIO_BROWSER": "off", "MINIO_UPDATE": "off", "HOME": str(directory)}
+
+    def try_create_bucket() -> bool:
+        return not run_command([*store.make_command("PUT"), store.url], check=False).returncode
+
+    with (directory / "minio.log").open("wb") as log:
+        command = [str(program), "server", "--address", address, str(directory / "data")]
+        process = subprocess.Popen(command, stdout=log, stderr=log, env=make_environment(settings))
+    try:
+        wait_until(try_create_bucket, f"MinIO creates a bucket (log: {log.name})")
+        yield store
+    finally:
+        process.kill()
+        process.wait()
 
 
 class ObjectStore:
-    """The store of the `dev-cluster` in `directory`."""
+    """A bucket, for the access key "weir"."""
 
-    def __init__(self, directory: Path) -> None:
-        self.url: str = json.loads((directory / "cluster.json").read_text())["object_store"]["url"]
-        self.secret_key_file = directory / "object-store" / "secret-key"
+    def __init__(self, url: str, secret_key_file: Path) -> None:
+        self.url = url
+        self.secret_key_file = secret_key_file
 
-    def send_request(self, method: str, target: str) -> str:
-        """`target` follows the bucket's URL, and may have curl's ranges. Returns the bodies."""
+    def make_command(self, method: str, service: str = "s3") -> list[str]:
+        """Returns a curl command that signs its request, without the URL."""
         command = ["curl", "--silent", "--fail", "--noproxy", "*", "--request", method]
-        command += ["--aws-sigv4", "aws:amz:us-east-1:s3"]
+        command += ["--aws-sigv4", f"aws:amz:us-east-1:{service}"]
         command += ["--user", f"weir:{self.secret_key_file.read_text()}"]
-        command += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-        command += ["--data", "content"] if method == "PUT" else []
+        return command + ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"] * (service == "s3")
+
+    def send_request(self, method: str, target: str, has_body: bool = True) -> str:
+        """`target` follows the bucket's URL, and may have curl's ranges. Returns the bodies."""
+        command = self.make_command(method) + ["--data", "content"] * (method == "PUT" and has_body)
         return str(run_command([*command, self.url + target]).stdout)
+
+    def create_temporary_credentials(self) -> dict[str, str]:
+        """Asks the store's STS, which only MinIO has. The result suits `credentials_file`."""
+        command = [*self.make_command("POST", "sts"), "--data"]
+        command += ["Action=AssumeRole&Version=2011-06-15", self.url.rpartition("/")[0] + "/"]
+        text = run_command(command).stdout
+        names = ["AccessKeyId", "SecretAccessKey", "SessionToken"]
+        return {name: text.partition(f"<{name}>")[2].partition("<")[0] for name in names}
 
     def list_keys(self, prefix: str) -> list[str]:
         """Returns at most 1,000 keys. `prefix` has only letters and digits."""
         listing = self.send_request("GET", f"/?list-type=2&prefix={prefix}")
         return [part.partition("</Key>")[0] for part in listing.split("<Key>")[1:]]
+
+
+class _Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
 
 
 class StoreProxy:
@@ -58,6 +101,11 @@ class StoreProxy:
     def __init__(self, store: ObjectStore, host: str = "127.0.0.1") -> None:
         self.store = store
         self.is_down = False  # Every request is answered with 503 SlowDown.
+        self.is_hung = False  # No request is answered until this is reset.
+        self.is_archived = False  # Reads of existing objects get 403 InvalidObjectState.
+        self.cuts_reads = False  # The connection closes in the middle of each body above 1 KiB.
+        self.max_read_bytes = sys.maxsize  # From this value of `read_bytes` on, it is down.
+        self.revoked_access_keys: set[str] = set()
         self.failing_write_numbers: Container[int] = ()  # Values of `write_count`.
         self.refuses_deletions = False
         self.delay_seconds = 0.0
@@ -65,7 +113,7 @@ class StoreProxy:
         self.damages_writes = False
         self.read_bytes = 0
         self.write_count = 0
-        self._server = http.server.ThreadingHTTPServer((host, 0), self._make_handler())
+        self._server = _Server((host, 0), self._make_handler())
         self.url = f"http://{host}:{self._server.server_port}{urlsplit(store.url).path}"
 
     def __enter__(self) -> "StoreProxy":
@@ -73,6 +121,7 @@ class StoreProxy:
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self.is_hung = False
         self._server.shutdown()
         self._server.server_close()
 
@@ -90,11 +139,15 @@ class StoreProxy:
         """Returns the status, the ETag and the body."""
         body = request.rfile.read(int(request.headers.get("Content-Length", 0)))
         time.sleep(self.delay_seconds)
+        while self.is_hung:
+            time.sleep(0.05)
+        if any(f"={key}/" in request.headers["Authorization"] for key in self.revoked_access_keys):
+            return http.client.FORBIDDEN, "", _ERROR_BODY.format("ExpiredToken").encode()
         is_write = request.command == "PUT" and not self.is_down and "/writers/" not in request.path
         self.write_count += is_write
         is_refused = request.command == "DELETE" and self.refuses_deletions
         is_refused |= is_write and self.write_count in self.failing_write_numbers
-        if self.is_down or is_refused:
+        if self.is_down or is_refused or self.read_bytes >= self.max_read_bytes:
             return http.client.SERVICE_UNAVAILABLE, "", _ERROR_BODY.format("SlowDown").encode()
         if is_write:
             body = _damage(body) if self.damages_writes else body
@@ -105,12 +158,15 @@ class StoreProxy:
             response = connection.getresponse()
             content = response.read()
         if response.status == http.client.PARTIAL_CONTENT:
+            if self.is_archived:
+                return http.client.FORBIDDEN, "", _ERROR_BODY.format("InvalidObjectState").encode()
             self.read_bytes += len(content)
             content = _damage(content) if self.damages_reads else content
         return response.status, response.getheader("ETag", ""), content
 
     def _make_handler(self) -> type[http.server.BaseHTTPRequestHandler]:
         forward = self._forward
+        proxy = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -126,7 +182,9 @@ class StoreProxy:
                 self.send_header("Date", self.date_time_string())
                 self.send_header("Content-Length", str(len(content)))
                 self.end_headers()
-                self.wfile.write(content)
+                is_read = status == http.client.PARTIAL_CONTENT
+                self.close_connection = is_read and proxy.cuts_reads and len(content) > 1024
+                self.wfile.write(content[: len(content) // 2] if self.close_connection else content)
 
             do_PUT = do_POST = do_DELETE = do_GET
 

@@ -244,6 +244,16 @@ OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
   return outgoing;
 }
 
+void remove_cluster_bases(std::span<OutgoingObject> objects) {
+  IdSet earlier_ids;
+  for (OutgoingObject& object : objects) {
+    if (object.base_id && !earlier_ids.contains(*object.base_id)) {
+      object.base_id.reset();
+    }
+    earlier_ids.insert(object.id);
+  }
+}
+
 void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
                          Sink& output) {
   git::PackStreamWriter pack(output, store.get_algorithm(), objects.size());

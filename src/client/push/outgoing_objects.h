@@ -27,6 +27,9 @@ struct OutgoingObjects {
 OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
                                       std::span<const git::ObjectId> tips);
 
+// Keeps only the bases that are among `objects`, so that their pack is self-contained.
+void remove_cluster_bases(std::span<OutgoingObject> objects);
+
 // Writes a thin pack of `objects`, compressed on all cores.
 void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
                          Sink& output);

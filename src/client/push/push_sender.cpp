@@ -22,10 +22,15 @@ class PushSender {
 
   // Garbage collection can delete an object between the query that finds it and the update that
   // needs it, and a voter can fail while it stores the pack. Another attempt sends what is missing.
+  // Its pack is not thin, because a delta's base may be in an object store that is down.
   void send_with_retries() {
     remote_.run_operation(
-        [&](bool /*is_repeated*/) {
-          send_ref_updates(repository_, fetcher_, updates_, upload_objects(), options_);
+        [&](bool is_repeated) {
+          std::vector<OutgoingObject> objects = upload_objects();
+          if (is_repeated) {
+            remove_cluster_bases(objects);
+          }
+          send_ref_updates(repository_, fetcher_, updates_, objects, options_);
         },
         [](const Error& error) {
           return error.get_code() == ErrorCode::conflict ? RetryAction::other_node

@@ -6,6 +6,7 @@
 
 #include "server/peer/segment_protocol.h"
 #include "util/blocking.h"
+#include "util/outage.h"
 
 namespace weir::server {
 namespace {
@@ -135,7 +136,7 @@ void EdgeCache::prefetch_entries(replication::RepositoryId repository_id,
     }
     split_into_blocks({repository_id, segment->get_id()}, runs, blocks);
   }
-  fill_blocks(std::move(blocks), nullptr);
+  retry_during_outage([&] { fill_blocks(blocks, nullptr); });
 }
 
 uint64_t EdgeCache::measure_cached_run(const SegmentAddress& segment, uint64_t offset,
@@ -181,15 +182,14 @@ void EdgeCache::fill_blocks(std::vector<BlockBytes> blocks, const ValueVisitor& 
     if (batches.empty()) {
       return;
     }
+    const BlockingScope blocking;
     run_on_threads(batches.size(), kMaxParallelBatchCount, [&](size_t index) {
       std::vector<BlockBytes> deferred = fill_batch(std::move(batches[index]), visit);
       const std::scoped_lock lock(mutex_);
       std::ranges::move(deferred, std::back_inserter(blocks));
     });
-    const BlockingScope blocking;
-    std::unique_lock lock(mutex_);
     for (const BlockBytes& block : blocks) {
-      filled_.wait(lock, [&] { return !filling_keys_.contains(block.key); });
+      block.other_fill.get();
     }
   }
 }
@@ -222,17 +222,22 @@ std::vector<EdgeCache::BlockBytes> EdgeCache::fill_batch(Batch batch, const Valu
   const SegmentAddress segment = batch.blocks.front().segment;
   std::vector<BlockBytes> claimed;
   std::vector<BlockBytes> deferred;
+  std::promise<void> promise;
+  const std::shared_future<void> fill = promise.get_future().share();
+  std::exception_ptr outage;
   const absl::Cleanup release_claims = [&] {
     const std::scoped_lock lock(mutex_);
     for (const BlockBytes& block : claimed) {
-      filling_keys_.erase(block.key);
+      fills_.erase(block.key);
     }
-    filled_.notify_all();
+    outage ? promise.set_exception(outage) : promise.set_value();
   };
   {
     const std::scoped_lock lock(mutex_);
     for (BlockBytes& block : batch.blocks) {
-      (filling_keys_.insert(block.key).second ? claimed : deferred).push_back(std::move(block));
+      const auto [entry, is_claimed] = fills_.emplace(block.key, fill);
+      block.other_fill = entry->second;
+      (is_claimed ? claimed : deferred).push_back(std::move(block));
     }
   }
   std::vector<SegmentRange> ranges;
@@ -241,12 +246,19 @@ std::vector<EdgeCache::BlockBytes> EdgeCache::fill_batch(Batch batch, const Valu
       ranges.push_back({(block.index * kBlockBytes) + part.lower(), length(part)});
     }
   }
-  download_ranges(segment, batch.sources, ranges, [&](uint64_t offset, ByteView value) {
-    store(segment, offset, value);
-    if (visit) {
-      visit(offset, value);
-    }
-  });
+  try {
+    download_ranges(segment, batch.sources, ranges, [&](uint64_t offset, ByteView value) {
+      store(segment, offset, value);
+      if (visit) {
+        visit(offset, value);
+      }
+    });
+  } catch (const Error& error) {
+    // The waiters share an outage, or they would meet its timeouts one after another. Any other
+    // failure may concern only bytes that they do not need.
+    outage = is_outage(error) ? std::current_exception() : nullptr;
+    throw;
+  }
   return deferred;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
-#include <condition_variable>
+#include <future>
 
 #include "server/edge/disk_cache.h"
 #include "server/metrics/metrics.h"
@@ -55,6 +55,7 @@ class EdgeCache {
     uint64_t index = 0;
     std::string key;
     DiskCache::ByteSet bytes;
+    std::shared_future<void> other_fill;  // Valid in a result of fill_batch().
   };
   // Blocks of one segment that have the same first source.
   struct Batch {
@@ -78,9 +79,8 @@ class EdgeCache {
 
   DiskCache files_;
   PeerClient& peers_;
-  std::mutex mutex_;  // Guards `filling_keys_`.
-  std::condition_variable filled_;
-  absl::flat_hash_set<std::string> filling_keys_;
+  std::mutex mutex_;                                                  // Guards `fills_`.
+  absl::flat_hash_map<std::string, std::shared_future<void>> fills_;  // In progress, by block key.
   prometheus::Counter& hit_count_;
   prometheus::Counter& bytes_from_edges_;
   prometheus::Counter& bytes_from_voters_;

@@ -26,6 +26,12 @@ uint64_t compute_default_budget() {
   return read_memory_limit_bytes() / 4;
 }
 
+// Each class of reads can park this many, so they keep no other request from its slot.
+size_t compute_max_outage_waiter_count(const AdmissionOptions& options) {
+  return std::min(options.limits[static_cast<size_t>(CostClass::small)].max_admitted_count,
+                  options.limits[static_cast<size_t>(CostClass::bulk)].max_admitted_count);
+}
+
 }  // namespace
 
 std::string_view to_string(CostClass cost_class) {
@@ -54,9 +60,12 @@ thread_local AdmissionController::RequestScope* AdmissionController::RequestScop
     nullptr;
 
 AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
-                                                net::Request& request)
+                                                net::Request& request,
+                                                const net::Response& response)
     : admission_(admission),
-      requester_{request.identity, &request.body},
+      response_(response),
+      outage_wait_(admission.outage_budget_, response),
+      requester_{request.identity, &request.body, &outage_wait_},
       memory_(admission.memory_, requester_) {
   {
     const std::scoped_lock lock(admission.mutex_);
@@ -115,7 +124,8 @@ void AdmissionController::RequestScope::reserve_body_memory(uint64_t total_bytes
 AdmissionController::AdmissionController(const AdmissionOptions& options)
     : max_request_count_(options.max_request_count),
       memory_(options.request_memory_bytes > 0 ? options.request_memory_bytes
-                                               : compute_default_budget()) {
+                                               : compute_default_budget()),
+      outage_budget_{options.outage_timeout, compute_max_outage_waiter_count(options)} {
   for (size_t index = 0; index < kCostClassCount; ++index) {
     queues_[index] = std::make_unique<AdmissionQueue>(to_string(static_cast<CostClass>(index)),
                                                       options.limits[index]);
@@ -131,7 +141,16 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
   static const Requester node_requester;
   AdmissionQueue& queue = *queues_[static_cast<size_t>(cost_class)];
   const RequestScope* const scope = RequestScope::current_;
-  return {queue, queue.acquire(scope != nullptr ? scope->requester_ : node_requester, policy)};
+  if (scope == nullptr) {
+    return {queue, queue.acquire(node_requester, policy)};
+  }
+  const auto check_client = [&] {
+    scope->response_.check_client_connected();
+    if (policy.on_waiting) {
+      policy.on_waiting();
+    }
+  };
+  return {queue, queue.acquire(scope->requester_, {policy.deadline, check_client})};
 }
 
 bool AdmissionController::is_busy() const {

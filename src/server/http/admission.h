@@ -9,6 +9,7 @@
 
 #include "net/exchange.h"
 #include "server/http/admission_queue.h"
+#include "server/http/outage_wait.h"
 #include "server/http/request_memory.h"
 #include "util/blocking.h"
 #include "util/threads.h"
@@ -32,6 +33,8 @@ struct AdmissionOptions {
   uint64_t request_memory_bytes = 0;
   // Of any class or none. One identity gets its share of this.
   size_t max_request_count = 14'000;
+  // How long a response waits for one read during an outage of the object store.
+  Milliseconds outage_timeout = std::chrono::minutes(5);
 
   static AdmissionOptions make_default(size_t core_count);
 };
@@ -43,13 +46,16 @@ class AdmissionController {
   // this thread acquires meanwhile. Throws overloaded if the identity has too many requests.
   class RequestScope {
    public:
-    RequestScope(AdmissionController& admission, net::Request& request);
+    RequestScope(AdmissionController& admission, net::Request& request,
+                 const net::Response& response);
     RequestScope(RequestScope&&) = delete;
     ~RequestScope();
 
     // Adds `byte_count` to the reservation of this thread's request, until that ends. It may wait.
     // Throws overloaded, or limit_exceeded for more than half of the process's memory limit.
     static void reserve_work_memory(uint64_t byte_count);
+    // Of this thread's request, which must have a scope.
+    static OutageWait& get_outage_wait() { return current_->outage_wait_; }
 
    private:
     void reserve_body_memory(uint64_t total_bytes);
@@ -58,6 +64,8 @@ class AdmissionController {
 
     friend class AdmissionController;
     AdmissionController& admission_;
+    const net::Response& response_;
+    OutageWait outage_wait_;
     const Requester requester_;
     RequestMemory::Reservation memory_;
     uint64_t kept_bytes_ = 0;
@@ -85,7 +93,8 @@ class AdmissionController {
 
   explicit AdmissionController(const AdmissionOptions& options);
 
-  // Throws overloaded, with a retry hint, if the queue is full or the policy's deadline passes.
+  // Throws overloaded, with a retry hint, if the queue is full or the policy's deadline passes,
+  // and unavailable if the request's client leaves meanwhile.
   [[nodiscard]] Ticket admit(CostClass cost_class, const QueuePolicy& policy = {});
 
   // Whether so many bulk requests are in progress that one more would mostly wait, for a core or
@@ -94,11 +103,13 @@ class AdmissionController {
 
   AdmissionStatistics get_statistics(CostClass cost_class) const;
   uint64_t get_reserved_memory_bytes() const { return memory_.get_reserved_bytes(); }
+  size_t get_outage_waiter_count() const { return outage_budget_.waiting_count; }
 
  private:
   const size_t max_request_count_;
   std::array<std::unique_ptr<AdmissionQueue>, kCostClassCount> queues_;
   RequestMemory memory_;
+  OutageBudget outage_budget_;
   std::mutex mutex_;  // Guards the field below.
   absl::flat_hash_map<std::string, size_t> request_count_by_identity_;
   std::optional<PeriodicTask> budget_task_;  // A container's limit can change while it runs.

@@ -9,12 +9,16 @@ namespace {
 
 constexpr std::chrono::seconds kPollInterval{1};
 constexpr std::chrono::seconds kRetryDelay{1};
+constexpr std::chrono::seconds kMinStalledReadDuration{1};
+// A search visits every holder, so the waiters share one in each such interval.
+constexpr Milliseconds kParkingInterval{100};
 
 }  // namespace
 
 AdmissionQueue::Slot AdmissionQueue::acquire(const Requester& requester,
                                              const QueuePolicy& policy) {
   std::unique_lock lock(mutex_);
+  park_stalled_readers();
   Usage& usage = usage_by_identity_[requester.identity];
   if (has_free_slot() && !is_at_share(usage)) {
     return occupy_slot(requester, usage);
@@ -69,7 +73,7 @@ void AdmissionQueue::resume() {
 
 AdmissionStatistics AdmissionQueue::get_statistics() const {
   const std::scoped_lock lock(mutex_);
-  return {running_count_, holders_.size(), waiters_.size(), refused_count_};
+  return {running_count_, holders_.size() + parked_.size(), waiters_.size(), refused_count_};
 }
 
 void AdmissionQueue::wait_for_decision(Waiter& waiter, const QueuePolicy& policy,
@@ -88,12 +92,33 @@ void AdmissionQueue::wait_for_decision(Waiter& waiter, const QueuePolicy& policy
     if (Clock::now() >= policy.deadline) {
       refuse();
     }
+    park_stalled_readers();
     if (policy.on_waiting) {
       lock.unlock();
       policy.on_waiting();
       lock.lock();
     }
   }
+}
+
+void AdmissionQueue::park_stalled_readers() {
+  const Clock::time_point now = Clock::now();
+  if (now < next_parking_time_ ||
+      holders_.size() < get_identity_share(limits_.max_admitted_count)) {
+    return;
+  }
+  next_parking_time_ = now + kParkingInterval;
+  for (auto next = holders_.begin();
+       next != holders_.end() && parked_.size() < limits_.max_admitted_count;) {
+    const auto slot = next++;
+    const OutageHandler* const handler = (*slot)->outage_handler;
+    if (handler != nullptr && handler->get_read_duration() >= kMinStalledReadDuration) {
+      parked_.splice(parked_.end(), holders_, slot);
+      parked_slots_.insert(&*slot);
+      remove_from_usage(**slot);
+    }
+  }
+  admit_waiters();
 }
 
 bool AdmissionQueue::has_free_slot() const {
@@ -112,12 +137,19 @@ AdmissionQueue::Slot AdmissionQueue::occupy_slot(const Requester& requester, Usa
 }
 
 void AdmissionQueue::free_slot(Slot slot) {
-  const std::string& identity = (*slot)->identity;
-  holders_.erase(slot);
+  if (parked_slots_.erase(&*slot) > 0) {
+    parked_.erase(slot);
+  } else {
+    remove_from_usage(**slot);
+    holders_.erase(slot);
+  }
   --running_count_;
-  --usage_by_identity_[identity].admitted_count;
-  erase_if_unused(identity);
   admit_waiters();
+}
+
+void AdmissionQueue::remove_from_usage(const Requester& requester) {
+  --usage_by_identity_[requester.identity].admitted_count;
+  erase_if_unused(requester.identity);
 }
 
 void AdmissionQueue::admit_waiters() {

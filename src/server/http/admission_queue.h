@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <condition_variable>
@@ -39,6 +40,10 @@ struct AdmissionStatistics {
 // request that has arrived whole, or else the oldest. No identity holds more than its share of the
 // slots. A waiting request evicts stalled uploads. In a full queue a new request displaces one of
 // an identity that has more of them queued, or, if it has arrived whole, one that has not.
+//
+// When slots are scarce, the queue parks the holders that are stalled in a remote read
+// (util/outage.h). They go on, but hold no slot any more. At most `max_admitted_count` are parked,
+// which bounds memory.
 class AdmissionQueue {
  public:
   using Slot = std::list<const Requester*>::iterator;
@@ -77,10 +82,12 @@ class AdmissionQueue {
   // These require `mutex_`.
   void wait_for_decision(Waiter& waiter, const QueuePolicy& policy,
                          std::unique_lock<std::mutex>& lock);
+  void park_stalled_readers();
   bool has_free_slot() const;
   bool is_at_share(const Usage& usage) const;
   Slot occupy_slot(const Requester& requester, Usage& usage);
   void free_slot(Slot slot);
+  void remove_from_usage(const Requester& requester);
   void admit_waiters();
   // Returns the end if no waiter is to be displaced by `requester`.
   WaiterList::iterator find_displaced_waiter(const Requester& requester, const Usage& usage);
@@ -92,6 +99,10 @@ class AdmissionQueue {
   const AdmissionLimits limits_;
   mutable std::mutex mutex_;
   std::list<const Requester*> holders_;
+  std::list<const Requester*> parked_;
+  // The addresses of the elements of `parked_`.
+  absl::flat_hash_set<const Requester* const*> parked_slots_;
+  Deadline next_parking_time_;
   WaiterList waiters_;  // While a slot is free, each of them is at its identity's share.
   absl::node_hash_map<std::string, Usage> usage_by_identity_;
   size_t running_count_ = 0;

@@ -4,13 +4,15 @@
 #include <string>
 
 #include "net/request_body.h"
+#include "util/outage.h"
 
 namespace weir::server {
 
 // What admission control knows about a request.
 struct Requester {
   std::string identity;
-  net::RequestBody* body = nullptr;  // Null for work that the node does by itself.
+  net::RequestBody* body = nullptr;               // Null for work that the node does by itself.
+  const OutageHandler* outage_handler = nullptr;  // Likewise.
 
   bool is_received() const { return body == nullptr || body->is_received(); }
 };

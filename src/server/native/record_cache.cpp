@@ -6,6 +6,7 @@
 
 #include "server/native/record_encoder.h"
 #include "util/blocking.h"
+#include "util/outage.h"
 
 namespace weir::server {
 namespace {
@@ -48,7 +49,9 @@ void RecordCache::write_records(replication::RepositoryId repository,
     remaining = remaining.subspan(batch.size());
   }
   for (const Key& key : deferred) {
-    output.write(*build_record(key, reader, true));
+    RecordPointer record;
+    retry_during_outage([&] { record = build_record(key, reader, true); });
+    output.write(*record);
   }
   served_count_.Increment(static_cast<double>(blobs.size()));
 }
@@ -61,7 +64,7 @@ void RecordCache::write_batch(replication::RepositoryId repository,
     const Key key{repository, blobs[index].id, blobs[index].base_id};
     RecordPointer record = records_.find(key);
     if (!record) {
-      record = build_record(key, reader, false);
+      retry_during_outage([&] { record = build_record(key, reader, false); });
     }
     if (!record) {
       deferred.push_back(key);

@@ -3,6 +3,7 @@
 #include "git/delta.h"
 #include "git/pack_format.h"
 #include "storage/pack/pack_assembler.h"
+#include "util/outage.h"
 #include "wire/protocol.h"
 #include "wire/records.h"
 
@@ -50,7 +51,8 @@ std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
 
 Bytes encode_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal,
                    const git::ObjectId& base_id) {
-  std::optional<Bytes> delta = encode_delta_entry(reader, ordinal, base_id);
+  std::optional<Bytes> delta;
+  skip_during_outage([&] { delta = encode_delta_entry(reader, ordinal, base_id); });
   if (delta && delta->size() <= reader.get_size(ordinal) / kClearGainDivisor) {
     return std::move(*delta);
   }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "util/outage.h"
 #include "wire/protocol.h"
 #include "wire/records.h"
 
@@ -47,9 +48,8 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
     return;
   }
   try {
-    records_.insert_missing_deltas(repository.get_id(), blobs, [&](auto missing) {
-      return fetch_records(repository, missing, affinity);
-    });
+    const auto fetch = [&](auto missing) { return fetch_records(repository, missing, affinity); };
+    skip_during_outage([&] { records_.insert_missing_deltas(repository.get_id(), blobs, fetch); });
   } catch (const Error& error) {
     spdlog::debug("cannot fill records: {}", error.what());
   }
@@ -65,7 +65,8 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
       }
     }
   }
-  edge_cache_->prefetch_entries(repository.get_id(), entries);
+  // The outage may concern only bases.
+  skip_during_outage([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
 }
 
 std::vector<Bytes> RecordFiller::fetch_records(const Repository& repository,

@@ -165,15 +165,22 @@ void read_object_store(ConfigTable& table, TierOptions& options) {
   table.read_text("object_store.region", options.region);
   table.read_text("object_store.access_key", options.access_key);
   table.read_path("object_store.secret_key_file", options.secret_key_file);
+  table.read_path("object_store.credentials_file", options.credentials_file);
   table.read_path("object_store.ca", options.ca_file);
   table.read_byte_count("object_store.cache_size", options.cache_bytes);
   table.read_byte_count("object_store.min_segment_size", options.min_segment_bytes);
   table.read_byte_count("object_store.part_size", options.part_bytes);
+  table.read_byte_count("object_store.daily_scrub_size", options.daily_scrub_bytes);
   if (options.part_bytes < TierOptions::kMinPartBytes ||
       options.part_bytes > TierOptions::kMaxPartBytes) {
     table.fail("object_store.part_size", "expected 5MiB to 5GiB");
   }
-  if (!options.url.empty()) {
+  if (!options.credentials_file.empty()) {
+    if (!options.access_key.empty() || !options.secret_key_file.empty()) {
+      table.fail("object_store.credentials_file",
+                 "expected either it, or access_key and secret_key_file");
+    }
+  } else if (!options.url.empty()) {
     table.require_key("object_store.access_key");
     table.require_key("object_store.secret_key_file");
   }
@@ -200,6 +207,7 @@ void read_limits(ConfigTable& table, NodeConfig& config) {
   table.read_byte_count("push.segment_size", config.push_segment_bytes);
   config.admission = AdmissionOptions::make_default(get_core_count());
   table.read_byte_count("admission.request_memory", config.admission.request_memory_bytes);
+  table.read_duration("admission.outage_timeout", config.admission.outage_timeout);
   for (size_t index = 0; index < kCostClassCount; ++index) {
     const std::string prefix = fmt::format("admission.{}.", to_string(CostClass(index)));
     AdmissionLimits& limits = config.admission.limits[index];

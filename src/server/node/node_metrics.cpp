@@ -1,8 +1,11 @@
 #include "server/node/node_metrics.h"
 
+#include <algorithm>
 #include <ctime>
 
+#include "server/auth/expiring_tokens.h"
 #include "server/repository/segment_repair.h"
+#include "util/memory_limit.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -35,11 +38,22 @@ void observe_replica(Metrics& metrics, replication::Replica& replica) {
                         [&] { return replica.get_status().is_leader; });
   metrics.observe_gauge("weir_log_problem", "1 if this node cannot follow the log",
                         [&] { return !replica.get_status().problem.empty(); });
+  for (const bool is_admin : {false, true}) {
+    const auto count_tokens = [&replica, is_admin] {
+      return std::ranges::count(list_expiring_tokens(*replica.get_state(), get_unix_time()),
+                                is_admin, &ExpiringToken::is_admin);
+    };
+    metrics.observe_gauge("weir_expiring_tokens", "Tokens that expire within 14 days", count_tokens,
+                          {{"scope", is_admin ? "admin" : "other"}});
+  }
 }
 
 void observe_admission(Metrics& metrics, const AdmissionController& admission) {
   metrics.observe_gauge("weir_request_memory_bytes", "Memory reserved for request bodies",
                         [&] { return admission.get_reserved_memory_bytes(); });
+  metrics.observe_gauge("weir_outage_waiting_requests",
+                        "Responses in progress that have waited for the object store",
+                        [&] { return admission.get_outage_waiter_count(); });
   for (size_t index = 0; index < kCostClassCount; ++index) {
     const auto cost_class = static_cast<CostClass>(index);
     const Metrics::Labels labels = {{"class", std::string(to_string(cost_class))}};
@@ -98,6 +112,9 @@ void observe_process(Metrics& metrics, const replication::Member& self) {
                           get_cpu_seconds);
   metrics.observe_gauge("weir_peak_resident_bytes", "Largest resident size of this process so far",
                         get_peak_resident_bytes);
+  record_allocation_failures();
+  metrics.observe_counter("weir_allocation_failures_total", "Memory allocations that failed",
+                          [] { return get_allocation_failures().count; });
 }
 
 void observe_http_server(Metrics& metrics, const net::HttpServer& server) {

@@ -69,7 +69,11 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
   // The work behind a call from another node has been admitted there.
   std::optional<AdmissionController::RequestScope> scope;
   if (!is_essential_request(request)) {
-    scope.emplace(admission_, request);
+    scope.emplace(admission_, request, response);
+    if (route.access == Access::read) {
+      AdmissionController::RequestScope::get_outage_wait().set_policy(
+          OutageWait::Policy::after_start);
+    }
   }
   (forward_ && route.needs_voter() ? forward_ : route.handler)(request, response);
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "util/outage.h"
 #include "util/retry.h"
 #include "wire/protocol.h"
 
@@ -30,6 +31,9 @@ uint64_t get_rank(const Peer& peer, uint64_t affinity) {
 
 // A peer's failing disk is, for this node, only a reason to try another peer.
 [[noreturn]] void throw_peer_error(const Error& error) {
+  if (is_outage(error)) {
+    throw error;
+  }
   const bool is_disk_failure = error.get_code() == ErrorCode::io_failure;
   throw Error(is_disk_failure ? ErrorCode::unavailable : error.get_code(), "{}", error.what());
 }
@@ -117,7 +121,9 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
   for (int factor = 1;; factor = std::min(2 * factor, kMaxTimeoutFactor)) {
     std::vector<std::string> failures;
     bool is_transient = false;
+    std::chrono::seconds outage_hint{0};
     for (const Peer& peer : peers) {
+      const Deadline slow_peer_time = get_deadline_after(kMaxTimeoutFactor * kFirstTimeouts.busy);
       try {
         attempt(peer, {factor * kFirstTimeouts.silent, factor * kFirstTimeouts.busy});
         return;
@@ -128,13 +134,18 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
         record_failure(peer, error);
         is_transient = is_transient || error.get_code() == ErrorCode::unavailable ||
                        error.get_code() == ErrorCode::overloaded;
+        if (is_outage(error) || Clock::now() >= slow_peer_time) {
+          outage_hint = std::max({outage_hint, error.get_retry_after(), 1s});
+        }
         failures.push_back(fmt::format("{}: {}", peer.name, error.what()));
       }
     }
-    if (!is_transient || (factor == kMaxTimeoutFactor && Clock::now() > deadline) ||
+    if (!is_transient || outage_hint > 0s ||
+        (factor == kMaxTimeoutFactor && Clock::now() > deadline) ||
         !sleep_unless_stopped(stop_source_.get_token(), backoff.get_next_delay())) {
       throw Error(ErrorCode::unavailable, "none of {} peers supplied {} [{}]", peers.size(),
-                  subject, fmt::join(failures, "; "));
+                  subject, fmt::join(failures, "; "))
+          .with_retry_after(outage_hint);
     }
   }
 }
@@ -155,7 +166,8 @@ void PeerClient::record_failure(const Peer& peer, const Error& error) {
     const std::scoped_lock lock(mutex_);
     busy_until_by_name_[peer.name] = get_deadline_after(kBusyPeriod);
   }
-  if (error.get_code() != ErrorCode::unavailable || stop_source_.stop_requested()) {
+  if (error.get_code() != ErrorCode::unavailable || is_outage(error) ||
+      stop_source_.stop_requested()) {
     return;
   }
   const std::scoped_lock lock(mutex_);

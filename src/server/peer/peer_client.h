@@ -62,7 +62,9 @@ class PeerClient {
 
   // Calls `attempt` with each of `peers` until a call returns. After a round of transient failures
   // it starts again with longer timeouts. Throws unavailable, naming `subject` and each
-  // peer's failure. An io_failure is taken to be local, and is rethrown at once.
+  // peer's failure. An io_failure is taken to be local, and is rethrown at once. If a peer
+  // reports an outage (util/outage.h), or is alive and exceeds the longest timeout, that round is
+  // the last and the error is an outage too.
   using Attempt = absl::FunctionRef<void(const Peer& peer, const PeerTimeouts& timeouts)>;
   void try_peers(const std::vector<Peer>& peers, std::string_view subject, Attempt attempt);
 

@@ -23,12 +23,18 @@ uint64_t DiskSpace::get_usable_bytes(SpaceUse use) const {
 
 void DiskSpace::check_free_space(uint64_t size_bytes, SpaceUse use) const {
   if (!has_free_space(size_bytes, use)) {
-    throw Error(ErrorCode::io_failure,
-                "the disk is full: {} is available, {} is reserved and {} is needed",
+    const std::scoped_lock lock(mutex_);
+    throw Error(ErrorCode::io_failure, "{}: {} is available, {} is reserved and {} is needed",
+                shortage_cause_.empty() ? "the disk is full" : shortage_cause_,
                 format_byte_count(get_available_bytes()),
                 format_byte_count(get_reserved_bytes(use) + allocated_bytes_),
                 format_byte_count(size_bytes));
   }
+}
+
+void DiskSpace::set_shortage_cause(std::string cause) const {
+  const std::scoped_lock lock(mutex_);
+  shortage_cause_ = std::move(cause);
 }
 
 uint64_t DiskSpace::get_reserved_bytes(SpaceUse use) const {

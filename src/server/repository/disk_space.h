@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "util/file.h"
 
@@ -49,6 +50,8 @@ class DiskSpace {
   }
   // Throws io_failure unless has_free_space().
   void check_free_space(uint64_t size_bytes = 1, SpaceUse use = SpaceUse::new_data) const;
+  // Says why a shortage of space would be temporary, or is empty. Errors then give it as the cause.
+  void set_shortage_cause(std::string cause) const;
 
  private:
   uint64_t get_reserved_bytes(SpaceUse use) const;
@@ -56,6 +59,8 @@ class DiskSpace {
   const SpaceReader read_space_;
   const uint64_t reserved_bytes_;
   mutable std::atomic<uint64_t> allocated_bytes_ = 0;
+  mutable std::mutex mutex_;  // Guards `shortage_cause_`.
+  mutable std::string shortage_cause_;
 };
 
 }  // namespace weir::server

@@ -9,8 +9,9 @@
 namespace weir::server {
 
 // The part of an object store that one cluster may use. Thread-safe. Only an absent object throws
-// not_found; every other failure, a refused credential too, throws unavailable. Nothing that it
-// returns is trusted.
+// not_found, and an archived one throws corruption. Every other failure, a refused credential too,
+// throws unavailable, as an outage (util/outage.h) if waiting may help. Nothing that it returns is
+// trusted.
 class Bucket {
  public:
   // The least of the limits of S3 and compatible stores. No segment comes near it.
@@ -18,8 +19,18 @@ class Bucket {
 
   virtual ~Bucket() = default;
 
-  // Stores all `size_bytes` of `content`, or nothing.
-  virtual void put_object(const std::string& key, Source& content, uint64_t size_bytes) = 0;
+  // Returns an object's content from `offset` on. Each part and each retry calls it anew.
+  using ContentOpener = absl::FunctionRef<std::unique_ptr<Source>(uint64_t offset)>;
+
+  // Stores all `size_bytes` of the content, or nothing.
+  virtual void put_object(const std::string& key, ContentOpener open_content,
+                          uint64_t size_bytes) = 0;
+  void put_bytes(const std::string& key, ByteView content) {
+    const auto open_content = [&](uint64_t offset) {
+      return std::make_unique<MemorySource>(content.substr(offset));
+    };
+    put_object(key, open_content, content.size());
+  }
   // Reads from `offset`. The source has fewer than `length` bytes if the object ends first.
   virtual std::unique_ptr<Source> open_object(const std::string& key, uint64_t offset,
                                               uint64_t length) = 0;

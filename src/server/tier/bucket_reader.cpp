@@ -1,5 +1,6 @@
 #include "server/tier/bucket_reader.h"
 
+#include "util/blocking.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -53,7 +54,7 @@ void BucketReader::read_range(const std::string& key, uint64_t object_bytes, uin
     if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::corruption) {
       throw;
     }
-    cause = "is absent or too short";
+    cause = fmt::format("cannot be read: {}", error.what());
   }
   wrong_read_count_.Increment();
   throw Error(ErrorCode::corruption, "object {} of the object store {}", key, cause);
@@ -67,6 +68,7 @@ void BucketReader::read_unchecked(const std::string& key, uint64_t object_bytes,
     size_t length = std::min(buffer.size(), kBlockBytes - offset_in_block);
     if (!try_read_block(make_block_key(key, index), offset_in_block, buffer.first(length))) {
       const uint64_t needed_count = (offset_in_block + buffer.size() - 1) / kBlockBytes + 1;
+      const BlockingScope blocking;
       const auto blocks = downloads_.run(make_block_key(key, index), [&] {
         return download_blocks(key, object_bytes, index, needed_count);
       });

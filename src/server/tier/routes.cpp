@@ -24,8 +24,7 @@ void handle_probe(Bucket* configured_bucket, net::Request& request, net::Respons
   Bucket& bucket = get_bucket(configured_bucket);
   const std::string key = fmt::format("probe-{}", request.get_unsigned_parameter("nonce"));
   if (request.method == "PUT") {
-    MemorySource content(key);
-    bucket.put_object(key, content, key.size());
+    bucket.put_bytes(key, key);
   } else if (request.method == "DELETE") {
     bucket.delete_object(key);
   } else {

@@ -55,18 +55,24 @@ size_t CheckedSegmentSource::read(MutableByteView buffer) {
 
 void CheckedSegmentSource::read_next_block() {
   const storage::EntryTable& table = segment_.get_table();
-  block_offset_ = 0;
-  if (remaining_.get_count() == 0) {
-    block_.clear();
-    MemorySink sink(block_);
-    table.write(sink);
-    has_read_table_ = true;
-    return;
+  const auto skip_to_start = [&](uint64_t block_start) {
+    block_offset_ = start_offset_ - std::min(start_offset_, block_start);
+  };
+  while (remaining_.get_count() > 0) {
+    const storage::EntryRange range = table.take_block(remaining_);
+    remaining_.begin = range.end;
+    if (table.get_offset(range.begin) + table.get_stored_size(range) > start_offset_) {
+      block_.resize(table.get_stored_size(range));
+      segment_.read_entries(range, block_);
+      skip_to_start(table.get_offset(range.begin));
+      return;
+    }
   }
-  const storage::EntryRange range = table.take_block(remaining_);
-  block_.resize(table.get_stored_size(range));
-  segment_.read_entries(range, block_);
-  remaining_.begin = range.end;
+  block_.clear();
+  MemorySink sink(block_);
+  table.write(sink);
+  has_read_table_ = true;
+  skip_to_start(table.get_info().table_offset);
 }
 
 bool is_object_intact(Bucket& bucket, const std::string& key, const storage::EntryTable& table,

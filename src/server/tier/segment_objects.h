@@ -23,9 +23,9 @@ std::optional<proto::Upload> parse_object_key(const replication::State& state,
 // The checked bytes of a whole segment. Those that are absent or damaged here come from elsewhere.
 class CheckedSegmentSource final : public Source {
  public:
-  // `segment` must outlive the source.
-  explicit CheckedSegmentSource(const storage::Segment& segment)
-      : segment_(segment), remaining_{0, segment.get_info().history.end} {}
+  // Starts at `offset`. `segment` must outlive the source.
+  explicit CheckedSegmentSource(const storage::Segment& segment, uint64_t offset = 0)
+      : segment_(segment), remaining_{0, segment.get_info().history.end}, start_offset_(offset) {}
 
   size_t read(MutableByteView buffer) override;
 
@@ -34,6 +34,7 @@ class CheckedSegmentSource final : public Source {
 
   const storage::Segment& segment_;
   storage::EntryRange remaining_;
+  const uint64_t start_offset_;
   bool has_read_table_ = false;
   Bytes block_;
   size_t block_offset_ = 0;

@@ -23,6 +23,20 @@ bool is_mostly_blobs(const storage::SegmentInfo& info) {
 
 }  // namespace
 
+uint64_t count_unstored_bytes(Repository& repository) {
+  const replication::StatePtr state = repository.get_replica().get_state();
+  const storage::ObjectReader reader = repository.get_objects().open_reader();
+  uint64_t total_bytes = 0;
+  for (const replication::SegmentRecord& record : list_segments(*state, repository.get_id(), 0)) {
+    if (record.size_bytes >= TierOptions::kMinSegmentBytesLimit &&
+        is_upload_needed(*state, repository.get_id(), record)) {
+      const auto segment = reader.find_segment(storage::SegmentId::from_bytes(record.id));
+      total_bytes += segment && is_mostly_blobs(segment->get_info()) ? record.size_bytes : 0;
+    }
+  }
+  return total_bytes;
+}
+
 SegmentUploader::SegmentUploader(Bucket& bucket, uint64_t min_segment_bytes, size_t thread_count,
                                  Metrics& metrics)
     : bucket_(bucket),
@@ -48,8 +62,10 @@ void SegmentUploader::upload_segment(Repository& repository, const storage::Segm
   const std::string key = make_object_key(*state, upload);
 
   repository.get_replica().submit(replication::BeginUpload{{upload}});
-  CheckedSegmentSource content(segment);
-  bucket_.put_object(key, content, info.size);
+  const auto open_content = [&](uint64_t offset) {
+    return std::make_unique<CheckedSegmentSource>(segment, offset);
+  };
+  bucket_.put_object(key, open_content, info.size);
   if (!is_object_intact(bucket_, key, segment.get_table())) {
     // Another voter may have recorded the same key, which this upload has now overwritten.
     if (find_offloaded_segment(*repository.get_replica().read_current_state(), repository.get_id(),

@@ -55,4 +55,8 @@ class SegmentUploader {
   std::atomic<uint64_t> pending_bytes_ = 0;
 };
 
+// The size of the repository's blob segments that the store will take and has not got yet. It reads
+// the whole catalog.
+uint64_t count_unstored_bytes(Repository& repository);
+
 }  // namespace weir::server

@@ -8,6 +8,7 @@
 
 #include "server/tier/bucket_maintenance.h"
 #include "server/tier/writer_fence.h"
+#include "util/text.h"
 
 namespace weir::server {
 namespace {
@@ -22,6 +23,7 @@ constexpr Milliseconds kUnmergedSearchInterval = 10s;
 constexpr Milliseconds kMinListingInterval = 10s;
 constexpr Milliseconds kMaxListingInterval = 24h;
 constexpr size_t kMaxLoggedKeyCount = 1000;
+constexpr double kMaxScrubPauseDays = 10'000;  // The clock's range is not much longer.
 // No response is expected to last longer than the second, so none reads a deleted object.
 constexpr Milliseconds kMinDeletionGracePeriod = 2s;
 constexpr Milliseconds kMaxDeletionGracePeriod = 24h;
@@ -37,7 +39,9 @@ Milliseconds get_deletion_grace_period(Milliseconds retention) {
 
 TierAccess::TierAccess(const TierOptions& options, replication::ReplicatedLog& log,
                        SegmentSupplier& peers, const DiskSpace& disk, Metrics& metrics)
-    : bucket(options, metrics),
+    : disk_space(disk),
+      daily_scrub_bytes(options.daily_scrub_bytes),
+      bucket(options, metrics),
       reader(
           bucket, log.get_options().data_directory / "object-store-cache", options.cache_bytes / 2,
           [&disk] { return disk.has_free_space(disk.get_capacity_bytes() / 20); }, metrics),
@@ -86,14 +90,16 @@ TierWorker::TierWorker(TierAccess& access, RepositoryRegistry& repositories,
                         "Objects of lost log entries that this node's last listing found",
                         [this] { return unknown_object_count_.load(); });
   metrics.observe_gauge("weir_object_store_problem",
-                        "1 if this node's work on the store is failing",
+                        "1 if the store is slow, or fails this node's requests",
                         [this] { return !describe_problems().empty(); });
 }
 
 std::string TierWorker::describe_problems() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> lines;
-  lines.reserve(problems_.size());
+  if (std::string problem = access_.bucket.get_health().describe_problem(); !problem.empty()) {
+    lines.push_back(std::move(problem));
+  }
   for (const auto& [activity, cause] : problems_) {
     lines.push_back(fmt::format("{} failed: {}", activity, cause));
   }
@@ -190,6 +196,7 @@ void TierWorker::evict_segments() {
   if (!repositories_.is_loaded()) {
     return;
   }
+  update_shortage_cause();
   run_activity("eviction",
                [this] { access_.evictor.evict_segments(repositories_.list_repositories()); });
   for (const proto::Upload& upload : access_.supplier.take_suspect_uploads()) {
@@ -197,11 +204,34 @@ void TierWorker::evict_segments() {
   }
 }
 
+void TierWorker::update_shortage_cause() {
+  const bool is_short = replication::get_tier(*replica_.get_state()).settings().is_redundant() &&
+                        !access_.evictor.has_headroom();
+  if (is_short && Clock::now() < next_shortage_update_) {
+    return;
+  }
+  uint64_t lag_bytes = 0;
+  if (is_short) {
+    next_shortage_update_ = get_deadline_after(kUnmergedSearchInterval);
+    lag_bytes = access_.evictor.get_cached_bytes();
+    for (const RepositoryPointer& repository : repositories_.list_repositories()) {
+      lag_bytes += count_unstored_bytes(*repository);
+    }
+  }
+  const std::string problem = access_.bucket.get_health().describe_problem();
+  access_.disk_space.set_shortage_cause(
+      lag_bytes == 0
+          ? ""
+          : fmt::format(
+                "uploads to the object store lag by {}{}, so retry when they have freed disk space",
+                format_byte_count(lag_bytes), problem.empty() ? "" : " (" + problem + ")"));
+}
+
 // The order is random, so that passes that a change of leader ends still reach every object.
 void TierWorker::scrub_objects(const std::stop_token& stop_token) {
   const replication::StatePtr state = replica_.get_state();
   const uint64_t total_bytes = replication::get_tier(*state).size_bytes();
-  if (!is_leader() || total_bytes == 0) {
+  if (!is_leader() || total_bytes == 0 || access_.daily_scrub_bytes == 0) {
     return;
   }
   std::vector<proto::Upload> uploads;
@@ -211,8 +241,10 @@ void TierWorker::scrub_objects(const std::stop_token& stop_token) {
   });
   std::ranges::shuffle(uploads, std::mt19937(std::random_device()()));
   // Each object is read at the full rate, since a store ends a slow response. The pauses between
-  // objects spread the pass over the interval.
+  // objects spread the pass over the interval, or over as many days as its bytes need.
+  uint64_t read_bytes = 0;
   const auto pace = [&](uint64_t size_bytes) {
+    read_bytes += size_bytes;
     scrubbed_bytes_.Increment(static_cast<double>(size_bytes));
     sleep_unless_stopped(stop_token, std::chrono::nanoseconds(size_bytes * std::nano::den /
                                                               scrub_rate_.max_bytes_per_second));
@@ -224,7 +256,14 @@ void TierWorker::scrub_objects(const std::stop_token& stop_token) {
     if (!is_leader()) {
       return;
     }
+    const Clock::time_point start_time = Clock::now();
     scrub_object(upload, pace);
+    const std::chrono::duration<double, std::chrono::days::period> budget_period(
+        std::min(static_cast<double>(std::exchange(read_bytes, 0)) /
+                     static_cast<double>(access_.daily_scrub_bytes),
+                 kMaxScrubPauseDays));
+    next_object =
+        std::max(next_object, start_time + std::chrono::ceil<Clock::duration>(budget_period));
     if (!sleep_unless_stopped(stop_token, next_object - Clock::now())) {
       return;
     }

@@ -15,6 +15,8 @@ struct TierAccess {
   TierAccess(const TierOptions& options, replication::ReplicatedLog& log, SegmentSupplier& peers,
              const DiskSpace& disk, Metrics& metrics);
 
+  const DiskSpace& disk_space;
+  const uint64_t daily_scrub_bytes;
   S3Bucket bucket;
   BucketReader reader;
   TieredSupplier supplier;
@@ -40,6 +42,7 @@ class TierWorker {
   void remove_objects(const std::stop_token& stop_token);
   void store_writer_token();
   void evict_segments();
+  void update_shortage_cause();
   void scrub_objects(const std::stop_token& stop_token);
   void scrub_object(const proto::Upload& upload, absl::FunctionRef<void(uint64_t)> on_progress);
 
@@ -53,6 +56,7 @@ class TierWorker {
   Deadline next_listing_;          // Used by `upload_task_` only.
   Deadline next_unmerged_search_;  // Likewise.
   Deadline next_writer_token_;     // Used by `token_task_` only.
+  Deadline next_shortage_update_;  // Used by `eviction_task_` only.
   std::atomic<size_t> unknown_object_count_ = 0;
 
   mutable std::mutex mutex_;                     // Guards `problems_`.

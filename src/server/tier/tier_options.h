@@ -17,6 +17,7 @@ struct TierOptions {
   std::string region = "us-east-1";
   std::string access_key;
   Path secret_key_file;
+  Path credentials_file;  // In place of the two above.
   Path ca_file;
   // Half is for whole segments that are in the store, and half for blocks that were read from it.
   uint64_t cache_bytes = 100 * kGibibyte;
@@ -24,6 +25,8 @@ struct TierOptions {
   uint64_t min_segment_bytes = 128 * kMebibyte;
   // Only a larger object is uploaded in parts, since a crash leaves those behind.
   uint64_t part_bytes = kGibibyte;
+  // The most that the scrub reads from the store in a day. Zero turns it off.
+  uint64_t daily_scrub_bytes = 1024 * kGibibyte;
 };
 
 }  // namespace weir::server

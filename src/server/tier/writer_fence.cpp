@@ -77,8 +77,7 @@ bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
   log.submit(command);
   for (const std::string& key_prefix : key_prefixes) {
     const std::string key = make_token_key(key_prefix, command.arguments.token());
-    MemorySource content(key);
-    bucket.put_object(key, content, key.size());
+    bucket.put_bytes(key, key);
     inspect_tokens(bucket, log, key_prefix);
   }
   return !get_tier(*log.get_state()).has_second_writer();

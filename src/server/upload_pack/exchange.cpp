@@ -18,12 +18,13 @@ Exchange::Exchange(RepositoryPointer repository, AdmissionController& admission,
       admission_(admission),
       edge_cache_(edge_cache),
       response_(response),
-      content_type_(content_type) {}
+      content_type_(content_type) {
+  AdmissionController::RequestScope::get_outage_wait().set_policy(OutageWait::Policy::from_start);
+}
 
 void Exchange::admit(CostClass cost_class) {
   if (!slot_ || slot_->cost_class != cost_class) {
-    slot_.emplace(admission_, cost_class,
-                  QueuePolicy{Deadline::max(), [this] { response_.check_client_connected(); }});
+    slot_.emplace(admission_, cost_class, QueuePolicy{Deadline::max()});
   }
 }
 

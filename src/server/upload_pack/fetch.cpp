@@ -186,7 +186,16 @@ void Fetch::write_pack(const storage::ObjectSet& objects, Sink& output) const {
   if (request_.allows_thin_pack) {
     options.thin_bases = graph::find_delta_bases(reader_, history_, selection_, objects);
   }
-  storage::PackAssembler(reader_, objects, std::move(options)).write_pack(output);
+  OutageWait& outage_wait = AdmissionController::RequestScope::get_outage_wait();
+  uint64_t written_bytes = 0;
+  CallbackSink observed_output([&](ByteView data) {
+    written_bytes += data.size();
+    if (written_bytes > git::kPackHeaderSize) {
+      outage_wait.start_payload();
+    }
+    output.write(data);
+  });
+  storage::PackAssembler(reader_, objects, std::move(options)).write_pack(observed_output);
 }
 
 void Fetch::send_pack(size_t band_data_size) {

@@ -7,6 +7,7 @@
 
 #include "git/chunking/chunk.h"
 #include "storage/chunk_reader.h"
+#include "util/outage.h"
 
 namespace weir::storage {
 namespace {
@@ -160,12 +161,15 @@ std::vector<ContentPointer> EntryEncoder::reencode_entries(const Segment& segmen
     }
   }
   if (!misses.empty()) {
-    // Isolated, because the caller may be a computation that other tasks wait for.
-    tbb::this_task_arena::isolate([&] {
+    const auto reencode_misses = [&] {
       tbb::parallel_for(size_t{0}, misses.size(), [&](size_t miss) {
-        entries[misses[miss].first] = reencode_entry(misses[miss].second);
+        if (ContentPointer& entry = entries[misses[miss].first]; !entry) {
+          entry = reencode_entry(misses[miss].second);
+        }
       });
-    });
+    };
+    // Isolated, because the caller may be a computation that other tasks wait for.
+    retry_during_outage([&] { tbb::this_task_arena::isolate(reencode_misses); });
   }
   return entries;
 }

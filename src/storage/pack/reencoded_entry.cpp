@@ -1,6 +1,7 @@
 #include "storage/pack/reencoded_entry.h"
 
 #include "git/delta.h"
+#include "util/outage.h"
 
 namespace weir::storage {
 namespace {
@@ -54,7 +55,8 @@ ContentPointer reencode_entry(const Reencoding& reencoding) {
     }
     std::optional<Bytes> delta_entry;
     if (reencoding.base) {
-      delta_entry = encode_delta_entry(reencoding.object, *reencoding.base);
+      skip_during_outage(
+          [&] { delta_entry = encode_delta_entry(reencoding.object, *reencoding.base); });
     }
     auto entry = std::make_shared<Bytes>(delta_entry ? std::move(*delta_entry)
                                                      : encode_whole_entry(reencoding.object));

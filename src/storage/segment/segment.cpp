@@ -5,6 +5,7 @@
 
 #include "util/codec.h"
 #include "util/error.h"
+#include "util/outage.h"
 
 namespace weir::storage {
 namespace {
@@ -279,12 +280,13 @@ void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
   const uint64_t offset = table_.get_offset(range.begin);
   RemoteRangeReader& reader = get_remote_reader(offset, buffer.size());
   bool has_damaged_copy = false;
+  const auto check_copy = [&] {
+    const bool is_copy_intact = is_intact(range, {buffer.data(), buffer.size()});
+    has_damaged_copy |= !is_copy_intact;
+    return is_copy_intact;
+  };
   try {
-    reader.read_range(get_id(), offset, buffer, [&] {
-      const bool is_copy_intact = is_intact(range, {buffer.data(), buffer.size()});
-      has_damaged_copy |= !is_copy_intact;
-      return is_copy_intact;
-    });
+    retry_during_outage([&] { reader.read_range(get_id(), offset, buffer, check_copy); });
   } catch (const Error&) {
     if (!has_damaged_copy || range.get_count() == 1) {
       throw;

@@ -1,9 +1,16 @@
 """An object store that is down, slow or wrong, and a tier that is turned off and on."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.process_faults import boot_machine
+from fault.record import Outcome
+from fault.workload.light_client import LightClient
+from support.packs import ZERO_ID, GitObject
+
+_IDENTITY_SLOT_COUNT = 768  # Of the admission class `small`, by default.
+_WAITING_FETCH_COUNT = 800
 
 
 def make_store_fault(attribute: str, value: object, is_outage: bool) -> Fault:
@@ -43,3 +50,49 @@ def turn_tier_off_and_on(injector: FaultInjector) -> None:
     cluster.wait_until(voter.is_ready, f"{voter.name} is ready")
     cluster.wait_until(is_off, "the voters have taken every segment back")
     cluster.run_admin("object-store", "enable", "--redundant")
+
+
+def hang_store(injector: FaultInjector) -> None:
+    """More fetches wait for the store than one identity has slots, and all else must go on."""
+    cluster, proxy = injector.cluster, injector.cluster.store_proxy
+    assert proxy is not None
+    client = injector.make_client()
+    commit_id, blob_id = _offload_small_files(injector, client)
+    node = injector.random.choice(cluster.machines)
+
+    def fetch_blob(index: int) -> None:
+        waiting_client = LightClient(injector.context, f"{client.name}-{index}")
+        waiting_client.fetch_objects(commit_id, blob_id, node=node.url)
+
+    with ThreadPoolExecutor(_WAITING_FETCH_COUNT) as pool:
+        proxy.is_hung = True
+        try:
+            fetches = [pool.submit(fetch_blob, index) for index in range(_WAITING_FETCH_COUNT)]
+            cluster.wait_until(
+                lambda: node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT,
+                "the fetches wait for the store",
+            )
+            refs = client.read_refs([f"refs/heads/{client.name}-later"], node=node.url)
+            if not refs:
+                raise AssertionError(f"a store that hangs stops the ref reads of {node.name}")
+            if client.replace_values(refs, client.make_objects(None)).outcome != Outcome.OK:
+                raise AssertionError("a store that hangs stops pushes")
+        finally:
+            proxy.is_hung = False
+    for fetch in fetches:
+        fetch.result()
+
+
+def _offload_small_files(injector: FaultInjector, client: LightClient) -> tuple[str, str]:
+    """Returns the ids of a commit and of one of its blobs, which the voters have evicted."""
+    cluster = injector.cluster
+    blobs = [GitObject("blob", client.random.randbytes(20_000)) for _ in range(300)]
+    objects = client.make_objects(None, other_blob_ids={blob.id: blob.id for blob in blobs})
+    metric = "weir_object_store_evicted_bytes_total"
+    old_bytes = [voter.get_metric(metric) for voter in cluster.voters]
+    client.replace_values({f"refs/heads/{client.name}": ZERO_ID}, objects + blobs)
+    cluster.wait_until(
+        lambda: all(v.get_metric(metric) > old for v, old in zip(cluster.voters, old_bytes)),
+        "every voter evicts the segment",
+    )
+    return objects[0].id, blobs[0].id

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "net/aws_signature.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -120,9 +121,10 @@ std::array<ChildProcess, 4> start_services(const Path& directory, const PortRang
                               "-localSocket=s3.sock"})};
 }
 
-net::HttpClientOptions make_client_options(const Path& directory) {
-  return {.aws_signature =
-              net::AwsSignature{kRegion, kAccessKey, read_file(get_secret_key_path(directory))}};
+net::ClientRequest sign_request(const Path& directory, net::ClientRequest request) {
+  net::add_aws_signature({kAccessKey, read_file(get_secret_key_path(directory))}, kRegion,
+                         get_unix_time(), request);
+  return request;
 }
 
 }  // namespace
@@ -146,7 +148,6 @@ std::vector<std::string> prepare_object_store(const Path& directory, const PortR
 ObjectStoreProcess::ObjectStoreProcess(const Path& directory, const PortRange& ports)
     : directory_(directory),
       url_(make_bucket_url(ports)),
-      http_(make_client_options(directory)),
       processes_(start_services(directory, ports)) {}
 
 bool ObjectStoreProcess::try_write() {
@@ -156,8 +157,10 @@ bool ObjectStoreProcess::try_write() {
                 get_log_path(directory_).string());
   }
   try {
-    http_.send({.method = "PUT", .url = url_, .is_error_status_accepted = true});
-    http_.send({.method = "PUT", .url = url_ + "/ready", .body = "ready"});
+    http_.send(
+        sign_request(directory_, {.method = "PUT", .url = url_, .is_error_status_accepted = true}));
+    http_.send(
+        sign_request(directory_, {.method = "PUT", .url = url_ + "/ready", .body = "ready"}));
     return true;
   } catch (const Error&) {
     return false;

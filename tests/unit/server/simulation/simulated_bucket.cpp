@@ -17,8 +17,9 @@ class OwningSource final : public Source {
 
 }  // namespace
 
-void SimulatedBucket::put_object(const std::string& key, Source& content, uint64_t size_bytes) {
-  Object object{read_all(content, size_bytes, "an object")};
+void SimulatedBucket::put_object(const std::string& key, ContentOpener open_content,
+                                 uint64_t size_bytes) {
+  Object object{read_all(*open_content(0), size_bytes, "an object")};
   if (scheduler_.is_drawn(2 * fault_percent)) {
     object.content[scheduler_.pick(size_bytes)] ^= 1;
     object.is_intact = false;

@@ -14,7 +14,7 @@ class SimulatedBucket final : public Bucket {
  public:
   explicit SimulatedBucket(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  void put_object(const std::string& key, Source& content, uint64_t size_bytes) override;
+  void put_object(const std::string& key, ContentOpener open_content, uint64_t size_bytes) override;
   std::unique_ptr<Source> open_object(const std::string& key, uint64_t offset,
                                       uint64_t length) override;
   void delete_object(const std::string& key) override;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "net/exchange.h"
+#include "util/outage.h"
+
+namespace weir::server {
+
+// What the requests of one node share. Thread-safe.
+struct OutageBudget {
+  const Milliseconds timeout;  // For one read.
+  // From this count on, only a response that has started may wait.
+  const size_t max_waiting_count;
+  std::atomic<size_t> waiting_count = 0;
+};
+
+// Decides whether one request waits out an outage (util/outage.h) or is refused with a retry hint.
+// A wait ends when the client leaves, and at the budget's timeout.
+class OutageWait final : public OutageHandler {
+ public:
+  enum class Policy : uint8_t {
+    never,        // For writes, whose clients can send the bytes instead.
+    after_start,  // For clients that retry: it waits only if a status can no longer be sent.
+    // For stock Git, which cannot retry. Before start_payload(), it is still refused if the outage
+    // is already long or the budget is used up.
+    from_start,
+  };
+
+  // The arguments must outlive it.
+  OutageWait(OutageBudget& budget, const net::Response& response)
+      : budget_(budget), response_(response) {}
+  ~OutageWait() override { budget_.waiting_count -= has_waited_ ? 1 : 0; }
+
+  void set_policy(Policy policy) { policy_ = policy; }
+  void start_payload() { has_payload_ = true; }
+
+ private:
+  void wait_for_retry(const Error& outage) override;
+  bool may_begin_waiting(const Error& outage) const;
+
+  OutageBudget& budget_;
+  const net::Response& response_;
+  Policy policy_ = Policy::never;
+  bool has_payload_ = false;
+  bool has_waited_ = false;
+};
+
+}  // namespace weir::server
