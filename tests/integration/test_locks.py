@@ -258,6 +258,16 @@ def test_unlock_accepts_an_edit_that_the_server_has(alice, bob, destination):
     alice.run_weir("unlock", HERO)
 
 
+def test_unlock_sees_an_edit_in_a_virtual_workspace(origin, daemon):
+    origin.commit({HERO: "v1", "art/tree.psd": "v1"})
+    workspace = origin.clone("--virtual")
+    workspace.run_weir("lock", "art/*")
+    (workspace.path / HERO).write_text("edited")
+    assert f"{HERO} (uncommitted)" in workspace.run_weir("unlock", "--all", check=False).stderr
+    workspace.run("restore", HERO)
+    workspace.run_weir("unlock", "--all")
+
+
 def test_force_passes_an_own_edit_or_breaks_a_lock_but_not_both(alice, bob):
     alice.run_weir("lock", HERO)
     bob.run_weir("lock", "art/tree.psd")
