@@ -89,10 +89,8 @@ class DiskStateStorage final : public StateStorage {
   }
 
   void link_file(const std::string& old_name, const std::string& new_name) override {
-    const std::string parent = Path(new_name).parent_path();
-    create_directory(parent);
+    create_directory(Path(new_name).parent_path());
     check_system_call(::linkat(root_, old_name.c_str(), root_, new_name.c_str(), 0));
-    sync_directory(parent);
   }
 
   void remove_file(const std::string& name) override { ::unlinkat(root_, name.c_str(), 0); }

@@ -43,7 +43,7 @@ class StateStorage {
   virtual std::unique_ptr<StateFile> try_open_file(const std::string& name) = 0;
   virtual std::optional<struct stat> find_status(const std::string& name) const = 0;
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;
-  // Adds the hard link `new_name` and its missing directories, durably.
+  // Adds the hard link `new_name`, and creates its missing directories durably.
   virtual void link_file(const std::string& old_name, const std::string& new_name) = 0;
   // Ignores every failure.
   virtual void remove_file(const std::string& name) = 0;

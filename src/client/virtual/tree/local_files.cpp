@@ -44,8 +44,14 @@ void LocalFiles::adopt_incoming_file(int index, NodeId id, FileTime modification
   open_file(id)->set_times(to_timespec(modification_time), to_timespec(modification_time));
 }
 
+std::string LocalFiles::link_recovered_file(NodeId id, const std::string& path) const {
+  const Path name = join_path(kRecoveryDirectoryName, path);
+  storage_.link_file(get_file_name(id), name);
+  return name.parent_path();
+}
+
 void LocalFiles::recover_file(NodeId id, const std::string& path) const {
-  storage_.link_file(get_file_name(id), join_path(kRecoveryDirectoryName, path));
+  storage_.sync_directory(link_recovered_file(id, path));
 }
 
 void LocalFiles::remove_file(NodeId id) const {

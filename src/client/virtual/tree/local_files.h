@@ -23,7 +23,10 @@ class LocalFiles {
   std::unique_ptr<StateFile> try_open_file(NodeId id) const;
   // Makes the converted file `index` of a SwitchRequest that of `id`.
   void adopt_incoming_file(int index, NodeId id, FileTime modification_time) const;
-  // Gives the file the durable second name `path` in the recovery directory.
+  // Gives the file the second name `path` in the recovery directory. Returns the directory whose
+  // sync makes that name durable.
+  std::string link_recovered_file(NodeId id, const std::string& path) const;
+  // The same, with that sync.
   void recover_file(NodeId id, const std::string& path) const;
   // Does nothing if the file is absent.
   void remove_file(NodeId id) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "git/tree.h"
 #include "util/path_text.h"
@@ -78,6 +79,7 @@ proto::CheckoutState salvage_files(StateStorage& storage, const Journal& journal
   if (storage.find_status(kJournalName)) {
     storage.link_file(kJournalName, join_path(directory_path, kJournalName));
   }
+  std::set<std::string> changed_directories = {directory_path};
   // Of two files that have had one name, the newer gets it.
   const std::vector<NodeId> ids = files.list_files();
   for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
@@ -86,10 +88,14 @@ proto::CheckoutState salvage_files(StateStorage& storage, const Journal& journal
       continue;
     }
     try {
-      files.recover_file(*id, join_path(directory, path));
+      changed_directories.insert(files.link_recovered_file(*id, join_path(directory, path)));
     } catch (const std::system_error&) {
-      files.recover_file(*id, fmt::format("{}/unnamed/{}", directory, *id));
+      changed_directories.insert(
+          files.link_recovered_file(*id, fmt::format("{}/unnamed/{}", directory, *id)));
     }
+  }
+  for (const std::string& changed_directory : changed_directories) {
+    storage.sync_directory(changed_directory);
   }
   spdlog::error("the state of the mount is damaged; its edited files are in {}", directory_path);
 

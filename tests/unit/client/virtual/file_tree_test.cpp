@@ -18,9 +18,10 @@ class MountState : public testing::Test {
     mount.try_switch(mount.create_request(source_.add_tree({{"src/edited", "old"}}), false));
     SimulatedKernel kernel(mount.files);
     for (const auto& [path, content] : edits_) {
-      mount.files.write_file(kernel.open_file(path, /*truncates=*/true)->id, 0, content);
+      const SimulatedKernel::Descriptor file = kernel.open_file(path, /*truncates=*/true);
+      mount.files.write_file(file->id, 0, content);
+      mount.files.sync_node(file->id);
     }
-    mount.nodes.sync();
   }
 
   ~MountState() override { spdlog::set_level(log_level_); }
@@ -104,6 +105,37 @@ TEST_F(MountState, TornTailIsNoDamage) {
   EXPECT_FALSE(start_mount(storage_));
   EXPECT_TRUE(storage_.get_content(kJournalName).starts_with("weir journal 2\n"));
   EXPECT_FALSE(start_mount(storage_));
+}
+
+TEST_F(MountState, SalvagedFilesSurviveAPowerLoss) {
+  storage_.get_content(kJournalName).back() ^= 1;
+  storage_.try_open_file(kJournalName)->sync();
+  const std::optional<FileContents> files = start_mount(storage_);
+  ASSERT_TRUE(files);
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    std::mt19937_64 random(seed);
+    EXPECT_EQ(start_mount(*storage_.copy_after_power_loss(random)), files);
+  }
+}
+
+TEST_F(MountState, SyncedWriteSurvivesAKilledCompactionAndAPowerLoss) {
+  std::vector<std::unique_ptr<SimulatedStorage>> killed_states;
+  SimulatedMount first_mount(storage_, source_);
+  storage_.on_io = [&](const std::string&) { killed_states.push_back(storage_.copy_after_kill()); };
+  first_mount.nodes.compact_journal(0);
+  ASSERT_FALSE(killed_states.empty());
+  for (const std::unique_ptr<SimulatedStorage>& storage : killed_states) {
+    SimulatedMount mount(*storage, source_);
+    const NodeId id = mount.files.create_node(kRootNodeId, "late", S_IFREG).id;
+    mount.files.write_file(id, 0, "synced");
+    mount.files.sync_node(id);
+    for (uint64_t seed = 0; seed < 16; ++seed) {
+      std::mt19937_64 random(seed);
+      const std::unique_ptr<SimulatedStorage> disk = storage->copy_after_power_loss(random);
+      SimulatedMount last_mount(*disk, source_);
+      EXPECT_EQ(SimulatedKernel(last_mount.files).read_file("late"), "synced");
+    }
+  }
 }
 
 // Among this many names, about ten pairs have equal hashes of 31 bits.

@@ -91,7 +91,6 @@ class SimulatedStorage final : public StateStorage {
     if (!names_.emplace(new_name, names_.at(old_name)).second) {
       throw_error_number(EEXIST);
     }
-    durable_names_[new_name] = names_.at(new_name);
   }
 
   void remove_file(const std::string& name) override { names_.erase(name); }
