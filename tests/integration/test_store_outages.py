@@ -228,6 +228,17 @@ def test_a_slow_or_absent_store_is_reported_without_any_client(start_project):
     assert node.get_metric("weir_object_store_outage_seconds") == 0
 
 
+def test_the_tier_is_enabled_right_after_an_outage(start_project):
+    project = start_project(voters=1)
+    project.proxy.is_down = True
+    project.cluster.nodes[0].restart()
+    wait_for_status(project, "UNAVAILABLE")
+
+    project.proxy.is_down = False
+
+    project.cluster.nodes[0].call_admin("PUT", "object-store", {"is_enabled": True})
+
+
 def test_a_rewritten_secret_key_file_is_used_at_once_and_may_have_a_bom(start_project, tmp_path):
     key_file = tmp_path / "secret-key"
     key_file.write_text("wrong")

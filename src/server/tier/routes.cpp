@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kProbePath = "/peer/v1/object-store/probes/";
 
-Bucket& get_bucket(Bucket* bucket) {
+S3Bucket& get_bucket(S3Bucket* bucket) {
   if (bucket == nullptr) {
     throw Error(ErrorCode::conflict, "its configuration has no [object_store] table");
   }
@@ -20,8 +20,9 @@ Bucket& get_bucket(Bucket* bucket) {
 }
 
 // A probe is an object that holds its own key.
-void handle_probe(Bucket* configured_bucket, net::Request& request, net::Response& /*response*/) {
-  Bucket& bucket = get_bucket(configured_bucket);
+void handle_probe(S3Bucket* configured_bucket, net::Request& request, net::Response& /*response*/) {
+  S3Bucket& bucket = get_bucket(configured_bucket);
+  bucket.update_health();  // The operator may have created the bucket a moment ago.
   const std::string key = fmt::format("probe-{}", request.get_unsigned_parameter("nonce"));
   if (request.method == "PUT") {
     bucket.put_bytes(key, key);
@@ -87,7 +88,7 @@ void configure_tier(replication::ReplicatedLog& log, PeerClient& peers, net::Req
   send_json(response, describe_tier(*log.get_state()));
 }
 
-void handle_adoption(replication::ReplicatedLog& log, Bucket* bucket, net::Request& request,
+void handle_adoption(replication::ReplicatedLog& log, S3Bucket* bucket, net::Request& request,
                      net::Response& response) {
   if (bucket == nullptr) {
     throw Error(ErrorCode::conflict, "voter {} has no [object_store] table in its configuration",
@@ -101,7 +102,7 @@ void handle_adoption(replication::ReplicatedLog& log, Bucket* bucket, net::Reque
 }  // namespace
 
 void register_tier_routes(Router& router, replication::ReplicatedLog& log, PeerClient& peers,
-                          Bucket* bucket) {
+                          S3Bucket* bucket) {
   router.add_route({"PUT", "/admin/v1/object-store", Access::admin,
                     std::bind_front(configure_tier, std::ref(log), std::ref(peers))});
   router.add_route({"POST", "/admin/v1/object-store/adoption", Access::admin,

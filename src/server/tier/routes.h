@@ -4,14 +4,14 @@
 
 #include "server/http/router.h"
 #include "server/peer/peer_client.h"
-#include "server/tier/bucket.h"
+#include "server/tier/s3_bucket.h"
 
 namespace weir::server {
 
 // Adds the administration route that turns the tier on and off, and the peer routes with which it
 // checks that every voter reaches the same bucket. `bucket` is null if this node has none.
 void register_tier_routes(Router& router, replication::ReplicatedLog& log, PeerClient& peers,
-                          Bucket* bucket);
+                          S3Bucket* bucket);
 
 // The cluster-wide part of the tier's status.
 nlohmann::json describe_tier(const replication::State& state);

@@ -393,22 +393,26 @@ bool S3Bucket::adopt_clock(const net::Headers& headers) {
   return store_time >= 0;
 }
 
-void S3Bucket::probe_store() {
+bool S3Bucket::update_health() {
+  const std::scoped_lock lock(probe_mutex_);
   const Clock::time_point start_time = Clock::now();
-  if (start_time < next_probe_time_ && !health_.has_outage()) {
-    return;
-  }
   const Attempt attempt = send_once(make_range_request(kProbeKey, 0, 1));
-  if (!attempt.is_answered()) {
-    // A skewed clock has just been corrected, and a stop is no fault of the store.
-    if (attempt.error_code != "RequestTimeTooSkewed" && !stop_source_.stop_requested()) {
-      health_.record_outage(attempt.cause);
-    }
-    return;
+  if (attempt.is_answered()) {
+    health_.record_successful_probe(Clock::now() - start_time);
+    return true;
   }
-  health_.record_successful_probe(Clock::now() - start_time);
-  next_probe_time_ = get_deadline_after(kProbeInterval);
-  recheck_unreadable_objects();
+  // A skewed clock has just been corrected, and a stop is no fault of the store.
+  if (attempt.error_code != "RequestTimeTooSkewed" && !stop_source_.stop_requested()) {
+    health_.record_outage(attempt.cause);
+  }
+  return false;
+}
+
+void S3Bucket::probe_store() {
+  if ((Clock::now() >= next_probe_time_ || health_.has_outage()) && update_health()) {
+    next_probe_time_ = get_deadline_after(kProbeInterval);
+    recheck_unreadable_objects();
+  }
 }
 
 // It ends at the first object that still fails, so archived objects cost one request for each

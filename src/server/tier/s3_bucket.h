@@ -22,6 +22,8 @@ class S3Bucket final : public Bucket {
   // Cancels the calls in progress and makes later ones throw unavailable.
   void stop() { stop_source_.request_stop(); }
   const StoreHealth& get_health() const { return health_; }
+  // Probes the store now, and returns whether it has answered.
+  bool update_health();
 
   void put_object(const std::string& key, ContentOpener open_content, uint64_t size_bytes) override;
   std::unique_ptr<Source> open_object(const std::string& key, uint64_t offset,
@@ -81,6 +83,7 @@ class S3Bucket final : public Bucket {
   // upload.
   std::atomic<std::chrono::seconds> clock_origin_;
 
+  std::mutex probe_mutex_;          // Keeps an older probe's result from replacing a newer one.
   Deadline next_probe_time_;        // Used by `probe_task_` only.
   std::string last_rechecked_key_;  // Likewise.
   PeriodicTask probe_task_;
