@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "replication/model/backups.h"
 #include "replication/model/commit_push.h"
 #include "replication/model/deleted_repositories.h"
 #include "replication/model/entry_deletions.h"
@@ -73,6 +74,7 @@ const CommandTable& get_command_table() {
       make_row<DiscardUploads>(),
       make_row<InitializeMembership>(),
       make_row<RaiseFormatLevel>(),
+      make_row<RecordBackup>(),
       make_row<RecordChunkMark>(),
       make_row<RecordDamagedUpload>(),
       make_row<RecordSecondWriter>(),
@@ -82,6 +84,7 @@ const CommandTable& get_command_table() {
       make_row<RemoveMember>(),
       make_row<RemovePins>(),
       make_row<RenewPins>(),
+      make_row<ReplaceEntries>(),
       make_row<RestoreRepository>(),
       make_row<RevokeReceipts>(),
       make_row<RevokeIdentity>(),

@@ -1,6 +1,6 @@
 #include "replication/model/entry_deletions.h"
 
-#include "replication/model/segments.h"
+#include "replication/model/update_refs.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -78,6 +78,22 @@ Empty DeleteEntries::apply(State& state) const {
   }
   end_sweep(state, repository);
   return {};
+}
+
+bool ReplaceEntries::apply(State& state) const {
+  const auto is_in_catalog = [&](const proto::EntryDeletion& deletion) {
+    return find_segment(state, repository_id, deletion.segment_id()).has_value();
+  };
+  const UpdateRefs upload{.repository_id = repository_id, .epoch = epoch, .segments = segments};
+  if (!std::ranges::all_of(deletions, is_in_catalog) || upload.apply(state).is_epoch_stale) {
+    return false;
+  }
+  DeleteEntries command;
+  command.arguments.set_repository_id(repository_id);
+  command.arguments.set_epoch(BeginSweep{repository_id, epoch}.apply(state));
+  command.arguments.mutable_deletions()->Assign(deletions.begin(), deletions.end());
+  command.apply(state);
+  return true;
 }
 
 std::optional<proto::ChunkMark> find_chunk_mark(const State& state,

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "replication/model/entry_deletions.pb.h"
-#include "replication/model/repositories.h"
+#include "replication/model/segments.h"
 #include "replication/state/command.h"
 
 namespace weir::replication {
@@ -43,6 +43,24 @@ struct DeleteEntries {
 
   Empty apply(State& state) const;
   static auto get_fields(auto& self) { return std::tie(self.arguments); }
+};
+
+// Adds `segments` as an upload, and deletes the unreadable entries of which they hold new copies,
+// as a whole sweep. Returns false, and changes nothing, unless the repository accepts `epoch` and
+// its catalog has each segment of `deletions`.
+struct ReplaceEntries {
+  static constexpr std::string_view kName = "replace_entries";
+  static constexpr FormatLevel kFormatLevel = 3;
+
+  RepositoryId repository_id = 0;
+  Epoch epoch = 0;
+  std::vector<SegmentRecord> segments;
+  std::vector<proto::EntryDeletion> deletions;
+
+  bool apply(State& state) const;
+  static auto get_fields(auto& self) {
+    return std::tie(self.repository_id, self.epoch, self.segments, self.deletions);
+  }
 };
 
 // Returns nullopt unless a mark is recorded for the repository's current epoch.

@@ -11,6 +11,10 @@
 namespace weir::replication {
 namespace {
 
+constexpr FormatLevel kErasureRecordFormatLevel = 3;
+
+// The rows stay for good, since a node may return with the files at any time.
+constexpr Table<Empty> kErasedRepositories{TableId::erased_repositories};
 constexpr Table<RepositoryRecord> kRepositories{TableId::repositories};
 constexpr Table<RepositoryId> kIdsByName{TableId::repository_names};
 
@@ -121,10 +125,17 @@ RepositoryRecord CreateRepository::apply(State& state) const {
   return repository;
 }
 
+bool is_repository_erased(const State& state, RepositoryId id) {
+  return state.find(kErasedRepositories.make_key(id)).has_value();
+}
+
 Empty EraseRepository::apply(State& state) const {
   erase_repository_name(state, get_repository(state, repository_id));
   state.erase(kRepositories.make_key(repository_id));
   state.erase_prefix(make_repository_prefix(repository_id));
+  if (get_format_level(state) >= kErasureRecordFormatLevel) {
+    state.put(kErasedRepositories.make_key(repository_id), {});
+  }
   return {};
 }
 

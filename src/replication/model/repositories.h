@@ -80,6 +80,9 @@ struct CreateRepository {
   }
 };
 
+// Whether the log has erased the repository, at format level 3 or later.
+bool is_repository_erased(const State& state, RepositoryId id);
+
 // Erases the repository and every record of its RepositoryTables, with no retention period.
 struct EraseRepository {
   static constexpr std::string_view kName = "delete_repository";

@@ -62,6 +62,8 @@ enum class TableId : uint8_t {
   history_id = 60,
   writer_tokens = 61,
   expired_change_ids = 62,
+  erased_repositories = 70,
+  last_backup = 71,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.
