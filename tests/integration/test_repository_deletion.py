@@ -1,9 +1,13 @@
 """Deleting, restoring and erasing a repository."""
 
+import contextlib
+import http.client
 import json
+import random
+from urllib.parse import urlsplit
 
-from support import wait_until
-from support.packs import push_change
+from support import run_weir, wait_until
+from support.packs import encode_packet, push_change
 from support.secure_cluster import SecureCluster
 
 
@@ -42,6 +46,26 @@ def test_files_of_a_deleted_repository_go_when_retention_ends(start_cluster):
     node.call_admin("DELETE", f"repositories/{name}")
     wait_until(lambda: not node.list_segment_files(), "the removal of the files")
     assert node.call_admin("GET", "repositories")["deleted_repositories"] == []
+
+
+def test_erased_files_go_after_a_restart_during_a_response(start_cluster):
+    cluster = start_cluster(voters=1)
+    node, name = cluster.nodes[0], cluster.create_repository()
+    content = random.Random(1).randbytes(40 << 20)
+    commit = push_change(cluster.get_url(name), "refs/heads/main", content)[0]
+    unknown_directory = node.data_dir / "repositories" / "999999"
+    unknown_directory.mkdir()
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(node.url).netloc)) as connection:
+        request = encode_packet(f"want {commit.id}\n".encode()) + b"00000009done\n"
+        connection.request("POST", f"/{name}.git/git-upload-pack", request)
+        assert connection.getresponse().status == 200
+        for verb in ("delete", "erase"):
+            run_weir("admin", "--url", node.url, "repo", verb, name, "--yes")
+        assert node.list_segment_files(), "the unread response keeps them"
+        node.restart()
+
+    directory = unknown_directory.parent
+    wait_until(lambda: list(directory.iterdir()) == [unknown_directory], "only its files go")
 
 
 def test_group_grant_on_a_deleted_repository_is_listed_and_revoked(start_cluster):

@@ -60,21 +60,45 @@ void serve_chunks(const LargeFileRouteParts& parts, net::Request& request,
   response.wait_until_delivered();
 }
 
+// The client does not send what the answer leaves out. So a chunk counts as present only if this
+// voter can read it now, and an object only if it is not known to be lost.
 void serve_missing(const LargeFileRouteParts& parts, net::Request& request,
                    net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
-  auto list = read_message<wire::IdList>(*repository, request);
+  const auto query = read_message<wire::IdList>(*repository, request);
   const storage::ObjectReader reader = repository->read_snapshot().objects;
-  const auto ticket = parts.admission.admit(CostClass::small);
-  std::erase_if(list.ids, [&](const git::ObjectId& id) { return reader.find(id).has_value(); });
-  const std::vector<git::ObjectId> other_ids = std::exchange(list.ids, {});
-  const std::vector<std::optional<storage::Ordinal>> chunks = reader.find_chunks(other_ids);
-  for (size_t index = 0; index < other_ids.size(); ++index) {
-    if (!chunks[index]) {
-      list.ids.push_back(other_ids[index]);
+  std::vector<std::optional<storage::Ordinal>> objects;
+  std::vector<std::optional<storage::Ordinal>> chunks;  // One for each id that is no object's.
+  {
+    const auto ticket = parts.admission.admit(CostClass::small);
+    objects = reader.find_all(query.ids);
+    std::vector<git::ObjectId> other_ids;
+    for (size_t index = 0; index < objects.size(); ++index) {
+      if (!objects[index]) {
+        other_ids.push_back(query.ids[index]);
+      }
+    }
+    chunks = reader.find_chunks(other_ids);
+  }
+  const bool reads_chunks =
+      std::ranges::any_of(chunks, &std::optional<storage::Ordinal>::has_value);
+  const auto ticket = parts.admission.admit(reads_chunks ? CostClass::bulk : CostClass::small);
+  const bool may_have_damage = repository->may_have_damaged_segments();
+  storage::CopyChecker checker = repository->make_copy_checker();
+  wire::IdList missing{query.algorithm};
+  auto next_chunk = chunks.begin();
+  for (size_t index = 0; index < objects.size(); ++index) {
+    bool is_present = false;
+    if (objects[index]) {
+      is_present = !may_have_damage || !checker.is_known_lost(reader, *objects[index]);
+    } else if (const std::optional<storage::Ordinal> chunk = *next_chunk++) {
+      is_present = checker.is_readable(reader, *chunk);
+    }
+    if (!is_present) {
+      missing.ids.push_back(query.ids[index]);
     }
   }
-  response.send(wire::kContentType, list.encode());
+  response.send(wire::kContentType, missing.encode());
 }
 
 // An upload is a push that updates no ref. It is bulk work, so small pushes do not wait for it.

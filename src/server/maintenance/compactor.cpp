@@ -65,6 +65,10 @@ void Compactor::compact(Repository& repository, const std::stop_token& stop_toke
   std::vector<MergeCandidate> segments;
   for (const auto& [index, candidate] : candidates.segments) {
     const auto& [segment, content] = candidate;
+    // A merge of it would fail, and would be chosen again before all others.
+    if (repository.is_segment_damaged(storage::SegmentId::from_bytes(segment.id))) {
+      continue;
+    }
     records.push_back(&segment);
     segments.push_back(
         {segment.size_bytes, content, find_upload_period(*snapshot.state, segment, retention)});

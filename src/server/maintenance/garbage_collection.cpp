@@ -4,8 +4,8 @@
 
 #include "replication/model/entry_deletions.h"
 #include "replication/model/retention.h"
+#include "server/maintenance/entry_deletion.h"
 #include "server/maintenance/live_set.h"
-#include "server/maintenance/rewrite_policy.h"
 
 namespace weir::server {
 namespace {
@@ -216,13 +216,31 @@ class Collector {
     }
     has_marked_chunks_ = true;
     has_read_chunks_ |= !kept.isEmpty();
+    storage::CopyChecker checker = repository_.make_copy_checker();
     for (const replication::SegmentRecord& segment :
          list_segments(*snapshot.state, snapshot.record.id)) {
-      if (const ObjectSet chunks = list_chunks(snapshot, segment.id) - kept; !chunks.isEmpty()) {
+      ObjectSet chunks = list_chunks(snapshot, segment.id) - kept;
+      chunks -= list_last_readable_copies(snapshot.objects, chunks, checker);
+      if (!chunks.isEmpty()) {
         unreached_[segment.id].ordinals |= chunks;
       }
     }
     checkpoint_.may_have_dead_chunks = false;
+  }
+
+  // Returns those of the unmarked `chunks` that duplicate a live chunk whose marked copy is
+  // unreadable.
+  ObjectSet list_last_readable_copies(const storage::ObjectReader& reader, const ObjectSet& chunks,
+                                      storage::CopyChecker& checker) const {
+    ObjectSet copies;
+    for (const storage::Ordinal chunk : chunks) {
+      const std::optional<storage::Ordinal> preferred = reader.find_chunk(reader.get_id(chunk));
+      if (preferred && live_.get_chunks().contains(*preferred) &&
+          !checker.is_readable(reader, *preferred)) {
+        copies.add(chunk);
+      }
+    }
+    return copies;
   }
 
   // Keeps what has come into use since the last snapshot, and prepares the deletion of the rest.
@@ -259,32 +277,22 @@ class Collector {
       checkpoint_.may_have_dead_chunks = true;
       return false;
     }
-    garbage.deletion = make_entry_deletion(snapshot, *segment, garbage.ordinals);
+    garbage.deletion =
+        make_entry_deletion(repository_, *snapshot.state, *segment,
+                            list_entry_indexes(snapshot.objects, *segment, garbage.ordinals));
     return !garbage.ordinals.isEmpty();
   }
 
-  static proto::EntryDeletion make_entry_deletion(const Snapshot& snapshot,
-                                                  const storage::Segment& segment,
-                                                  const ObjectSet& ordinals) {
-    const ByteView id = segment.get_id().get_bytes();
-    const auto previous = find_entry_deletion(*snapshot.state, snapshot.record.id, id);
-    storage::DeletedEntries deleted =
-        previous ? storage::DeletedEntries::decode(id, previous->entry_indexes())
-                 : storage::DeletedEntries{segment.get_id()};
-    const auto entry_ordinals = snapshot.objects.get_entry_ordinals(segment.get_id());
+  static Roaring list_entry_indexes(const storage::ObjectReader& reader,
+                                    const storage::Segment& segment, const ObjectSet& ordinals) {
+    Roaring indexes;
+    const auto entry_ordinals = reader.get_entry_ordinals(segment.get_id());
     for (storage::EntryIndex index = 0; index < segment.get_info().history.end; ++index) {
       if (ordinals.contains(entry_ordinals[index])) {
-        deleted.indexes.add(index);
+        indexes.add(index);
       }
     }
-    const RewriteEstimate estimate = estimate_rewrite(segment.get_table(), deleted.indexes);
-    proto::EntryDeletion deletion;
-    deletion.set_segment_id(Bytes(id));
-    deletion.set_entry_indexes(deleted.encode_indexes());
-    deletion.set_deleted_bytes(estimate.freed_bytes);
-    deletion.set_retained_bytes(estimate.written_bytes);
-    deletion.set_is_rewrite_due(estimate.is_within_write_limit());
-    return deletion;
+    return indexes;
   }
 
   Repository& repository_;

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "replication/model/format_level.h"
 #include "replication/model/resent_pushes.h"
 #include "server/checks/push_checks.h"
+#include "server/maintenance/entry_deletion.h"
 #include "server/push/pushed_objects.h"
 #include "server/push/update_check.h"
 #include "server/repository/sweep_wait.h"
@@ -15,7 +18,7 @@ namespace {
 
 using replication::RefRejection;
 
-// Each attempt after the first follows a garbage collection or a new lock or rule.
+// Each attempt after the first follows a sweep, or a new lock or rule.
 constexpr int kMaxCommitAttempts = 8;
 // A segment of this size is sent on while the push is still arriving. A smaller one waits for the
 // checks of the ref updates, so that a refused push leaves no file.
@@ -34,8 +37,10 @@ class Push {
       : replicator_(replicator),
         repository_(repository),
         request_(request),
+        copy_checker_(repository.make_copy_checker()),
         options_(std::move(options)) {
     begin_proposal();
+    options_.copy_checker = &copy_checker_;
     options_.check_free_space = [&disk] { disk.check_free_space(); };
     options_.on_segment = [this, &disk](const storage::SegmentPointer& segment) {
       disk.check_free_space();
@@ -97,6 +102,11 @@ class Push {
       if (command.push.updates.empty() && !updates.empty()) {
         return list_rejections(updates, {});
       }
+      if (std::vector<proto::EntryDeletion> deletions = list_replaced_entries(snapshot);
+          !deletions.empty()) {
+        replace_entries(std::move(deletions));
+        continue;
+      }
       const replication::UpdateRefsResult result = commit_updates(std::move(command));
       if (!result.is_epoch_stale && !result.is_check_outdated) {
         return list_rejections(updates, result.rejections);
@@ -121,6 +131,62 @@ class Push {
     } else {
       pack_.emplace(request_.ingest(store, snapshot.objects, options_));
     }
+  }
+
+  // The unreadable entries that lookups would prefer to the copies of this push.
+  std::vector<proto::EntryDeletion> list_replaced_entries(const Snapshot& snapshot) {
+    const storage::Replacements& replacements = pack_->get_replacements();
+    if (replacements.is_empty()) {
+      return {};
+    }
+    const storage::ObjectReader& reader = snapshot.objects;
+    std::vector<std::optional<storage::Ordinal>> ordinals =
+        reader.find_chunks(replacements.chunk_ids);
+    std::ranges::copy(reader.find_all(replacements.object_ids), std::back_inserter(ordinals));
+    std::map<storage::SegmentId, std::pair<storage::EntryLocation, Roaring>> entries_by_segment;
+    for (const std::optional<storage::Ordinal>& ordinal : ordinals) {
+      if (ordinal && !copy_checker_.is_readable(reader, *ordinal)) {
+        const storage::EntryLocation location = reader.locate(*ordinal);
+        auto& [any_location, indexes] = entries_by_segment[location.segment->get_id()];
+        any_location = location;
+        indexes.add(location.index);
+      }
+    }
+    std::vector<proto::EntryDeletion> deletions;
+    for (const auto& [id, entries] : entries_by_segment) {
+      deletions.push_back(make_entry_deletion(repository_, *snapshot.state, *entries.first.segment,
+                                              entries.second));
+    }
+    return deletions;
+  }
+
+  // Commits the segments ahead of the ref updates. The next attempt looks the replaced ids up
+  // again.
+  void replace_entries(std::vector<proto::EntryDeletion> deletions) {
+    if (pack_->get_segments().empty()) {
+      // This push's copies are committed, and may have been merged into one of `deletions`.
+      throw Error(ErrorCode::conflict,
+                  "the push has replaced unreadable objects, but segment {} has further unreadable "
+                  "copies of them; push again",
+                  encode_hex(deletions.front().segment_id()));
+    }
+    const replication::ReplaceEntries command{repository_.get_id(), options_.epoch,
+                                              propose_segments(), std::move(deletions)};
+    if (proposal_->commit(command)) {
+      spdlog::info("a push to repository {} replaced unreadable entries of {} segments",
+                   repository_.get_name(), command.deletions.size());
+      pack_->release_segments();
+      begin_proposal();
+    }
+  }
+
+  std::vector<replication::SegmentRecord> propose_segments() {
+    std::vector<replication::SegmentRecord> records;
+    for (const storage::SegmentPointer& segment : pack_->get_segments()) {
+      proposal_->add_segment(segment);
+      records.push_back(make_catalog_record(*segment));
+    }
+    return records;
   }
 
   void begin_proposal() { proposal_.emplace(replicator_, repository_, SpaceUse::new_data); }
@@ -149,10 +215,7 @@ class Push {
   replication::UpdateRefsResult commit_updates(replication::CommitPush command) {
     command.push.is_atomic = request_.is_atomic;
     command.push.push = request_.identity;
-    for (const storage::SegmentPointer& segment : pack_->get_segments()) {
-      proposal_->add_segment(segment);
-      command.push.segments.push_back(make_catalog_record(*segment));
-    }
+    command.push.segments = propose_segments();
     try {
       return repository_.get_replica().has_format_level(replication::CommitPush::kFormatLevel)
                  ? proposal_->commit(command)
@@ -177,6 +240,7 @@ class Push {
   const SegmentReplicator& replicator_;
   Repository& repository_;
   const PushRequest& request_;
+  storage::CopyChecker copy_checker_;
   storage::IngestOptions options_;
   std::optional<storage::IngestedPack> pack_;
   std::optional<SegmentProposal> proposal_;

@@ -1,6 +1,7 @@
 // How a Repository moves its object database to a new catalog, and opens segments for it.
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "replication/model/entry_deletions.h"
 #include "server/repository/repository.h"
@@ -110,7 +111,9 @@ void Repository::open_added_segments(std::span<const replication::SegmentRecord>
   }
   for (std::span<const replication::SegmentRecord> rest = needed; !rest.empty();) {
     const size_t count = std::min(rest.size(), kMaxOpenSegmentCount);
-    for (SegmentPointer& segment : open_segments(rest.first(count))) {
+    std::vector<SegmentPointer> segments = open_segments(rest.first(count));
+    save_table_copies(segments);
+    for (SegmentPointer& segment : segments) {
       objects_.prepare_segment(*segment);
       if (objects_.covers_segment(segment->get_id()) && segment->is_synced()) {
         unopened_ids.push_back(segment->get_id());
@@ -142,6 +145,22 @@ std::vector<SegmentPointer> Repository::open_segments(
   return segments;
 }
 
+// The scrubber checks the copies, and adds those that are skipped or fail here.
+void Repository::save_table_copies(std::span<const SegmentPointer> segments) {
+  if (!is_only_voter()) {
+    return;
+  }
+  try {
+    for (const SegmentPointer& segment : segments) {
+      if (!store_.has_table_copy(segment->get_id())) {
+        store_.save_table_copy(*segment);
+      }
+    }
+  } catch (const Error& error) {
+    spdlog::warn("a table of repository {} has no second copy: {}", name_, error.what());
+  }
+}
+
 std::vector<SegmentPointer> Repository::retire_segments(std::span<const SegmentId> ids) {
   std::vector<SegmentPointer> segments = store_.find_segments(ids);
   std::erase(segments, nullptr);
@@ -159,8 +178,7 @@ std::vector<SegmentPointer> Repository::retire_segments(std::span<const SegmentI
 }
 
 bool Repository::can_ask_for_chunks() const {
-  return replica_.has_format_level(kChunkQueryFormatLevel) &&
-         (!is_voter() || replica_.get_membership().list_voters().size() > 1);
+  return replica_.has_format_level(kChunkQueryFormatLevel) && !is_only_voter();
 }
 
 void Repository::maintain_chunk_index(const std::stop_token& stop_token) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "graph/history_index.h"
+#include "util/text.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -106,7 +107,9 @@ void RepositoryRegistry::follow_catalogs(const std::stop_token& stop_token) {
     retry_deadlines_.clear();
     return;
   }
-  is_loaded_ = true;
+  if (!is_loaded_.exchange(true)) {
+    remove_erased_directories();
+  }
   remove_deleted_repositories();
   replica_.wait_for_change(state->get_position().sequence,
                            get_deadline_after(kCatalogRetryInterval), stop_token);
@@ -133,8 +136,30 @@ bool RepositoryRegistry::apply_catalog(const RefSnapshot& refs) {
   }
 }
 
-// Only a repository that this process has seen in the log is removed, never a directory that the
-// log merely does not name. A node that is started with the wrong cluster therefore loses no files.
+// The log has recorded each of these as erased. A directory that it merely does not name stays:
+// after a recovery, that may be the last copy of a repository.
+void RepositoryRegistry::remove_erased_directories() {
+  const replication::StatePtr state = replica_.get_state();
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
+    const std::optional<uint64_t> id = parse_unsigned(entry.path().filename().native());
+    if (!id || replication::find_repository(*state, *id) || is_open(*id)) {
+      continue;
+    }
+    if (replication::is_repository_erased(*state, *id)) {
+      std::filesystem::remove_all(entry.path());
+      spdlog::info("removed the files of erased repository {}", *id);
+    } else {
+      spdlog::warn("{} is kept: the log has no record of that repository", entry.path().string());
+    }
+  }
+}
+
+bool RepositoryRegistry::is_open(replication::RepositoryId id) {
+  const std::scoped_lock lock(mutex_);
+  return repositories_.contains(id);
+}
+
 void RepositoryRegistry::remove_deleted_repositories() {
   std::vector<RepositoryPointer> deleted;
   std::unique_lock lock(mutex_);

@@ -41,7 +41,11 @@ class RepositoryRegistry {
   void follow_catalogs(const std::stop_token& stop_token);
   // Returns whether the history index has work.
   bool apply_catalog(const RefSnapshot& refs);
+  // The first removes the files of the repositories that this process has opened, once they are
+  // unused. The second removes what an earlier process left.
   void remove_deleted_repositories();
+  void remove_erased_directories();
+  bool is_open(replication::RepositoryId id);
   void update_history_indexes(const std::stop_token& stop_token);
   void maintain_chunk_indexes(const std::stop_token& stop_token);
 

@@ -137,6 +137,20 @@ bool Repository::is_copying_large_push() {
          missing_segments_.is_missing_at_least(kMinCopiedBytes - absent_bytes);
 }
 
+bool Repository::is_segment_damaged(const storage::SegmentId& id) {
+  if (store_.get_damaged_segments().contains(id)) {
+    return true;
+  }
+  const auto record = find_offloaded_segment(*replica_.get_state(), id_, id.get_bytes());
+  return record && record->status() == proto::OffloadedSegment::DAMAGED &&
+         !store_.has_whole_file(id);
+}
+
+bool Repository::may_have_damaged_segments() const {
+  return !store_.get_damaged_segments().list_ids().empty() ||
+         replication::get_tier(*replica_.get_state()).damaged_segment_count() > 0;
+}
+
 storage::SegmentPointer Repository::fetch_segment(const storage::SegmentId& id,
                                                   storage::SegmentPart part) {
   // The segment may leave the catalog during the download.
@@ -216,6 +230,10 @@ void Repository::check_tier_round(const replication::State& state) {
   }
   missing_segments_.check_segments(segments);
   checked_round_ = tier.round();
+}
+
+bool Repository::is_only_voter() const {
+  return is_voter() && replica_.get_membership().list_voters().size() <= 1;
 }
 
 bool Repository::is_voter() const {

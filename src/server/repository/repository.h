@@ -13,6 +13,7 @@
 #include "server/repository/missing_segments.h"
 #include "server/repository/segment_ledger.h"
 #include "server/repository/segment_supplier.h"
+#include "storage/copy_checker.h"
 #include "storage/ingest/pending_segments.h"
 #include "storage/object_database.h"
 #include "storage/segment/segment_store.h"
@@ -74,6 +75,8 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   storage::PendingSegments& get_pending_segments() { return pending_segments_; }
   replication::ReplicatedLog& get_replica() { return replica_; }
   bool is_voter() const;
+  // Such a node has no peer to repair a segment from.
+  bool is_only_voter() const;
 
   // Whether the object database has the catalog of `record`, or a later one.
   bool has_catalog(const replication::RepositoryRecord& record) const;
@@ -86,6 +89,16 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   SegmentTotals count_missing_segments();
   // Whether this is a voter that has yet to receive a large push, which a majority has committed.
   bool is_copying_large_push();
+
+  // Whether this node's file of the segment has damage that no peer could repair, or the node lacks
+  // the file and the segment's object in the store is damaged.
+  bool is_segment_damaged(const storage::SegmentId& id);
+  // False only if is_segment_damaged() is false for every segment.
+  bool may_have_damaged_segments() const;
+  // The repository must outlive the result.
+  storage::CopyChecker make_copy_checker() {
+    return storage::CopyChecker(std::bind_front(&Repository::is_segment_damaged, this));
+  }
 
   // Extends the history index to the object database.
   void update_history(const std::stop_token& stop_token);
@@ -140,6 +153,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
                            std::vector<storage::SegmentId>& unopened_ids);
   std::vector<storage::SegmentPointer> open_segments(
       std::span<const replication::SegmentRecord> records);
+  void save_table_copies(std::span<const storage::SegmentPointer> segments);
   // Returns the segments that this node has files of.
   std::vector<storage::SegmentPointer> retire_segments(std::span<const storage::SegmentId> ids);
   replication::CatalogCursor get_applied_catalog() const;

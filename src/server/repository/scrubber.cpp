@@ -104,6 +104,9 @@ void Scrubber::scrub_segment(Repository& repository, const storage::SegmentId& i
     if (const storage::SegmentPointer segment = !repository.is_voter()
                                                     ? repository.find_local_segment(id)
                                                     : repository.load_segment(id)) {
+      if (repository.is_only_voter()) {
+        repository.get_segment_store().save_table_copy(*segment);
+      }
       segment->scrub(on_progress);
     }
   } catch (const Error& error) {

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/tier/bucket_maintenance.h"
 #include "server/tier/segment_objects.h"
+#include "util/threads.h"
 
 namespace weir::server {
 namespace {
@@ -22,10 +24,11 @@ Repository* find_repository(std::span<const RepositoryPointer> repositories,
 }  // namespace
 
 SegmentEvictor::SegmentEvictor(Bucket& bucket, const DiskSpace& disk, uint64_t cache_bytes,
-                               Metrics& metrics)
+                               Metrics& metrics, size_t thread_count)
     : bucket_(bucket),
       disk_(disk),
       cache_bytes_(cache_bytes),
+      thread_count_(thread_count),
       evicted_bytes_(metrics.add_counter("weir_object_store_evicted_bytes_total",
                                          "Segment bytes that this voter left to the store")) {}
 
@@ -34,15 +37,27 @@ void SegmentEvictor::evict_segments(std::span<const RepositoryPointer> repositor
     return;
   }
   update_copies(*repositories.front()->get_replica().get_state(), repositories);
-  for (LocalCopy& copy : copies_) {
-    if (cached_bytes_ <= cache_bytes_ && has_headroom()) {
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    const bool needs_space = !has_headroom();
+    std::vector<LocalCopy*> batch;
+    uint64_t kept_bytes = cached_bytes_;
+    for (; next != copies_.end() && batch.size() < thread_count_ &&
+           (needs_space || kept_bytes > cache_bytes_);
+         ++next) {
+      if (next->is_evictable) {
+        batch.push_back(&*next);
+        kept_bytes -= next->size_bytes;
+      }
+    }
+    if (batch.empty()) {
       return;
     }
-    if (copy.is_evictable) {
+    run_on_threads(batch.size(), thread_count_, [&](size_t index) {
+      LocalCopy& copy = *batch[index];
       evict_copy(*find_repository(repositories, copy.repository_id), copy);
       copy.is_evictable = false;
       cached_bytes_ -= copy.size_bytes;
-    }
+    });
   }
 }
 
@@ -95,10 +110,11 @@ void SegmentEvictor::evict_copy(Repository& repository, const LocalCopy& copy) {
   replication::ReplicatedLog& log = repository.get_replica();
   const replication::StatePtr state = log.get_state();
   const auto record = find_offloaded_segment(*state, copy.repository_id, copy.id.get_bytes());
-  if (!record) {
+  const storage::SegmentPointer segment = repository.find_local_segment(copy.id);
+  if (!record || !segment) {
     return;
   }
-  // This voter may be configured with another bucket than the uploader, and the store may be down.
+  // An absent object is not reported as damaged: this voter may be configured with another bucket.
   const std::string key = make_object_key(*state, record->upload());
   try {
     std::array<char, 1> last_byte{};
@@ -110,6 +126,11 @@ void SegmentEvictor::evict_copy(Repository& repository, const LocalCopy& copy) {
       throw;
     }
     spdlog::warn("segment {} is not evicted: {}", copy.id, error.what());
+    return;
+  }
+  if (!is_object_intact(bucket_, key, segment->get_table())) {
+    spdlog::warn("segment {} is not evicted: object {} has other bytes", copy.id, key);
+    scrub_upload(bucket_, repository, record->upload(), [](uint64_t /*size_bytes*/) {});
     return;
   }
   if (repository.try_evict_segment(copy.id)) {

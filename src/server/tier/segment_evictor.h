@@ -1,8 +1,10 @@
 // Replaces a voter's whole copies of stored segments by their tails, oldest first.
 //
-// Safety argument. The last check of the log and the replacement happen under the segment's file
-// lock. A voter that confirms its copy for ReleaseUploads passes a read barrier and then takes the
-// same lock, so it either finds the copy gone or has made every later check fail.
+// Safety argument. A voter cannot know that its copy is not the last, so it reads and checks the
+// whole object immediately before each eviction. The last check of the log and the replacement
+// happen under the segment's file lock. A voter that confirms its copy for ReleaseUploads passes a
+// read barrier and then takes the same lock, so it either finds the copy gone or has made every
+// later check fail.
 
 #pragma once
 
@@ -19,8 +21,12 @@ namespace weir::server {
 // Only get_cached_bytes() and has_headroom() are thread-safe.
 class SegmentEvictor {
  public:
+  // As many objects are checked at a time as the leader uploads.
+  static constexpr size_t kDefaultThreadCount = 4;
+
   // `bucket` and `disk` must outlive the evictor.
-  SegmentEvictor(Bucket& bucket, const DiskSpace& disk, uint64_t cache_bytes, Metrics& metrics);
+  SegmentEvictor(Bucket& bucket, const DiskSpace& disk, uint64_t cache_bytes, Metrics& metrics,
+                 size_t thread_count = kDefaultThreadCount);
 
   // Evicts until the evictable copies fit in the cache, and while the disk is full. Its work
   // follows the number of whole copies here, unless a new round has begun. Throws unavailable or
@@ -47,6 +53,7 @@ class SegmentEvictor {
   Bucket& bucket_;
   const DiskSpace& disk_;
   const uint64_t cache_bytes_;
+  const size_t thread_count_;
   prometheus::Counter& evicted_bytes_;
   uint64_t round_ = 0;
   std::map<replication::RepositoryId, uint64_t> last_segment_indexes_;

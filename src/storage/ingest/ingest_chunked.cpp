@@ -58,10 +58,10 @@ IngestedPack ingest_manifests(SegmentStore& store, const ObjectReader& reader,
       throw Error(ErrorCode::invalid_input, "blob {} is listed twice", blob.id);
     }
     dependencies |= verifier.verify_blob(reader, blob);
-    if (const std::optional<Ordinal> existing = reader.find(blob.id)) {
-      if (!has_same_content(reader, *existing, blob.manifest)) {
-        throw_hash_collision(blob.id);
-      }
+    const std::optional<Ordinal> existing = reader.find(blob.id);
+    if (existing && output.try_reuse_object(*existing, [&] {
+          return has_same_content(reader, *existing, blob.manifest);
+        })) {
       dependencies.add(*existing);
     } else {
       output.get_writer().add_entry(

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "git/chunking/chunk.h"
+#include "storage/copy_checker.h"
 #include "storage/segment/segment.h"
 
 namespace weir::storage {
@@ -43,6 +44,10 @@ struct IngestOptions {
   // Optional. Called once, by the caller's thread, with the memory that large deltas will need: 16
   // KiB of delta can build 1 GiB. It may wait, or throw to end the push.
   std::function<void(uint64_t byte_count)> reserve_memory;
+  // If set, an object or chunk whose existing copy is unreadable is stored again, and is listed in
+  // IngestedPack::get_replacements(). Otherwise such an object fails the ingest, and existing
+  // chunks are not read.
+  CopyChecker* copy_checker = nullptr;
 };
 
 }  // namespace weir::storage

@@ -21,10 +21,11 @@ SegmentPointer copy_segment(SegmentStore& store, const Segment& segment, uint64_
 }  // namespace
 
 IngestedPack::IngestedPack(ObjectReader reader, std::vector<SegmentPointer> segments,
-                           ObjectSet dependencies)
+                           ObjectSet dependencies, Replacements replacements)
     : existing_objects_(std::move(reader)),
       segments_(std::move(segments)),
       dependencies_(std::move(dependencies)),
+      replacements_(std::move(replacements)),
       pushed_objects_(index_segments()) {}
 
 std::optional<git::ObjectType> IngestedPack::find_type(const git::ObjectId& id) const {
@@ -72,6 +73,11 @@ void IngestedPack::revalidate(ObjectReader reader) {
   }
   dependencies_ = std::move(dependencies);
   existing_objects_ = std::move(reader);
+}
+
+void IngestedPack::release_segments() {
+  segments_.clear();
+  pushed_objects_ = index_segments();
 }
 
 void IngestedPack::copy_to_epoch(SegmentStore& store, const IngestOptions& options) {

@@ -6,16 +6,27 @@
 
 namespace weir::storage {
 
+// What a push has stored again, because the existing copy was unreadable.
+struct Replacements {
+  std::vector<git::ObjectId> object_ids;
+  std::vector<git::ObjectId> chunk_ids;
+
+  bool is_empty() const { return object_ids.empty() && chunk_ids.empty(); }
+};
+
 // The verified content of one push, in staged segments. Committing all of them together keeps the
 // closure invariant, provided that the repository's epoch is still that of the verification.
 // Dropping it removes the segments that were not made durable. Not thread-safe.
 class IngestedPack {
  public:
   // `dependencies` are the existing objects and chunks that the segments rely on.
-  IngestedPack(ObjectReader reader, std::vector<SegmentPointer> segments, ObjectSet dependencies);
+  IngestedPack(ObjectReader reader, std::vector<SegmentPointer> segments, ObjectSet dependencies,
+               Replacements replacements = {});
 
   // Empty if the push held nothing new.
   const std::vector<SegmentPointer>& get_segments() const { return segments_; }
+  // Lookups prefer the older entry, so the commit must also delete the unreadable ones.
+  const Replacements& get_replacements() const { return replacements_; }
 
   // These see the pushed objects and the existing ones, to check ref updates before the commit.
   // An object that they find has its whole closure present.
@@ -30,6 +41,10 @@ class IngestedPack {
   // Throws conflict, naming an object, if garbage collection deleted a dependency.
   void revalidate(ObjectReader reader);
 
+  // For segments that were committed ahead of the ref updates: their objects now count as existing.
+  // Call revalidate() next.
+  void release_segments();
+
   // Replaces the segments by staged copies with new ids and `options.epoch`, each passed to
   // `options.on_segment`. Nodes of the first format level delete segments of earlier epochs.
   void copy_to_epoch(SegmentStore& store, const IngestOptions& options);
@@ -40,6 +55,7 @@ class IngestedPack {
   ObjectReader existing_objects_;
   std::vector<SegmentPointer> segments_;
   ObjectSet dependencies_;
+  Replacements replacements_;
   ObjectReader pushed_objects_;
 };
 

@@ -154,7 +154,7 @@ class PackVerifier {
     });
   }
 
-  // Returns whether the object is new. If its id is taken, the content must be the same.
+  // Returns whether the push stores the object. If its id is taken, the content must be the same.
   bool publish(uint32_t index, absl::FunctionRef<bool(Ordinal)> has_existing_content) {
     PackObject& object = result_.objects[index];
     const PackObject& first = result_.objects[result_.objects.publish(index)];
@@ -166,12 +166,13 @@ class PackVerifier {
     }
     if (const std::optional<Ordinal> existing = existing_objects_.find(object.id)) {
       const ObjectInfo info = existing_objects_.get_info(*existing);
-      if (info.type != object.type || info.size != object.size ||
-          !has_existing_content(*existing)) {
+      if (info.type != object.type || info.size != object.size) {
         throw_hash_collision(object.id);
       }
-      closure_check_.add_dependency(*existing);
-      return false;
+      if (output_.try_reuse_object(*existing, [&] { return has_existing_content(*existing); })) {
+        closure_check_.add_dependency(*existing);
+        return false;
+      }
     }
     object.is_new = true;
     return true;

@@ -52,10 +52,13 @@ class PendingSegments::SegmentObjects {
     });
   }
 
+  // An unreadable entry is not compared, so that a push can replace it.
   void compare_with(const ObjectReader& reader) const {
+    CopyChecker checker([](const SegmentId& /*id*/) { return false; });
     for_each_object([&](const git::ObjectId& id, const EntryLocation& location) {
       if (const std::optional<Ordinal> ordinal = reader.find(id)) {
-        if (const EntryLocation other = reader.locate(*ordinal); other.segment != segment_.get()) {
+        if (const EntryLocation other = reader.locate(*ordinal);
+            other.segment != segment_.get() && checker.is_entry_readable(other)) {
           check_same_content(location, other);
         }
       }

@@ -11,6 +11,7 @@ namespace weir::storage {
 PushOutput::PushOutput(SegmentStore& store, ObjectReader existing_objects,
                        const IngestOptions& options)
     : existing_objects_(std::move(existing_objects)),
+      copy_checker_(options.copy_checker),
       writer_(store, {options.epoch, options.target_segment_bytes, options.on_segment,
                       generate_push_nonce(), options.check_free_space}),
       written_chunks_(store.get_algorithm()) {}
@@ -18,6 +19,26 @@ PushOutput::PushOutput(SegmentStore& store, ObjectReader existing_objects,
 void PushOutput::add_dependencies(const ObjectSet& ordinals) {
   const std::scoped_lock lock(mutex_);
   dependencies_ |= ordinals;
+}
+
+bool PushOutput::try_reuse_object(Ordinal ordinal, absl::FunctionRef<bool()> has_same_content) {
+  bool is_same = true;
+  const auto compare = [&] { is_same = has_same_content(); };
+  if (copy_checker_ == nullptr) {
+    compare();
+  } else if (const EntryLocation location = existing_objects_.locate(ordinal);
+             // The comparison may read the object cache, which hides a known loss.
+             copy_checker_->is_entry_known_lost(location) ||
+             !copy_checker_->try_read(location, compare)) {
+    const git::ObjectId id = existing_objects_.get_id(ordinal);
+    const std::scoped_lock lock(mutex_);
+    replacements_.object_ids.push_back(id);
+    return false;
+  }
+  if (!is_same) {
+    throw_hash_collision(existing_objects_.get_id(ordinal));
+  }
+  return true;
 }
 
 void PushOutput::add_chunks(std::span<const git::ChunkView> chunks) {
@@ -50,20 +71,29 @@ Bytes PushOutput::read_chunked_blob(const git::Manifest& manifest) {
 
 IngestedPack PushOutput::finish() {
   const std::scoped_lock lock(mutex_);
-  return {existing_objects_, writer_.flush(), std::move(dependencies_)};
+  return {existing_objects_, writer_.flush(), std::move(dependencies_), std::move(replacements_)};
 }
 
 std::vector<git::ChunkView> PushOutput::claim_new_chunks(std::span<const git::ChunkView> chunks) {
   std::vector<git::ObjectId> ids(chunks.size());
   std::ranges::transform(chunks, ids.begin(), &git::ChunkView::id);
   const std::vector<std::optional<Ordinal>> ordinals = existing_objects_.find_chunks(ids);
+  std::vector<bool> is_reusable(chunks.size());
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    is_reusable[index] =
+        ordinals[index] && (copy_checker_ == nullptr ||
+                            copy_checker_->is_readable(existing_objects_, *ordinals[index]));
+  }
   std::vector<git::ChunkView> new_chunks;
   const std::scoped_lock lock(mutex_);
   for (size_t index = 0; index < chunks.size(); ++index) {
-    if (ordinals[index]) {
+    if (is_reusable[index]) {
       dependencies_.add(*ordinals[index]);
     } else if (new_chunk_ids_.insert(ids[index]).second) {
       new_chunks.push_back(chunks[index]);
+      if (ordinals[index]) {
+        replacements_.chunk_ids.push_back(ids[index]);
+      }
     }
   }
   return new_chunks;

@@ -20,7 +20,12 @@ class PushOutput {
 
   void add_dependencies(const ObjectSet& ordinals);
 
-  // Encodes, on all cores, and stores the chunks that neither the repository nor this push has.
+  // Returns whether the push may drop its bytes of the existing object `ordinal`. If not, it must
+  // store them. `has_same_content` reads the existing copy; this throws if it returns false.
+  bool try_reuse_object(Ordinal ordinal, absl::FunctionRef<bool()> has_same_content);
+
+  // Encodes, on all cores, and stores the chunks of which neither the repository nor this push has
+  // a readable copy.
   void add_chunks(std::span<const git::ChunkView> chunks);
   // Returns a chunker that passes its chunks to add_chunks().
   git::BlobChunker make_chunker(uint64_t blob_size);
@@ -33,11 +38,13 @@ class PushOutput {
   std::vector<git::ChunkView> claim_new_chunks(std::span<const git::ChunkView> chunks);
 
   const ObjectReader existing_objects_;
+  CopyChecker* const copy_checker_;  // May be null.
 
   std::mutex mutex_;  // Guards the fields below.
   SegmentWriter writer_;
   absl::flat_hash_set<git::ObjectId> new_chunk_ids_;
   ObjectSet dependencies_;
+  Replacements replacements_;
   ObjectDatabase written_chunks_;  // Brought up to date by read_chunked_blob().
 };
 

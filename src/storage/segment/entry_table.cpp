@@ -108,6 +108,15 @@ EntryTable::EntryTable(const SegmentInfo& info, std::vector<Entry> entries, Byte
 }
 
 EntryTable EntryTable::read(const File& file, SegmentPart part) {
+  return read_from(file, [part](const SegmentInfo& info) { return info.get_start_offset(part); });
+}
+
+EntryTable EntryTable::read_copy(const File& file) {
+  return read_from(file, [](const SegmentInfo& info) { return info.table_offset; });
+}
+
+EntryTable EntryTable::read_from(const File& file,
+                                 absl::FunctionRef<uint64_t(const SegmentInfo&)> get_start_offset) {
   const uint64_t file_size = file.get_size();
   Bytes footer(std::min<uint64_t>(kFooterSize, file_size), '\0');
   file.read_at(file_size - footer.size(), footer);
@@ -123,7 +132,7 @@ EntryTable EntryTable::read(const File& file, SegmentPart part) {
   if (version != kFormatVersion) {
     decoder.fail(fmt::format("format version {} is not supported", version));
   }
-  const uint64_t start_offset = info.get_start_offset(part);
+  const uint64_t start_offset = get_start_offset(info);
   if (start_offset > info.table_offset || info.table_offset - start_offset > file_size ||
       info.size - start_offset != file_size) {
     decoder.fail(fmt::format("the footer does not match the file size of {} bytes", file_size));

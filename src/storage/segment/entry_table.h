@@ -81,6 +81,8 @@ class EntryTable {
 
   // Reads the table from the end of `file`. Throws corruption.
   static EntryTable read(const File& file, SegmentPart part);
+  // The same for a file that holds only what write() wrote.
+  static EntryTable read_copy(const File& file);
   // Writes the bytes from SegmentInfo::table_offset to the end of the segment.
   void write(Sink& output) const;
 
@@ -127,6 +129,9 @@ class EntryTable {
     git::ObjectType type : 4;
   };
 
+  // `file` holds the segment from the offset that `get_start_offset` returns.
+  static EntryTable read_from(const File& file,
+                              absl::FunctionRef<uint64_t(const SegmentInfo&)> get_start_offset);
   void write_records_and_ids(Sink& output) const;
 
   SegmentInfo info_;

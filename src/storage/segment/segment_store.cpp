@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "storage/segment/entry_check.h"
 #include "util/error.h"
 #include "util/threads.h"
 
@@ -14,19 +15,11 @@ constexpr size_t kSegmentsPerThread = 8;
 constexpr size_t kMinPruneThreshold = 1024;
 
 void check_entries(const File& file, const EntryTable& table, SegmentPart part) {
-  const SegmentInfo& info = table.get_info();
-  EntryRange remaining{part == SegmentPart::whole ? 0 : info.history.begin, info.history.end};
-  Bytes buffer;
-  while (remaining.begin < remaining.end) {
-    const EntryRange block = table.take_block(remaining);
-    const uint64_t offset = table.get_offset(block.begin);
-    buffer.resize(table.get_stored_size(block));
-    file.read_at(offset - info.get_start_offset(part), buffer);
-    if (!table.is_intact(block, buffer)) {
-      throw Error(ErrorCode::corruption, "segment {}: the {} bytes at offset {} are damaged",
-                  info.id, buffer.size(), offset);
-    }
-    remaining.begin = block.end;
+  if (const std::vector<EntryIndex> indexes = find_damaged_entries(file, table, part);
+      !indexes.empty()) {
+    throw Error(ErrorCode::corruption, "segment {}: the {} bytes at offset {} are damaged",
+                table.get_info().id, table.get_stored_size(indexes.front()),
+                table.get_offset(indexes.front()));
   }
 }
 
@@ -76,8 +69,10 @@ SegmentStore::SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
                            std::shared_ptr<StorageCaches> caches,
                            std::shared_ptr<RemoteRangeReader> remote_reader)
     : algorithm_(algorithm),
-      environment_(std::make_shared<SegmentEnvironment>(
-          SegmentEnvironment{directory, std::move(caches), std::move(remote_reader)})) {
+      table_copies_(directory),
+      environment_(std::make_shared<SegmentEnvironment>(SegmentEnvironment{
+          directory, std::move(caches),
+          remote_reader ? table_copies_.wrap_reader(std::move(remote_reader)) : nullptr})) {
   create_directories_durably(directory);
   for (const auto& file : std::filesystem::directory_iterator(directory)) {
     if (file.path().filename().native().starts_with(kStagedPrefix)) {
@@ -115,8 +110,8 @@ SegmentPointer SegmentStore::find_segment(const SegmentId& id) {
   for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
     const Path path = environment_->get_path(id, part);
     if (const std::optional<File> file = File::open_if_exists(path, O_RDONLY)) {
-      return register_segment(
-          std::make_shared<Segment>(environment_, read_table(*file, id, part), path, part));
+      return register_segment(std::make_shared<Segment>(
+          environment_, read_or_restore_table(*file, id, part), path, part));
     }
   }
   return nullptr;
@@ -136,11 +131,14 @@ std::vector<SegmentPointer> SegmentStore::find_segments(std::span<const SegmentI
   return segments;
 }
 
-SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Source& input) {
+SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Source& input,
+                                     bool allows_damaged_entries) {
   StagedSegmentFile staged(get_directory());
   copy_stream(input, staged);
   EntryTable table = read_table(staged.get_file(), id, part);
-  check_entries(staged.get_file(), table, part);
+  if (!allows_damaged_entries) {
+    check_entries(staged.get_file(), table, part);
+  }
   staged.get_file().sync();
 
   const std::scoped_lock lock(get_file_mutex(id));
@@ -223,10 +221,18 @@ void SegmentStore::remove(const SegmentId& id) {
   const std::scoped_lock lock(get_file_mutex(id));
   const SegmentPointer segment = set_removed(id, true);
   environment_->damaged->remove(id);
+  table_copies_.remove_copy(id);
   for (const SegmentPart part : {SegmentPart::whole, SegmentPart::tail}) {
     if (!segment || segment->get_local_part() != part) {
       std::filesystem::remove(environment_->get_path(id, part));
     }
+  }
+}
+
+void SegmentStore::save_table_copy(const Segment& segment) {
+  const std::scoped_lock lock(get_file_mutex(segment.get_id()));
+  if (!is_being_removed(segment.get_id())) {
+    table_copies_.save_copy(segment.get_table());
   }
 }
 
@@ -298,6 +304,21 @@ SegmentPointer SegmentStore::register_segment(SegmentPointer segment) {
   }
   registered = {segment};
   return segment;
+}
+
+EntryTable SegmentStore::read_or_restore_table(const File& file, const SegmentId& id,
+                                               SegmentPart part) const {
+  try {
+    return read_table(file, id, part);
+  } catch (const Error& error) {
+    if (!table_copies_.try_restore_table(id, file.get_path(), part)) {
+      throw;
+    }
+    ++environment_->caches->damaged_read_count;
+    ++environment_->caches->repaired_range_count;
+    spdlog::warn("the table of segment {} was restored from its copy: {}", id, error.what());
+  }
+  return read_table(file, id, part);
 }
 
 EntryTable SegmentStore::read_table(const File& file, const SegmentId& id, SegmentPart part) const {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "storage/segment/segment.h"
+#include "storage/segment/table_copies.h"
 
 namespace weir::storage {
 
@@ -47,7 +48,7 @@ class SegmentStore {
   std::vector<StoredSegment> list_segments() const;
 
   // Returns null if there is neither a file nor a staged segment. Throws corruption if the table is
-  // damaged; install() repairs such a file.
+  // damaged and has no copy; install() repairs such a file.
   SegmentPointer find_segment(const SegmentId& id);
 
   // Opens the segments on all cores. An element is null if its file is absent or unreadable.
@@ -57,7 +58,13 @@ class SegmentStore {
   // durably. A whole segment replaces its tail, also for current readers. A tail never replaces a
   // whole file, which may have the last intact copy of an entry: if that file is unreadable, the
   // tail is written over its end. Throws corruption, and then changes nothing.
-  SegmentPointer install(const SegmentId& id, SegmentPart part, Source& input);
+  // With `allows_damaged_entries` it checks only the table, and reads find the damage later.
+  SegmentPointer install(const SegmentId& id, SegmentPart part, Source& input,
+                         bool allows_damaged_entries = false);
+
+  // Keeps an intact second copy of the table until remove(), from which damage is repaired.
+  void save_table_copy(const Segment& segment);
+  bool has_table_copy(const SegmentId& id) const { return table_copies_.contains(id); }
 
   // Returns up to `size` unchecked bytes at `offset` of the whole segment, for a peer that checks
   // them. It also reads a file whose table is damaged. Throws not_found.
@@ -105,8 +112,10 @@ class SegmentStore {
   // Installs the verified `staged`, which holds `part` with `table`, where no file is readable.
   SegmentPointer install_new_file(const File& staged, EntryTable table, SegmentPart part);
   EntryTable read_table(const File& file, const SegmentId& id, SegmentPart part) const;
+  EntryTable read_or_restore_table(const File& file, const SegmentId& id, SegmentPart part) const;
 
   const git::HashAlgorithm algorithm_;
+  const TableCopies table_copies_;
   const std::shared_ptr<const SegmentEnvironment> environment_;
 
   // Serialise opening, installing and removing the files of one id. Taken before `mutex_`.

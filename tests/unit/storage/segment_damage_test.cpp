@@ -42,6 +42,33 @@ TEST_F(SegmentDamage, ATailRepairsEveryByteOfTheTableAndKeepsTheBlobs) {
   }
 }
 
+TEST_F(SegmentDamage, ItsCopyRepairsEveryByteOfTheTable) {
+  replica.store.save_table_copy(*install(SegmentPart::whole));
+  for (size_t offset = original->get_info().table_offset; offset < intact.size(); offset += 7) {
+    Bytes damaged = intact;
+    damaged[offset] ^= 0x10;
+    write_file(path, offset % 2 == 0 ? damaged : damaged.substr(0, offset));
+    ASSERT_NE(replica.store.find_segment(id), nullptr);
+    ASSERT_EQ(read_file(path), intact) << offset;
+  }
+  replica.store.remove(id);
+  EXPECT_EQ(replica.count_files(), 0);
+}
+
+TEST_F(SegmentDamage, ADamagedCopyOfTheTableIsNotUsedAndIsWrittenAgain) {
+  const Path copy_path = Path(path).replace_extension(".table");
+  replica.store.save_table_copy(*install(SegmentPart::whole));
+  const Bytes intact_copy = read_file(copy_path);
+  write_file(copy_path, "x" + intact_copy.substr(1));
+  const Bytes damaged = intact.substr(0, intact.size() - 1);
+  write_file(path, damaged);
+  EXPECT_THAT([&] { replica.store.find_segment(id); }, ThrowsError(ErrorCode::corruption));
+  EXPECT_EQ(read_file(path), damaged);
+
+  replica.store.save_table_copy(*install(SegmentPart::whole));
+  EXPECT_EQ(read_file(copy_path), intact_copy);
+}
+
 TEST_F(SegmentDamage, ATruncatedFileKeepsItsEntriesAndAwaitsRepair) {
   write_file(path, intact.substr(0, original->get_table().get_offset(2)));
   const SegmentPointer segment = install(SegmentPart::tail);

@@ -82,6 +82,7 @@ void SegmentSimulation::run() {
   end_faults();
   converge();
   if (has_tier_) {
+    check_eviction_of_decayed_objects();
     configure_tier(false, false);
     converge();
   }
@@ -338,6 +339,43 @@ void SegmentSimulation::converge() {
     }
     voter.is_rebuilding = false;
   }
+}
+
+// Objects decay after their upload was checked, while every voter still has their segments.
+void SegmentSimulation::check_eviction_of_decayed_objects() {
+  constexpr uint64_t kBlobBytes = 64 * kKibibyte;
+  configure_tier(true, true);
+  run_alone(cluster_.voters.front(), [&](Process& process) {
+    workload_.push_commit(process, "decay",
+                          workload_.make_commit(std::array{workload_.make_blob(kBlobBytes)}, {}));
+  });
+  converge();
+  const replication::StatePtr state = cluster_.log.get_head();
+  std::vector<Bytes> decayed_ids;
+  const auto count_copies = [&](const Bytes& id) -> size_t {
+    return std::ranges::count_if(cluster_.voters,
+                                 [&](const Voter& voter) { return voter.has_whole_file(id); });
+  };
+  for (const replication::SegmentRecord& segment : list_segments(*state, cluster_.repository_id)) {
+    const auto record = find_offloaded_segment(*state, cluster_.repository_id, segment.id);
+    if (record && count_copies(segment.id) == cluster_.voters.size()) {
+      cluster_.bucket.objects.at(make_object_key(*state, record->upload())).content.front() ^= 1;
+      decayed_ids.push_back(segment.id);
+    }
+  }
+  coverage_.decayed_object_count += decayed_ids.size();
+  for (Voter& voter : cluster_.voters) {
+    run_alone(voter, [](Process& process) {
+      process.repository->read_snapshot();
+      process.evictor.evict_segments({&process.repository, 1});
+    });
+  }
+  for (const Bytes& id : decayed_ids) {
+    if (count_copies(id) < cluster_.voters.size()) {
+      throw Violation("a voter dropped its intact copy for a damaged object");
+    }
+  }
+  converge();
 }
 
 void SegmentSimulation::check_progress_on_full_disks() {

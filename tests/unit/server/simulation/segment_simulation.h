@@ -23,6 +23,7 @@ struct Coverage {
   uint64_t rewritten_segment_count = 0;
   uint64_t evicted_byte_count = 0;
   uint64_t store_deletion_count = 0;
+  uint64_t decayed_object_count = 0;
 };
 
 class SegmentSimulation {
@@ -59,6 +60,7 @@ class SegmentSimulation {
 
   void end_faults();
   void converge();
+  void check_eviction_of_decayed_objects();
   void check_progress_on_full_disks();
   void check_nothing_is_left();
   // Compares the head of the log with the disks and the store.

@@ -224,7 +224,7 @@ Process::Process(SimulatedCluster& cluster, Voter& voter, replication::Sequence 
              metrics),
       compactor(replicator, disk, metrics, kMergeTier),
       uploader(cluster.bucket, kMinUploadBytes, 1, metrics),
-      evictor(cluster.bucket, disk, kTierCacheBytes, metrics) {}
+      evictor(cluster.bucket, disk, kTierCacheBytes, metrics, /*thread_count=*/1) {}
 
 Process::~Process() = default;
 

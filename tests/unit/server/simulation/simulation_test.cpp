@@ -35,6 +35,7 @@ TEST(SegmentSimulation, LosesNothingAndFreesDeadSpace) {
       {"deleted_objects", coverage.deleted_object_count},
       {"rewritten_segments", coverage.rewritten_segment_count},
       {"evicted_bytes", coverage.evicted_byte_count},
+      {"decayed_objects", coverage.decayed_object_count},
       {"store_deletions", coverage.store_deletion_count}};
   for (const auto& [name, count] : counts) {
     fmt::print("{}: {}\n", name, count);

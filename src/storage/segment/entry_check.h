@@ -1,0 +1,12 @@
+#pragma once
+
+#include "storage/segment/entry_table.h"
+
+namespace weir::storage {
+
+// Reads every entry of `file`, which holds `part` of the segment of `table`, and returns those that
+// do not match their checksums. Throws io_failure, or corruption if the file is too short.
+std::vector<EntryIndex> find_damaged_entries(const File& file, const EntryTable& table,
+                                             SegmentPart part);
+
+}  // namespace weir::storage

@@ -1,0 +1,107 @@
+"""Good bytes are dropped only for bytes that were checked, and a push repairs a loss."""
+
+import random
+
+import pytest
+from support import run_weir, wait_until
+from support.damage import find_largest_file, flip_bit
+from support.packs import push_change
+
+MEBIBYTE = 1 << 20
+MAIN = "refs/heads/main"
+
+
+class DamagedProject:
+    """A repository with one file, of which every voter's copy has the same flipped bit."""
+
+    def __init__(self, git, cluster, path, size):
+        self.git = git
+        self.cluster = cluster
+        self.path = path
+        self.name = cluster.create_repository()
+        self.url = cluster.get_url(self.name, -1)
+        self.content = random.Random(1).randbytes(size)
+        source = git.init(path / "source")
+        source.commit_files({"art.psd": self.content})
+        source.run("push", "-q", self.url, "main")
+        run_weir("clone", self.url, path / "workspace", env={"XDG_CACHE_HOME": str(path / "cache")})
+        self.workspace = git.open(path / "workspace")
+        wait_until(lambda: self.count_missing_bytes() == 0, "every voter has the file")
+        for node in cluster.voters:
+            self.segment = find_largest_file(node.list_segment_files())
+            flip_bit(self.segment, size // 2)
+        for node in cluster.edges:
+            node.kill()
+            for cached in node.data_dir.glob("*cache*/**/*"):
+                if cached.is_file():
+                    cached.unlink()
+            node.start()
+
+    def count_missing_bytes(self):
+        return self.cluster.nodes[0].call_admin("GET", "status")["under_replicated_bytes"]
+
+    def push(self, client, refspec):
+        if client == "git":
+            self.workspace.run("push", self.url, refspec)
+        else:
+            run_weir("push", "origin", refspec, cwd=self.workspace.path)
+
+    def check_every_node_serves_all_objects(self):
+        for node in self.cluster.nodes:
+            url = node.get_repository_url(self.name)
+            self.git.clone(url, self.path / node.name, "--mirror").run("fsck", "--full")
+
+
+@pytest.mark.parametrize("client", ["git", "weir"])
+def test_an_edit_does_not_depend_on_an_unnoticed_lost_chunk(git, start_cluster, tmp_path, client):
+    project = DamagedProject(git, start_cluster(edges=1), tmp_path, 6 * MEBIBYTE)
+    project.workspace.commit_files({"art.psd": project.content + b"edit"})
+    project.push(client, "main")
+
+    project.check_every_node_serves_all_objects()
+    wait_until(lambda: not project.segment.exists(), "the damaged segment is rewritten")
+    wait_until(lambda: project.count_missing_bytes() == 0, "the status shows no damage")
+
+
+@pytest.mark.parametrize("client", ["git", "weir"])
+@pytest.mark.parametrize("voters, size", [(1, 6 * MEBIBYTE), (3, 100_000)])
+def test_pushing_a_lost_file_again_repairs_it(git, start_cluster, tmp_path, client, voters, size):
+    """Follows "Repair a lost object" of docs/operators/backup.md."""
+    project = DamagedProject(git, start_cluster(voters=voters), tmp_path, size)
+    for node in project.cluster.voters:
+        url = node.get_repository_url(project.name)
+        assert git.run("clone", url, tmp_path / "failed", check=False).returncode != 0
+    assert project.count_missing_bytes() > 0
+
+    commit = project.workspace.get_output("commit-tree", "-m", "Repair", "main^{tree}")
+    project.push(client, f"{commit}:refs/heads/repair")
+    project.push(client, ":refs/heads/repair")
+
+    project.check_every_node_serves_all_objects()
+    wait_until(lambda: project.count_missing_bytes() == 0, "the status shows no damage")
+
+
+def test_a_damaged_segment_does_not_stop_the_merges_of_others(git, start_cluster, tmp_path):
+    project = DamagedProject(git, start_cluster(voters=1), tmp_path, 1000)
+    for index in range(40):
+        push_change(project.url, f"refs/heads/{index}", random.Random(index).randbytes(1500))
+    node = project.cluster.nodes[0]
+    wait_until(lambda: len(node.list_segment_files()) < 20, "the other segments are merged")
+
+
+@pytest.mark.parametrize("offset", [-3000, -30, -1])
+def test_a_lone_voter_repairs_a_damaged_table(git, start_cluster, tmp_path, offset):
+    cluster = start_cluster(voters=1)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    source = git.init(tmp_path / "source")
+    source.commit_files({f"file{index}": str(index) for index in range(300)})
+    source.run("push", "-q", url, "main")
+    git.clone(url, tmp_path / "before")
+    node.kill()
+    [segment] = node.list_segment_files()
+    intact = segment.read_bytes()
+    flip_bit(segment, offset)
+    node.start()
+
+    git.clone(url, tmp_path / "after").run("fsck", "--full")
+    assert segment.read_bytes() == intact

@@ -1,0 +1,18 @@
+"""Damages files as a disk would."""
+
+import os
+from pathlib import Path
+from typing import Iterable
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    """A negative `offset` counts from the end."""
+    with path.open("r+b") as file:
+        position = file.seek(offset, os.SEEK_END if offset < 0 else os.SEEK_SET)
+        byte = file.read(1)[0]
+        file.seek(position)
+        file.write(bytes([byte ^ 16]))
+
+
+def find_largest_file(paths: Iterable[Path]) -> Path:
+    return max(paths, key=lambda path: path.stat().st_size)
