@@ -27,7 +27,8 @@ weir_add_library(server weir_graph weir_replication weir_wire prometheus-cpp::co
                  tomlplusplus::tomlplusplus PkgConfig::libutf8proc)
 weir_add_library(client weir_wire weir_net PkgConfig::fuse3)
 
-weir_add_program(weir src/cli/weir weir_client CLI11::CLI11)
+# weir uses the segment format to check backups. It loads none of weir_storage's shared libraries.
+weir_add_program(weir src/cli/weir weir_client weir_storage CLI11::CLI11)
 weir_add_program(git-remote-weir src/cli/remote_helper weir_client)
 weir_prefer_static_libraries(weir git-remote-weir)
 weir_add_program(weir-server src/cli/server weir_server CLI11::CLI11)

@@ -37,3 +37,15 @@ change here. Three things cannot be copied as they are:
 
 The limit is one command of 128 MiB for a repository's records. Splitting it would expose a half-restored
 repository, or need a hidden state for one.
+
+## Damage and long runs
+
+A new snapshot reused a damaged file and reported success, and one lost chunk failed every later backup of every repository.
+
+- **Each run reads the whole directory.** Checksums kept beside the files would have spared the client the segment format, but existing backups have none, and the
+  read is the cost either way. A window would leave the newest snapshot unrestorable for that long. The client links three files of the storage library for it.
+- **A lost entry is sent as zeros**, under the segment's own name. The next run finds the file damaged and asks again, so there is no further state. Turning
+  lost entries into tombstones would have made the file restorable anywhere, but it breaks closure and answers `expired` for a loss. Before a damaged file is replaced,
+  its entries fill the holes of the new one, since the two sides may have lost different bytes.
+- **A run that outlasts a segment moves to a later position.** Voters keep a replaced file, and the store a replaced object, for a day at most. A lease in the
+  log would have let a forgotten client fill the disks. Moving on costs only the segments that are new, and made the check of the first position unnecessary.

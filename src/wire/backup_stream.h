@@ -14,6 +14,8 @@ namespace weir::wire {
 // The last file of every stream. It is JSON, and names the other files of the snapshot.
 inline constexpr std::string_view kBackupManifestName = "manifest";
 inline constexpr uint64_t kBackupFormatVersion = 1;
+// With this query parameter, a backup or a restore goes on past entries that have no intact copy.
+inline constexpr std::string_view kAllowDamageParameter = "allow_damage";
 
 class BackupStreamWriter {
  public:

@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from support import run_weir, wait_until
+from support.damage import find_largest_file, flip_bit
 from support.packs import ZERO_ID, encode_pack, make_change, push_change, send_push
 
 MAIN = "refs/heads/main"
@@ -153,3 +154,77 @@ def test_a_restore_reserves_the_space_of_a_segment_while_it_arrives(start_cluste
         wait_until(lambda: list(node.data_dir.glob(pattern)), "the first segment is arriving")
         assert "the disk is full" in send_malformed_segment()
     wait_until(lambda: "the disk is full" not in send_malformed_segment(), "the space is released")
+
+
+@pytest.mark.parametrize("pattern", ["*.segment", "*.state"])
+def test_a_damaged_file_is_reported_and_copied_again(source, git, tmp_path, pattern):
+    node, name = source.nodes[0], source.create_repository()
+    directory = tmp_path / "backup"
+    tip = push_change(source.get_url(name), MAIN, random.Random(1).randbytes(5 << 20))[0].id
+    create_backup(node, directory)
+    damaged = find_largest_file(directory.glob(f"files/{pattern}"))
+    flip_bit(damaged, damaged.stat().st_size // 2)
+    report = run_weir("admin", "backup", "verify", directory, check=False)
+    assert report.returncode != 0
+    assert damaged.name in report.stderr and "in snapshot 1" in report.stderr
+
+    assert damaged.name in run_backup(node, "create", directory).stderr
+    run_weir("admin", "backup", "verify", directory)
+    run_backup(node, "restore", directory, "--snapshot", "1", "--repo", name, "--as", "copy")
+    assert git.clone(source.get_url("copy"), tmp_path / "copy").resolve_revision() == tip
+
+
+def test_entries_that_are_damaged_only_on_one_side_survive(source, tmp_path):
+    node, name = source.nodes[0], source.create_repository()
+    directory = tmp_path / "backup"
+    push_change(source.get_url(name), MAIN, random.Random(1).randbytes(6 << 20))
+    create_backup(node, directory)
+    flip_bit(find_largest_file(directory.glob("files/*.segment")), 1 << 20)
+    flip_bit(find_largest_file(node.list_segment_files()), 5 << 20)
+
+    create_backup(node, directory)
+    run_backup(node, "verify", directory)
+
+
+def test_a_lost_chunk_is_named_and_everything_else_is_saved(source, start_cluster, git, tmp_path):
+    """Follows "When the cluster has lost an object" of docs/operators/backup.md."""
+    node, directory = source.nodes[0], tmp_path / "backup"
+    for name in ("game", "tools"):
+        source.create_repository(name)
+    create_backup(node, directory)
+    art = git.init(tmp_path / "art")
+    art.commit_files({"art.psd": random.Random(1).randbytes(6 << 20), "code.c": "intact"})
+    art.run("push", "-q", source.get_url("game"), "main")
+    tools_tip = push_change(source.get_url("tools"), MAIN, b"tool")[0].id
+    segment = find_largest_file(node.list_segment_files())
+    flip_bit(segment, 3 << 20)
+
+    for _ in range(2):
+        result = run_backup(node, "create", directory, "--keep", "1", check=False)
+        assert result.returncode != 0
+        assert f"{segment.name} is incomplete: 1 entries have no intact copy" in result.stderr
+    snapshots = json.loads(run_backup(node, "list", directory).stdout)["snapshots"]
+    incomplete = {item["snapshot"]: item["incomplete_repositories"] for item in snapshots}
+    assert incomplete == {1: [], 3: ["game"]}, "the last complete one is kept"
+    # A client of release 0.2.0 cannot record the damage, so its stream ends before the manifest.
+    with pytest.raises(http.client.IncompleteRead):
+        node.send_request("POST", "/admin/v1/backup", body=b"")
+
+    target = start_cluster(voters=1)
+    refusal = run_backup(target.nodes[0], "restore", directory, check=False)
+    assert "--allow-damage" in refusal.stderr
+    assert git.list_remote_refs(target.get_url("tools")) == {MAIN: tools_tip}
+    assert git.list_remote_refs(target.get_url("game")) == {}
+    run_backup(target.nodes[0], "restore", directory, "--repo", "game", "--allow-damage")
+    clone = git.clone(target.get_url("game"), tmp_path / "part", "--bare", "--filter=blob:none")
+    assert clone.get_output("show", "main:code.c") == "intact"
+    assert clone.run("show", "main:art.psd", check=False, binary=True).returncode != 0
+
+    repair = art.get_output("commit-tree", "-m", "Repair", "main^{tree}")
+    art.run("push", "-q", target.get_url("game"), f"{repair}:refs/heads/repair")
+    git.clone(target.get_url("game"), tmp_path / "whole").run("fsck", "--full")
+    second_directory = tmp_path / "second"
+    wait_until(
+        lambda: run_backup(target.nodes[0], "create", second_directory, check=False).returncode == 0,
+        "the damaged segment is rewritten, and a backup is complete",
+    )

@@ -4,15 +4,9 @@ import time
 
 from support import wait_until
 from support.packs import push_change
-from support.voters import find_leader
+from support.voters import find_leader, set_retention
 
 DAY_MS = 24 * 3600 * 1000
-
-
-def set_retention(node, value):
-    lines = [line for line in node.config.read_text().splitlines() if not line.startswith("retent")]
-    node.config.write_text("\n".join([f"retention = '{value}'", *lines]))
-    node.restart()
 
 
 def wait_for_retention(cluster, expected_ms):

@@ -82,3 +82,9 @@ def start_new_voter(cluster: Cluster) -> Node:
     node.start(wait=False)
     wait_for_log_line(node, "weir admin member add")
     return node
+
+
+def set_retention(node: Node, value: str) -> None:
+    lines = [line for line in node.config.read_text().splitlines() if not line.startswith("retent")]
+    node.config.write_text("\n".join([f"retention = '{value}'", *lines]))
+    node.restart()

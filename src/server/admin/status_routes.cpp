@@ -1,5 +1,6 @@
 #include "server/admin/status_routes.h"
 
+#include "replication/model/backups.h"
 #include "replication/model/format_level.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/admin/repository_routes.h"
@@ -67,6 +68,11 @@ nlohmann::json describe_member(const StatusRouteParts& parts, const Peer& member
   return node;
 }
 
+nlohmann::json describe_last_backup(const replication::State& state) {
+  const std::optional<proto::BackupRecord> backup = find_last_backup(state);
+  return backup ? nlohmann::json(backup->unix_time()) : nlohmann::json();
+}
+
 void add_lag(std::vector<nlohmann::json>& nodes) {
   uint64_t last_sequence = 0;
   for (const nlohmann::json& node : nodes) {
@@ -124,6 +130,7 @@ void send_cluster_status(const StatusRouteParts& parts, net::Request& /*request*
                        {"format_level", level},
                        {"format_level_held_back_by", list_format_level_blockers(nodes, level)},
                        {"under_replicated_bytes", missing_bytes},
+                       {"last_backup_unix_time", describe_last_backup(*parts.replica.get_state())},
                        {"retention_ms", parts.replica.get_retention().count()},
                        {"repositories",
                         describe_repositories(parts.repositories, *parts.replica.get_state())}});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "replication/model/backups.h"
 #include "server/auth/expiring_tokens.h"
 #include "server/repository/segment_repair.h"
 #include "util/memory_limit.h"
@@ -15,6 +16,12 @@ double get_cpu_seconds() {
   timespec time{};
   ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
   return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / std::nano::den);
+}
+
+double get_backup_age_seconds(const replication::State& state) {
+  const std::optional<proto::BackupRecord> backup = find_last_backup(state);
+  return backup ? static_cast<double>(get_unix_time()) - static_cast<double>(backup->unix_time())
+                : std::numeric_limits<double>::infinity();
 }
 
 // getrusage(2) is of no use here: its maximum includes the program that ran before exec.
@@ -34,6 +41,8 @@ double get_peak_resident_bytes() {
 void observe_replica(Metrics& metrics, replication::Replica& replica) {
   metrics.observe_gauge("weir_log_applied_sequence", "The last log entry that this node applied",
                         [&] { return replica.get_status().applied_sequence; });
+  metrics.observe_gauge("weir_backup_age_seconds", "Age of the newest complete backup, or infinity",
+                        [&] { return get_backup_age_seconds(*replica.get_state()); });
   metrics.observe_gauge("weir_log_leader", "1 if this voter's etcd member leads",
                         [&] { return replica.get_status().is_leader; });
   metrics.observe_gauge("weir_log_problem", "1 if this node cannot follow the log",

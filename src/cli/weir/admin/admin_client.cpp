@@ -32,6 +32,9 @@ nlohmann::json AdminClient::call(std::string method, std::string_view path,
 }
 
 net::ClientRequest AdminClient::make_request(std::string method, std::string_view path) const {
+  if (url.empty()) {
+    throw Error(ErrorCode::invalid_input, "--url or WEIR_URL is required");
+  }
   const net::Url parsed = net::Url::parse(url);
   if (!parsed.path.empty()) {
     throw Error(ErrorCode::invalid_input, "--url names a node, so use {} without the path {}",

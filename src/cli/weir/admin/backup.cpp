@@ -20,12 +20,65 @@ struct BackupOptions {
   std::optional<uint64_t> snapshot;
   std::string repository;
   std::string new_name;
+  bool allows_damage = false;
 };
 
+// Returns a line "NAME SIZE" for each file that has just been read and is intact.
+std::string list_intact_files(const BackupDirectory& directory, Console& console) {
+  const std::vector<std::string> names = directory.list_file_names();
+  const FileProblems problems = directory.check_files(names);
+  std::string lines;
+  for (const std::string& name : names) {
+    if (const auto problem = problems.find(name); problem != problems.end()) {
+      console.get_progress().warn(escape_text(
+          fmt::format("backup file {} is damaged, and is copied again if the cluster has it: {}",
+                      name, problem->second)));
+    } else {
+      lines += fmt::format("{} {}\n", name, directory.get_file_size(name));
+    }
+  }
+  return lines;
+}
+
+// Warns of what the snapshot lacks, and returns the names of its incomplete repositories.
+std::vector<std::string> report_omissions(const nlohmann::json& manifest, Console& console) {
+  std::vector<std::string> incomplete_names;
+  for (const nlohmann::json& repository : manifest.at("repositories")) {
+    const std::string name = quote_text(repository.at("name").get<std::string>());
+    if (const auto count = repository.value("omitted_ref_changes", uint64_t{0}); count > 0) {
+      console.get_progress().warn(
+          fmt::format("the snapshot omits the {} oldest entries of the audit log of {}, since a "
+                      "restore could not take more",
+                      count, name));
+    }
+    for (const nlohmann::json& segment : repository.at("segments")) {
+      if (segment.contains("problem")) {
+        console.get_progress().warn(escape_text(fmt::format(
+            "repository {}: {} is incomplete: {}", name, segment.at("file").get<std::string>(),
+            segment.at("problem").get<std::string>())));
+      }
+    }
+    if (!is_repository_complete(repository)) {
+      incomplete_names.push_back(name);
+    }
+  }
+  return incomplete_names;
+}
+
+void record_backup(AdminClient& client, Console& console, uint64_t unix_time) {
+  try {
+    client.call("PUT", fmt::format("last-backup?unix_time={}", unix_time));
+  } catch (const Error& error) {
+    console.get_progress().warn(escape_text(
+        fmt::format("the cluster's status will not show this backup: {}", error.what())));
+  }
+}
+
 void create_backup(AdminClient& client, Console& console, const BackupOptions& options) {
-  net::ClientRequest request = client.make_request("POST", "backup");
+  net::ClientRequest request =
+      client.make_request("POST", fmt::format("backup?{}=1", wire::kAllowDamageParameter));
   const BackupDirectory directory = BackupDirectory::open_for_writing(options.directory);
-  const std::string file_list = directory.list_files();
+  const std::string file_list = list_intact_files(directory, console);
   request.body = file_list;
   request.stall_timeout = kBackupStallTimeout;
   const std::unique_ptr<net::ResponseStream> response = client.get_http_client().open(request);
@@ -36,37 +89,81 @@ void create_backup(AdminClient& client, Console& console, const BackupOptions& o
        name = stream.read_file_name()) {
     copied_bytes += directory.add_file(name, [&](Sink& file) { stream.read_file_content(file); });
   }
-  Bytes manifest;
-  MemorySink manifest_sink(manifest);
+  Bytes manifest_text;
+  MemorySink manifest_sink(manifest_text);
   stream.read_file_content(manifest_sink);
-  const uint64_t snapshot = directory.add_snapshot(manifest);
-  const nlohmann::json repositories = directory.read_manifest(snapshot).at("repositories");
-  for (const nlohmann::json& repository : repositories) {
-    if (const auto count = repository.value("omitted_ref_changes", uint64_t{0}); count > 0) {
-      console.get_progress().warn(
-          fmt::format("the snapshot omits the {} oldest entries of the audit log of {}, since a "
-                      "restore could not take more",
-                      count, quote_text(repository.at("name").get<std::string>())));
-    }
-  }
+  const uint64_t snapshot = directory.add_snapshot(manifest_text);
+  const nlohmann::json manifest = directory.read_manifest(snapshot);
+  const std::vector<std::string> incomplete_names = report_omissions(manifest, console);
   if (options.kept_count) {
     directory.prune_snapshots(*options.kept_count);
   }
+  if (!incomplete_names.empty()) {
+    throw Error(ErrorCode::corruption,
+                "snapshot {} is incomplete: it has everything but the unreadable parts of {}",
+                snapshot, fmt::join(incomplete_names, ", "));
+  }
+  record_backup(client, console, manifest.at("unix_time"));
   console.print_result(
       {{"snapshot", snapshot}, {"copied_bytes", copied_bytes}},
       fmt::format("Created snapshot {}; copied {}", snapshot, format_byte_count(copied_bytes)));
 }
 
+void verify_backup(AdminClient& /*client*/, Console& console, const BackupOptions& options) {
+  const BackupDirectory directory(options.directory);
+  const std::vector<uint64_t> snapshots =
+      options.snapshot ? std::vector{*options.snapshot} : directory.list_snapshots();
+  if (snapshots.empty()) {
+    throw Error(ErrorCode::not_found, "{} has no snapshot", quote_text(options.directory));
+  }
+  std::set<std::string> names;
+  for (const uint64_t snapshot : snapshots) {
+    names.merge(list_snapshot_file_names(directory.read_manifest(snapshot)));
+  }
+  FileProblems problems = directory.check_files(std::vector(names.begin(), names.end()));
+  std::vector<std::string> damaged_repositories;
+  for (const uint64_t snapshot : snapshots) {
+    const nlohmann::json manifest = directory.read_manifest(snapshot);
+    for (const nlohmann::json& repository : manifest.at("repositories")) {
+      const auto is_damaged = [&](const nlohmann::json& file) {
+        const std::string name = file.at("file");
+        if (!problems.contains(name) && file.at("size_bytes") != directory.get_file_size(name)) {
+          problems[name] = fmt::format("snapshot {} gives it another size", snapshot);
+        }
+        return problems.contains(name);
+      };
+      if (std::ranges::any_of(list_repository_files(repository), is_damaged)) {
+        damaged_repositories.push_back(fmt::format(
+            "{} in snapshot {}", quote_text(repository.at("name").get<std::string>()), snapshot));
+      }
+    }
+  }
+  for (const auto& [name, problem] : problems) {
+    console.get_progress().warn(escape_text(fmt::format("backup file {}: {}", name, problem)));
+  }
+  if (!problems.empty()) {
+    throw Error(ErrorCode::corruption, "{} of {} files are damaged or absent, which affects {}",
+                problems.size(), names.size(), fmt::join(damaged_repositories, ", "));
+  }
+  console.print_result(
+      {{"snapshots", snapshots}, {"file_count", names.size()}},
+      fmt::format("Intact: {} snapshots, {} files", snapshots.size(), names.size()));
+}
+
 void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptions& options) {
   const BackupDirectory directory(options.directory);
   nlohmann::json snapshots = nlohmann::json::array();
-  std::vector<TableRow> rows = {{"SNAPSHOT", "TIME (UTC)", "REPOSITORIES", "SIZE"}};
+  std::vector<TableRow> rows = {{"SNAPSHOT", "TIME (UTC)", "REPOSITORIES", "SIZE", "INCOMPLETE"}};
   for (const uint64_t snapshot : directory.list_snapshots()) {
     const nlohmann::json manifest = directory.read_manifest(snapshot);
     std::vector<std::string> names;
+    std::vector<std::string> incomplete_names;
     uint64_t size_bytes = 0;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       names.push_back(repository.at("name"));
+      if (!is_repository_complete(repository)) {
+        incomplete_names.push_back(names.back());
+      }
       for (const nlohmann::json& file : list_repository_files(repository)) {
         size_bytes += file.at("size_bytes").get<uint64_t>();
       }
@@ -75,9 +172,11 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
     snapshots.push_back({{"snapshot", snapshot},
                          {"unix_time", time},
                          {"repositories", names},
+                         {"incomplete_repositories", incomplete_names},
                          {"size_bytes", size_bytes}});
     rows.push_back({std::to_string(snapshot), fmt::format("{:%F %T}", fmt::gmtime(time)),
-                    std::to_string(names.size()), format_byte_count(size_bytes)});
+                    std::to_string(names.size()), format_byte_count(size_bytes),
+                    escape_text(fmt::to_string(fmt::join(incomplete_names, ", ")))});
   }
   console.print_result({{"snapshots", snapshots}}, format_table(rows));
 }
@@ -113,19 +212,25 @@ void upload_file(AdminClient& client, const Path& path, const std::string& targe
 }
 
 void restore_repository(AdminClient& client, const BackupDirectory& directory,
-                        const nlohmann::json& repository, const std::string& name) {
+                        const nlohmann::json& repository, const std::string& name,
+                        bool allows_damage) {
+  // An absent file is found before the repository is created.
+  for (const nlohmann::json& file : list_repository_files(repository)) {
+    directory.get_file_path(file);
+  }
+  prepare_repository(client, name, repository.at("object_format"));
   const std::string prefix = "restores/" + net::encode_url_component(name);
+  const std::string option = allows_damage ? fmt::format("&{}=1", wire::kAllowDamageParameter) : "";
   const nlohmann::json& segments = repository.at("segments");
   run_on_threads(segments.size(), kMaxParallelUploads, [&](size_t index) {
     const Path path = directory.get_file_path(segments[index]);
     upload_file(client, path,
-                fmt::format("{}/segments/{}?size={}", prefix, path.stem().string(),
-                            std::filesystem::file_size(path)));
+                fmt::format("{}/segments/{}?size={}{}", prefix, path.stem().string(),
+                            std::filesystem::file_size(path), option));
   });
   upload_file(client, directory.get_file_path(repository.at("state")), prefix + "/state");
 }
 
-// Returns the repositories to restore, after checking that their files are present.
 std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory, uint64_t snapshot,
                                                 const BackupOptions& options) {
   std::vector<nlohmann::json> repositories = directory.read_manifest(snapshot).at("repositories");
@@ -137,11 +242,6 @@ std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory
                   quote_text(options.repository));
     }
   }
-  for (const nlohmann::json& repository : repositories) {
-    for (const nlohmann::json& file : list_repository_files(repository)) {
-      directory.get_file_path(file);
-    }
-  }
   return repositories;
 }
 
@@ -150,12 +250,25 @@ void restore_backup(AdminClient& client, Console& console, const BackupOptions& 
   const std::vector<uint64_t> snapshots = directory.list_snapshots();
   const uint64_t snapshot = options.snapshot.value_or(snapshots.empty() ? 1 : snapshots.back());
   std::vector<std::string> names;
+  std::vector<std::string> failures;
   for (const nlohmann::json& repository : select_repositories(directory, snapshot, options)) {
     const std::string name =
         options.new_name.empty() ? repository.at("name").get<std::string>() : options.new_name;
-    prepare_repository(client, name, repository.at("object_format"));
-    restore_repository(client, directory, repository, name);
-    names.push_back(name);
+    try {
+      restore_repository(client, directory, repository, name, options.allows_damage);
+      names.push_back(name);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::corruption) {
+        throw;
+      }
+      failures.push_back(fmt::format("repository {}: {}", quote_text(name), error.what()));
+    }
+  }
+  if (!failures.empty()) {
+    throw Error(ErrorCode::corruption,
+                "restored {} repositories, but snapshot {} is damaged: {}; choose another "
+                "--snapshot, or use --allow-damage",
+                names.size(), snapshot, fmt::join(failures, "; "));
   }
   console.print_result(
       {{"snapshot", snapshot}, {"repositories", names}},
@@ -179,12 +292,16 @@ void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Co
       ->add_option("--keep", options->kept_count, "Then remove all but this many snapshots [all]")
       ->check(CLI::PositiveNumber);
   add_action("list", "List the snapshots", list_snapshots);
+  add_action("verify", "Read and check every file, with no cluster", verify_backup)
+      ->add_option("--snapshot", options->snapshot, "Only the files of this snapshot [all]");
 
   CLI::App* restore = add_action("restore", "Create repositories from a snapshot", restore_backup);
   restore->add_option("--snapshot", options->snapshot, "The snapshot's number [the newest]");
   CLI::Option* repository =
       restore->add_option("--repo", options->repository, "Restore only this repository");
   restore->add_option("--as", options->new_name, "Give it another name")->needs(repository);
+  restore->add_flag("--allow-damage", options->allows_damage,
+                    "Restore the intact objects of damaged files, into a cluster of one voter");
 }
 
 }  // namespace weir::cli

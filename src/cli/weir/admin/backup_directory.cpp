@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 
-#include <set>
-
+#include "cli/weir/admin/backup_file.h"
 #include "util/error.h"
 #include "util/text.h"
+#include "util/threads.h"
 #include "wire/backup_stream.h"
 
 namespace weir::cli {
@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 // No valid file name starts with a dot.
 constexpr std::string_view kPartialFileName = ".partial";
+constexpr size_t kMaxParallelChecks = 4;
 
 nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
   nlohmann::json manifest = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
@@ -23,14 +24,6 @@ nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
                 wire::kBackupFormatVersion);
   }
   return manifest;
-}
-
-std::vector<nlohmann::json> list_snapshot_files(const nlohmann::json& manifest) {
-  std::vector<nlohmann::json> files;
-  for (const nlohmann::json& repository : manifest.at("repositories")) {
-    std::ranges::move(list_repository_files(repository), std::back_inserter(files));
-  }
-  return files;
 }
 
 }  // namespace
@@ -97,45 +90,93 @@ Path BackupDirectory::get_file_path(const nlohmann::json& description) const {
   return path;
 }
 
-std::string BackupDirectory::list_files() const {
-  std::string lines;
+std::vector<std::string> BackupDirectory::list_file_names() const {
+  std::vector<std::string> names;
   for (const fs::directory_entry& file : fs::directory_iterator(files_directory_)) {
-    lines += fmt::format("{} {}\n", file.path().filename().string(), file.file_size());
+    if (file.path().filename() != kPartialFileName) {
+      names.push_back(file.path().filename());
+    }
   }
-  return lines;
+  return names;
+}
+
+FileProblems BackupDirectory::check_files(std::span<const std::string> names) const {
+  FileProblems problems;
+  std::mutex mutex;
+  run_on_threads(names.size(), kMaxParallelChecks, [&](size_t index) {
+    if (std::optional<std::string> problem = find_file_problem(files_directory_ / names[index])) {
+      const std::scoped_lock lock(mutex);
+      problems.emplace(names[index], std::move(*problem));
+    }
+  });
+  return problems;
+}
+
+uint64_t BackupDirectory::get_file_size(const std::string& name) const {
+  return fs::file_size(files_directory_ / name);
 }
 
 uint64_t BackupDirectory::add_file(const std::string& name,
                                    absl::FunctionRef<void(Sink&)> write_content) const {
+  const Path path = files_directory_ / name;
   File file = File::open(files_directory_ / kPartialFileName, O_WRONLY | O_CREAT | O_TRUNC);
   write_content(file);
   file.sync();
-  rename_file(file.get_path(), files_directory_ / name);
+  if (path.extension() != ".segment" || !fs::exists(path) ||
+      try_merge_segment_files(file.get_path(), path)) {
+    rename_file(file.get_path(), path);
+  }
   return file.get_size();
 }
 
-uint64_t BackupDirectory::add_snapshot(std::string_view manifest) const {
-  for (const auto& file : list_snapshot_files(parse_manifest(manifest, "the node's answer"))) {
-    get_file_path(file);
+uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
+  nlohmann::json manifest = parse_manifest(manifest_text, "the node's answer");
+  for (nlohmann::json& repository : manifest.at("repositories")) {
+    get_file_path(repository.at("state"));
+    for (nlohmann::json& segment : repository.at("segments")) {
+      const std::string name = segment.at("file");
+      wire::check_backup_file_name(name);
+      if (!segment.contains("problem") || !find_file_problem(files_directory_ / name)) {
+        segment.erase("problem");
+        get_file_path(segment);
+      }
+    }
   }
   sync_directory(files_directory_);
   const std::vector<uint64_t> snapshots = list_snapshots();
   const uint64_t snapshot = snapshots.empty() ? 1 : snapshots.back() + 1;
-  write_file_atomically(get_manifest_path(snapshot), manifest);
+  write_file_atomically(get_manifest_path(snapshot), manifest.dump(1) + "\n");
   return snapshot;
 }
 
 void BackupDirectory::prune_snapshots(size_t kept_count) const {
   const std::vector<uint64_t> snapshots = list_snapshots();
-  const size_t removed_count = snapshots.size() - std::min(snapshots.size(), kept_count);
+  std::set<std::string> incomplete_repositories;  // Those with no complete snapshot so far.
   std::set<std::string> needed_names;
-  for (size_t index = removed_count; index < snapshots.size(); ++index) {
-    for (const nlohmann::json& file : list_snapshot_files(read_manifest(snapshots[index]))) {
-      needed_names.insert(file.at("file"));
+  std::vector<uint64_t> removed_snapshots;
+  for (size_t age = 0; age < snapshots.size(); ++age) {
+    const uint64_t snapshot = snapshots[snapshots.size() - 1 - age];
+    bool is_kept = age < kept_count;
+    if (is_kept || !incomplete_repositories.empty()) {
+      const nlohmann::json manifest = read_manifest(snapshot);
+      for (const nlohmann::json& repository : manifest.at("repositories")) {
+        const std::string name = repository.at("name");
+        if (is_repository_complete(repository)) {
+          is_kept |= incomplete_repositories.erase(name) > 0;
+        } else if (age == 0) {
+          incomplete_repositories.insert(name);
+        }
+      }
+      if (is_kept) {
+        needed_names.merge(list_snapshot_file_names(manifest));
+      }
+    }
+    if (!is_kept) {
+      removed_snapshots.push_back(snapshot);
     }
   }
-  for (size_t index = 0; index < removed_count; ++index) {
-    fs::remove(get_manifest_path(snapshots[index]));
+  for (const uint64_t snapshot : removed_snapshots) {
+    fs::remove(get_manifest_path(snapshot));
   }
   sync_directory(snapshots_directory_);
   for (const fs::directory_entry& file : fs::directory_iterator(files_directory_)) {
@@ -153,6 +194,21 @@ std::vector<nlohmann::json> list_repository_files(const nlohmann::json& reposito
   auto files = repository.at("segments").get<std::vector<nlohmann::json>>();
   files.push_back(repository.at("state"));
   return files;
+}
+
+std::set<std::string> list_snapshot_file_names(const nlohmann::json& manifest) {
+  std::set<std::string> names;
+  for (const nlohmann::json& repository : manifest.at("repositories")) {
+    for (const nlohmann::json& file : list_repository_files(repository)) {
+      wire::check_backup_file_name(*names.insert(file.at("file")).first);
+    }
+  }
+  return names;
+}
+
+bool is_repository_complete(const nlohmann::json& repository) {
+  return std::ranges::none_of(repository.at("segments"),
+                              [](const nlohmann::json& file) { return file.contains("problem"); });
 }
 
 }  // namespace weir::cli

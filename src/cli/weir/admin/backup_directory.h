@@ -6,11 +6,15 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "util/file.h"
 
 namespace weir::cli {
+
+using FileProblems = std::map<std::string, std::string>;
 
 class BackupDirectory {
  public:
@@ -29,14 +33,19 @@ class BackupDirectory {
   // Returns the path of a file that a manifest describes. Throws corruption if the file is absent
   // or has another size.
   Path get_file_path(const nlohmann::json& description) const;
-  // Returns a line "NAME SIZE" for each file.
-  std::string list_files() const;
+  std::vector<std::string> list_file_names() const;
+  // Reads the files in full. Returns what is wrong with each that is damaged or absent, by name.
+  FileProblems check_files(std::span<const std::string> names) const;
+  uint64_t get_file_size(const std::string& name) const;
 
-  // Returns the size of the file.
+  // Returns the number of bytes that `write_content` wrote. A segment file that exists is replaced,
+  // but keeps the entries that the new content lacks.
   uint64_t add_file(const std::string& name, absl::FunctionRef<void(Sink&)> write_content) const;
-  // Returns the number of the new snapshot. Throws corruption if a file of `manifest` is absent.
-  uint64_t add_snapshot(std::string_view manifest) const;
-  // Removes all but the newest `kept_count` snapshots, and the files that none of those names.
+  // Returns the number of the new snapshot. It drops the "problem" of a file that is intact here.
+  // Throws corruption if any other file of the manifest is absent.
+  uint64_t add_snapshot(std::string_view manifest_text) const;
+  // Removes all but the newest `kept_count` snapshots and each repository's newest complete one,
+  // and the files that none of those names. Only the newest snapshot's repositories count.
   void prune_snapshots(size_t kept_count) const;
 
  private:
@@ -49,5 +58,8 @@ class BackupDirectory {
 
 // Returns the descriptions of the files of one repository in a manifest.
 std::vector<nlohmann::json> list_repository_files(const nlohmann::json& repository);
+std::set<std::string> list_snapshot_file_names(const nlohmann::json& manifest);
+// Whether the cluster supplied every byte of a repository in a manifest.
+bool is_repository_complete(const nlohmann::json& repository);
 
 }  // namespace weir::cli

@@ -10,6 +10,7 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "backup create /mnt/backup --keep 7",
     "backup list /mnt/backup",
     "backup restore /mnt/backup",
+    "backup verify /mnt/backup",
     "gc game",
     "group create artists ada bob --write game",
     "group list",

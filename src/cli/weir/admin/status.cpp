@@ -30,6 +30,16 @@ TableRow make_node_row(const nlohmann::json& node) {
   return row;
 }
 
+std::string describe_last_backup(const nlohmann::json& status) {
+  const nlohmann::json time = status.value("last_backup_unix_time", nlohmann::json());
+  if (time.is_null()) {
+    return "none recorded";
+  }
+  const std::chrono::seconds age(get_unix_time() - std::min<uint64_t>(get_unix_time(), time));
+  return fmt::format("{:.1f} hours ago",
+                     std::chrono::duration<double, std::ratio<3600>>(age).count());
+}
+
 std::string describe_format_level(const nlohmann::json& status) {
   const std::string level = std::to_string(status.value("format_level", 1));
   const auto names = status.value("format_level_held_back_by", std::vector<std::string>());
@@ -70,10 +80,10 @@ std::string format_status(const nlohmann::json& status) {
   problems += describe_expiring_tokens(status.value("expiring_tokens", nlohmann::json::array()));
   return fmt::format(
       "{}\n\n{}Under-replicated on reachable voters: {}\nRetention: {}\nFormat level: {}\n"
-      "Object store: {}\n\n{}",
+      "Last backup: {}\nObject store: {}\n\n{}",
       format_table(rows), problems, format_byte_count(status.at("under_replicated_bytes")),
       format_duration(Milliseconds(status.at("retention_ms").get<int64_t>())),
-      describe_format_level(status),
+      describe_format_level(status), describe_last_backup(status),
       format_object_store(status.value("object_store", nlohmann::json::object())),
       format_repositories(status.at("repositories")));
 }

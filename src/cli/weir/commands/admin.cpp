@@ -8,8 +8,7 @@ void add_admin_command(CLI::App& app, Console& console) {
   const auto client = std::make_shared<AdminClient>();
   admin->add_option("--url", client->url, "Any node of the cluster, as SCHEME://HOST:PORT")
       ->type_name("URL")
-      ->envname("WEIR_URL")
-      ->required();
+      ->envname("WEIR_URL");
   admin->require_subcommand(1);
   add_repo_subcommand(*admin, client, console);
   add_ref_subcommand(*admin, client, console);
