@@ -1,6 +1,7 @@
 """Each procedure of docs/operators/operations.md, step by step, under pushes and reads."""
 
 import json
+import random
 import shutil
 
 import pytest
@@ -39,10 +40,9 @@ def traffic(deployment, git, tmp_path):
     wait_until(lambda: result.push_branch(deployment.nodes["a"]), "the first push")
     yield result
     deployment.wait_until_healthy()
-    credentials = f"//ops:{deployment.environment['WEIR_TOKEN']}@"
     for node in deployment.list_running_nodes():
         mirror = git.init(tmp_path / f"mirror-{node.name}")
-        url = node.get_repository_url("game").replace("//", credentials)
+        url = deployment.get_url_with_token(node, "game")
         mirror.run("fetch", "--quiet", url, "refs/*:refs/*", env=deployment.environment)
         mirror.run("fsck", "--full")
         lines = mirror.get_output("show-ref").splitlines()
@@ -183,6 +183,31 @@ def test_nodes_that_were_ahead_store_and_serve_the_first_pushes_after_a_recovery
     assert traffic.push_branch(b, min(lost_refs))
     assert traffic.push_branch(edge)
     assert all(traffic.check_reads(node) for node in (a, b, edge))
+
+
+def test_a_workspace_repeats_its_lost_push(deployment, traffic, git, tmp_path):
+    """The workspace's remote-tracking ref and its list of nodes are from the abandoned history."""
+    a, b, c, edge = deployment.nodes.values()
+    workspace = tmp_path / "workspace"
+    deployment.run_weir("clone", edge.get_repository_url("game"), workspace)
+    deployment.wait_until_healthy()
+    a.stop()
+    content = random.Random(0).randbytes(9 << 20)
+    git.open(workspace).commit_files({"art.psd": content})
+    deployment.run_weir("push", cwd=workspace)
+    for node in (b, c, edge):
+        node.stop()
+    recover_voter(deployment, a)
+    add_former_voter(deployment, b)
+    edge.start()
+
+    deployment.run_weir("push", cwd=workspace)
+
+    [ref] = traffic.acknowledged_refs
+    traffic.acknowledged_refs = set()  # The workspace has moved the only one.
+    copy = git.init(tmp_path / "copy")
+    copy.run("pull", deployment.get_url_with_token(a, "game"), ref, env=deployment.environment)
+    assert (tmp_path / "copy" / "art.psd").read_bytes() == content
 
 
 def test_restore_from_disk_images(deployment, traffic, tmp_path):

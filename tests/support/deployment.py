@@ -38,6 +38,11 @@ class Deployment:
     def list_running_nodes(self) -> list[Node]:
         return [node for node in list(self.nodes.values()) if node.pid is not None]
 
+    def get_url_with_token(self, node: Node, repository: str) -> str:
+        """Returns a URL with which stock Git authenticates as the administrator."""
+        credentials = f"ops:{self.environment['WEIR_TOKEN']}"
+        return node.get_repository_url(repository).replace("//", f"//{credentials}@")
+
     def create_nodes(self, role: str, *names: str) -> list[Node]:
         """Runs `weir-server init` for `names`, and starts the nodes."""
         addresses = {
