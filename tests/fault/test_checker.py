@@ -9,7 +9,7 @@ from fault.checker.report import find_violations
 from fault.checker.responses import list_healthy_node_errors
 from fault.checker.timing import measure_max_gap_seconds, measure_max_visibility_seconds
 from fault.checker.violation import Guarantee
-from fault.record import Event, Kind, Outcome, Record, Recorder, Update, load_record
+from fault.record import RECOVERY_FAULT, Event, Kind, Outcome, Record, Recorder, Update, load_record
 from support.packs import ZERO_ID
 
 RETENTION_SECONDS = 30
@@ -74,6 +74,12 @@ VALID_RECORDS = {
         make_watch(12, "bcd", 2),
         dataclasses.replace(make_watch(40, "", outcome=EXPIRED), start_position=3),
     ],
+    "a position expires at a recovery": [
+        *PUSHES,
+        make_watch(10, "ab"),
+        Event(Kind.FAULT, 12, 13, action=RECOVERY_FAULT),
+        make_watch(14, "", outcome=EXPIRED),
+    ],
     "a submit with no answer lands late or never": [
         make_submit(2, "a", FAILED),
         make_submit(2, "b", FAILED),
@@ -133,6 +139,12 @@ INVALID_RECORDS = {
         ],
         "a position has two updates": [*PUSHES, make_watch(10, "ab"), make_watch(12, "bc")],
         "an update has two positions": [*PUSHES, make_watch(10, "ab"), make_watch(12, "ab", 2)],
+        "a watcher continues after a recovery": [
+            *PUSHES,
+            make_watch(10, "ab"),
+            Event(Kind.FAULT, 12, 13, action=RECOVERY_FAULT),
+            make_watch(14, "bcd", 2),
+        ],
         "a watch fails": [make_watch(10, "", outcome=FAILED)],
         "a position expires early": [*PUSHES, make_watch(10, "ab", outcome=EXPIRED)],
     },

@@ -178,9 +178,11 @@ def test_nodes_that_were_ahead_store_and_serve_the_first_pushes_after_a_recovery
 
     recover_voter(deployment, a)  # The edge is still running.
     add_former_voter(deployment, b)
-    deployment.wait_until_healthy()
+    b.wait_until_ready()
 
     assert traffic.push_branch(b, min(lost_refs))
+    assert traffic.check_reads(a)
+    deployment.wait_until_healthy()
     assert traffic.push_branch(edge)
     assert all(traffic.check_reads(node) for node in (a, b, edge))
 

@@ -49,9 +49,9 @@ class Deployment:
             name: f"127.0.0.1:{self._first_port + index * PORTS_PER_NODE}"
             for index, name in enumerate(names, start=len(self.nodes))
         }
-        command = [find_program("weir-server"), "init", "--dir", self.directory, f"--{role}"]
+        command: list[Argument] = [find_program("weir-server"), "init", "--dir", self.directory]
         assignments = [f"{name}={address}" for name, address in addresses.items()]
-        run_command([*command, *assignments, "--data-directory", "data"])
+        run_command([*command, f"--{role}", *assignments, "--data-directory", "data"])
         for name, address in addresses.items():
             home = self.directory / name
             config = home / "node.toml"

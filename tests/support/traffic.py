@@ -45,7 +45,7 @@ class Traffic:
                     operation(nodes[index % len(nodes)])
 
         with ThreadPoolExecutor() as pool:
-            futures = [pool.submit(repeat, task) for task in (self.push_branch, self.check_reads)]
+            futures = [pool.submit(repeat, self.push_branch), pool.submit(repeat, self.check_reads)]
             try:
                 yield
             finally:
