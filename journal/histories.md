@@ -31,6 +31,11 @@ equality and no order, and only the log follower compares it.
 A new cluster gets a random id too. Otherwise an edge of a destroyed cluster could install the snapshot of its replacement, in which
 repository 1 is another repository.
 
+The restart exposed an older fault, in one of the first runs of the runbook tests. A re-added voter restarts within 200 ms of joining, which
+is also when etcd promotes it. If it stopped after the promotion and before the log had called it active, etcd needed both of two
+voters, while the rejoin rules computed a majority of one and let no lagging voter assist. The cluster waited for ever, as it would have
+after any crash at that moment. A voter now counts itself in that majority, whatever its phase.
+
 ## Positions outside the cluster
 
 Released clients keep a watch position as one integer, and scripts pass it through JSON. A second field was therefore impossible, and

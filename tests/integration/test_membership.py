@@ -6,7 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.packs import ZERO_ID, push_change
 from support.programs import run_command, run_weir
-from support.voters import find_leader, read_ref, replace_data_directory, start_new_voter
+from support.voters import (
+    delete_markers,
+    find_leader,
+    read_ref,
+    replace_data_directory,
+    start_new_voter,
+    wait_for_log_line,
+)
 
 REF = "refs/heads/topic"
 
@@ -59,6 +66,20 @@ def test_all_founding_voters_are_replaced_and_no_push_fails(start_cluster, tmp_p
     clone = tmp_path / "clone.git"
     run_command(["git", "clone", "--mirror", successors[2].get_repository_url(repository), clone])
     run_command(["git", "fsck", "--full"], cwd=clone)
+
+
+def test_second_voter_that_crashes_at_its_promotion_starts_again(start_cluster):
+    """The log lists it as joining, but etcd already needs it for a quorum."""
+    cluster = start_cluster(voters=1)
+    (first,) = cluster.voters
+    second = start_new_voter(cluster)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(run_weir, "admin", "--url", first.url, "member", "add", second.url, check=False)
+        wait_for_log_line(first, "promoted the etcd member")
+        second.kill()
+        delete_markers(cluster)
+        second.start()
+    assert run_member(first, "add", second.url) == {first.name, second.name}
 
 
 def test_dead_nodes_are_removed_but_never_at_the_cost_of_the_quorum(start_cluster):

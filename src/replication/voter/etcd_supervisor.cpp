@@ -165,7 +165,13 @@ VoterSurvey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
       survey.silent_voter_names.push_back(voter.name);
     }
   }
-  survey.majority = get_majority(membership_.list_active_voters().size());
+  // A joining or leaving voter has a vote only in a configuration that includes it. Without that
+  // count, a second voter that stops just after etcd has promoted it could never start again.
+  const size_t voter_count =
+      std::ranges::count_if(membership_.list_voters(), [&](const Member& voter) {
+        return voter.phase == MemberPhase::active || voter.name == options_.self.name;
+      });
+  survey.majority = get_majority(voter_count);
   return survey;
 }
 
