@@ -96,6 +96,12 @@ groups:
         annotations:
           summary: "The object store has lost an object, or returned wrong bytes"
 
+      - alert: WeirObjectStoreSecondWriter
+        expr: weir_object_store_second_writer > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Another cluster uses this cluster's objects, so deletion has stopped"
+
       - alert: WeirUploadsLag
         expr: min_over_time(weir_object_store_pending_bytes[2h]) > 0
         labels: {severity: warning}

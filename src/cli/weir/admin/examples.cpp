@@ -25,6 +25,7 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "member replace voter1 https://voter5.example.com:7443",
     "object-store enable --redundant",
     "object-store disable",
+    "object-store adopt",
     "pin list game",
     "pin remove game --identity ada",
     "ref protect game 'release/*'",
