@@ -25,7 +25,9 @@ ControlFileSystem& get_file_system() {
 
 // Returns 0 or the negated error number.
 int serve(absl::FunctionRef<void()> operation) {
-  const auto is_interrupted = [] { return fuse_interrupted() != 0; };
+  // From 3.17 on, libfuse's high-level API declines interrupts. No request here writes, so it is
+  // enough that the caller has been killed.
+  const auto is_interrupted = [] { return true; };
   return -run_killable_operation(fuse_get_context()->pid, is_interrupted, operation);
 }
 
