@@ -7,8 +7,8 @@ import shutil
 import pytest
 from support.mounts import get_git_directory
 from support.programs import PROJECT_ROOT, run_command, run_weir
+from support.releases import needs_release, use_release
 from support.workspaces import read_working_tree
-from test_upgrade import RELEASE_DIRECTORY, needs_release
 
 pytestmark = pytest.mark.usefixtures("daemon")
 both_kinds = pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
@@ -60,11 +60,10 @@ def test_renamed_output_directory_keeps_its_files(origin):
 
 
 @needs_release
-def test_linked_outputs_of_the_previous_release_move_into_the_mount(origin, monkeypatch):
+def test_linked_outputs_of_the_previous_release_move_into_the_mount(origin):
     origin.commit({"config.mk": "1", "out/readme": "tracked"})
     options = [f"--output-directory={path}" for path in ("out/debug", "build", "renamed")]
-    with monkeypatch.context() as patch:
-        patch.setenv("WEIR_BIN_DIR", RELEASE_DIRECTORY)
+    with use_release():
         workspace = origin.clone("--virtual", *options)
         root = workspace.path
         assert (root / "build").is_symlink()
