@@ -135,6 +135,8 @@ class Mount {
     });
     add(kFinishHeadMoveMethod, [this](ByteView) {
       gate_.finish_head_move();
+      // Not earlier, since a watcher may run Git at once.
+      tree_file_system_->notify_watchers(workspace_.locate().work_tree);
       return Bytes();
     });
     add(kListChangesMethod, [this](ByteView token) {
@@ -167,6 +169,9 @@ class Mount {
     // Even if making the switch durable fails, the mount has changed.
     const absl::Cleanup invalidate_caches = [&] {
       if (plan.response.undecided().empty()) {
+        if (!notifies_watchers_) {
+          plan.changed_names.clear();
+        }
         tree_file_system_->invalidate_caches(plan);
         wait_for_file_clock(time);
       }
@@ -236,6 +241,8 @@ class Mount {
   IndexGate gate_{repository_.get_directory(), objects_, workspace_, catalog_, nodes_, change_log_};
   BlobAlternate alternate_{objects_, catalog_, nodes_, blobs_};
 
+  // Turning it off saves CPU time where nothing watches (journal/file-watchers.md).
+  const bool notifies_watchers_ = repository_.get_config().get_bool("weir.notifywatchers") != false;
   std::optional<TreeFileSystem> tree_file_system_;
   ControlFileSystem control_file_system_{gate_, alternate_, workspace_.locate_paths()};
   LocalServer server_{paths_.socket};

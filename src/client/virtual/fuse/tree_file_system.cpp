@@ -3,9 +3,16 @@
 #include <unistd.h>
 
 #include "client/virtual/fuse/fuse_support.h"
+#include "client/virtual/fuse/watcher_notifier.h"
 #include "client/virtual/state/layout.h"
 
 namespace weir::client {
+
+struct TreeSessionState {
+  FileTree& tree;
+  WatcherNotifier notifier;
+};
+
 namespace {
 
 constexpr double kCacheSeconds = 1e9;
@@ -26,9 +33,19 @@ NodeStatus get_parent_link() {
            .st_size = sizeof(kParentLinkTarget) - 1}};
 }
 
+TreeSessionState& get_state(fuse_req_t request) {
+  return *static_cast<TreeSessionState*>(fuse_req_userdata(request));
+}
+
+// Returns null unless the request is one of the notifier's own.
+WatcherNotifier* find_notifier(fuse_req_t request) {
+  WatcherNotifier& notifier = get_state(request).notifier;
+  return notifier.is_from_sender(request) ? &notifier : nullptr;
+}
+
 // Calls `operation`, which replies unless it throws.
 void serve(fuse_req_t request, absl::FunctionRef<void(FileTree&)> operation) {
-  FileTree& tree = *static_cast<FileTree*>(fuse_req_userdata(request));
+  FileTree& tree = get_state(request).tree;
   const auto is_interrupted = [request] { return fuse_req_interrupted(request) != 0; };
   if (const int error_number = run_killable_operation(fuse_req_ctx(request)->pid, is_interrupted,
                                                       [&] { operation(tree); })) {
@@ -54,14 +71,17 @@ fuse_entry_param to_entry(const NodeStatus& node) {
 
 void serve_entry(fuse_req_t request, absl::FunctionRef<NodeStatus(FileTree&)> operation) {
   serve(request, [&](FileTree& tree) {
-    const fuse_entry_param entry = to_entry(operation(tree));
+    fuse_entry_param entry = to_entry(operation(tree));
+    if (entry.ino == 0 && get_state(request).notifier.is_sending()) {
+      entry.entry_timeout = 0;
+    }
     if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0) {
       tree.forget_node(entry.ino, 1);
     }
   });
 }
 
-void initialize(void* /*tree*/, fuse_conn_info* connection) {
+void initialize(void* /*state*/, fuse_conn_info* connection) {
   connection->want |=
       connection->capable & (FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA);
   // Without an open request, O_TRUNC has to arrive as a change of size. An asynchronous direct
@@ -73,6 +93,10 @@ void initialize(void* /*tree*/, fuse_conn_info* connection) {
 }
 
 void look_up(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  WatcherNotifier* notifier = find_notifier(request);
+  if (notifier != nullptr && notifier->try_answer_lookup(request, directory, name)) {
+    return;
+  }
   serve_entry(request, [&](FileTree& tree) {
     return directory == kRootNodeId && name == kParentLinkName
                ? get_parent_link()
@@ -81,9 +105,8 @@ void look_up(fuse_req_t request, fuse_ino_t directory, const char* name) {
 }
 
 void forget_node(fuse_req_t request, fuse_ino_t id, uint64_t count) {
-  if (id != kParentLinkId) {
-    run_operation(
-        [&] { static_cast<FileTree*>(fuse_req_userdata(request))->forget_node(id, count); });
+  if (id != kParentLinkId && !WatcherNotifier::is_placeholder(id)) {
+    run_operation([&] { get_state(request).tree.forget_node(id, count); });
   }
   fuse_reply_none(request);
 }
@@ -131,6 +154,10 @@ void read_link(fuse_req_t request, fuse_ino_t id) {
 // It also creates regular files, since `create` would open them.
 void create_node(fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                  dev_t /*device*/) {
+  if (WatcherNotifier* notifier = find_notifier(request)) {
+    notifier->answer_creation(request, mode);
+    return;
+  }
   serve_entry(request, [&](FileTree& tree) {
     if (S_ISCHR(mode) || S_ISBLK(mode)) {
       throw_error_number(EPERM);
@@ -155,6 +182,10 @@ void link_node(fuse_req_t request, fuse_ino_t id, fuse_ino_t directory, const ch
 }
 
 void remove_node(fuse_req_t request, fuse_ino_t directory, const char* name) {
+  if (WatcherNotifier* notifier = find_notifier(request)) {
+    notifier->answer_removal(request, directory, name);
+    return;
+  }
   serve_and_confirm(request, [&](FileTree& tree) { tree.remove_node(directory, name); });
 }
 
@@ -221,6 +252,10 @@ void list_directory(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset
 }
 
 void get_space(fuse_req_t request, fuse_ino_t /*id*/) {
+  if (find_notifier(request) != nullptr) {
+    WatcherNotifier::answer_statfs(request);
+    return;
+  }
   serve(request, [&](const FileTree& tree) {
     const struct statvfs space = tree.get_space();
     fuse_reply_statfs(request, &space);
@@ -265,9 +300,10 @@ constexpr fuse_lowlevel_ops kOperations = {
 
 }  // namespace
 
-TreeFileSystem::TreeFileSystem(FileTree& tree, const Path& mount_point, std::string_view source) {
+TreeFileSystem::TreeFileSystem(FileTree& tree, const Path& mount_point, std::string_view source)
+    : state_(*new TreeSessionState{tree}) {
   FuseArguments arguments(source, kTreeFileSystemType, "default_permissions");
-  session_ = fuse_session_new(arguments.get(), &kOperations, sizeof(kOperations), &tree);
+  session_ = fuse_session_new(arguments.get(), &kOperations, sizeof(kOperations), &state_);
   if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
     throw_mount_error(mount_point);
   }
@@ -276,6 +312,7 @@ TreeFileSystem::TreeFileSystem(FileTree& tree, const Path& mount_point, std::str
 
 // An error means that the kernel has not cached the entry, or cannot expire one.
 void TreeFileSystem::invalidate_caches(const SwitchPlan& plan) const {
+  state_.notifier.add_changes(plan.changed_names);
   const size_t thread_count =
       choose_thread_count(plan.stale_entries.size(), kStaleEntriesPerThread);
   run_on_threads(thread_count, thread_count, [&](size_t thread_index) {
@@ -294,6 +331,10 @@ void TreeFileSystem::invalidate_caches(const SwitchPlan& plan) const {
   for (const NodeId directory : plan.stale_directories) {
     fuse_lowlevel_notify_inval_inode(session_, directory, 0, 0);
   }
+}
+
+void TreeFileSystem::notify_watchers(const Path& mount_point) const {
+  state_.notifier.send_events(session_, mount_point);
 }
 
 }  // namespace weir::client

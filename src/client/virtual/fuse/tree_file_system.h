@@ -7,6 +7,8 @@ struct fuse_session;
 
 namespace weir::client {
 
+struct TreeSessionState;
+
 // Shows a FileTree at a path, until it is unmounted or the process exits.
 //
 // The kernel caches names, attributes and content without a time limit, and opens files without
@@ -21,8 +23,12 @@ class TreeFileSystem {
 
   // The caller holds no lock that a request may wait for. Thread-safe.
   void invalidate_caches(const SwitchPlan& plan) const;
+  // Raises the inotify events of the plans since the last call, under the same conditions.
+  // `mount_point` is where the mount is now.
+  void notify_watchers(const Path& mount_point) const;
 
  private:
+  TreeSessionState& state_;  // The threads of libfuse use it until the process exits.
   fuse_session* session_ = nullptr;
 };
 

@@ -89,6 +89,7 @@ void FileTree::list_directory(NodeId directory, uint64_t offset, bool adds_refer
   // `offset` advances, so a repetition for absent sizes visits no entry twice.
   nodes_.run_locked([&] {
     VirtualNode& node = nodes_.get_directory(directory);
+    node.was_listed = true;
     const VirtualNode& parent = node.links.empty() ? node : *node.links.front().directory;
     for (; offset < kDotDotOffset; ++offset) {
       const bool is_dot = offset + 1 == kDotOffset;

@@ -69,6 +69,7 @@ struct VirtualNode {
 
   absl::InlinedVector<Link, 1> links;  // Empty for the root, and after the last unlink.
   uint64_t kernel_reference_count = 0;
+  bool was_listed = false;                     // Of a directory, since the process started.
   uint64_t write_count = 0;                    // Since the process started.
   std::optional<uint64_t> synced_write_count;  // At the last NodeTable::sync_file_first().
   Clock::time_point last_lookup_time;

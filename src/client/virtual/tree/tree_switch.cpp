@@ -391,7 +391,7 @@ class SwitchPlanner {
 
   SwitchResult remove_name(const Name& entry) {
     plan_.changes.remove_entry(entry.directory_id, entry.name, entry.new_source.exists());
-    add_stale_entry(entry);
+    add_stale_entry(entry, /*is_removed=*/true);
     return {.is_replaced = true, .has_removal = true};
   }
 
@@ -434,7 +434,7 @@ class SwitchPlanner {
   }
 
   SwitchResult finish_replacement(const Name& entry) {
-    add_stale_entry(entry);
+    add_stale_entry(entry, /*is_removed=*/false);
     return {.is_present = true, .is_replaced = true};
   }
 
@@ -484,7 +484,7 @@ class SwitchPlanner {
                                         status.st_mode, to_file_time(status.st_ctim)));
   }
 
-  void add_stale_entry(const Name& entry) {
+  void add_stale_entry(const Name& entry, bool is_removed) {
     const VirtualNode* directory = entry.directory;
     if (directory == nullptr ||
         (directory->kernel_reference_count == 0 && directory->id != kRootNodeId)) {
@@ -494,7 +494,13 @@ class SwitchPlanner {
     const VirtualNode* node =
         cached != directory->directory->cached_files.end() ? cached->second : entry.node;
     // The kernel remembers absent names too.
-    if (node != nullptr || !entry.exists()) {
+    const bool is_cached = node != nullptr || !entry.exists();
+    if (is_cached || directory->was_listed) {
+      const bool becomes_directory = !entry.new_file.exists() || entry.new_file.is_submodule();
+      plan_.changed_names.push_back({directory->id, entry.path, is_removed,
+                                     is_removed ? entry.is_directory() : becomes_directory});
+    }
+    if (is_cached) {
       const bool needs_eviction =
           node == nullptr || node->directory || start_ - node->last_lookup_time < kMaxLookupLatency;
       plan_.stale_entries.push_back({directory->id, entry.name, needs_eviction});

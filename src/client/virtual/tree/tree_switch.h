@@ -15,12 +15,22 @@ struct StaleEntry {
   bool needs_eviction = false;
 };
 
+// A name that was written or removed, and that a program may know of: the kernel has looked it up,
+// or its directory was listed.
+struct ChangedName {
+  NodeId directory = 0;
+  std::string path;
+  bool is_removed = false;
+  bool is_directory = false;  // After the switch, or before it if `is_removed`.
+};
+
 struct SwitchPlan {
   proto::SwitchResponse response;  // If it has undecided paths, the rest is meaningless.
   TransactionBuilder changes;
   std::vector<std::pair<int, NodeId>> converted_files;  // Indexes into the request, and new nodes.
   std::vector<NodeId> kept_files;  // Their content must become durable with the switch.
   std::vector<StaleEntry> stale_entries;
+  std::vector<ChangedName> changed_names;
   std::vector<NodeId> stale_directories;
   std::vector<NodeId> stale_files;  // Their modes have changed.
 };
