@@ -105,7 +105,7 @@ def test_torn_journal_keeps_synced_edits(workspace, daemon):
     (workspace.path / "unsynced").write_text("unsynced")
     daemon.kill()
     # A periodic sync may have changed the header, so the earlier one is restored too.
-    journal.write_bytes(synced_content + journal.read_bytes()[len(synced_content) :][:5])
+    journal.write_bytes(synced_content + bytes(5))
     run_weir("mount", workspace.path)
     assert workspace.get_git_status() == ["A  staged", "?? synced"]
     assert (workspace.path / "synced").read_text() == "synced"

@@ -125,7 +125,7 @@ class SimulatedKernel {
   Descriptor add_reference(NodeId id) {
     Descriptor inode = inodes_[id].lock();
     if (!inode) {
-      inodes_[id] = inode = Descriptor(new Inode{tree_, id});
+      inodes_[id] = inode = std::make_shared<Inode>(tree_, id);
     }
     ++inode->reference_count;
     return inode;
