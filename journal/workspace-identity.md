@@ -40,6 +40,12 @@ After a reboot the working tree is only a marker beside the Git directory, and a
 number would refuse a restored backup. A hard link to the marker tells the cases apart: `cp -a` of the parent keeps the link within
 the copy, `cp -r` leaves a count of 1, which anyone may claim, and a copy of the marker alone is not the linked file.
 
+A copy of the Git directory had one more way to an empty index. The pending link relied on a regular file below the control mount,
+which a copy does not get: it has an empty directory there, and Git got `ENOENT`. Listing that entry would help `cp -a`, but not
+`cp -ax` or a backup that stays on one file system. The link now ends in a name of 256 bytes, which FUSE allows and ext4, XFS and
+tmpfs refuse with `ENAMETOOLONG`. So the error needs no file. A link that long takes a disk block, so it is created once, and the
+index links to it.
+
 ## Pins
 | Option | Verdict |
 |---|---|

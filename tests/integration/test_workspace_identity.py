@@ -48,7 +48,7 @@ def get_weir_error(path, *arguments):
 
 
 def run_in_container(tmp_path, bind_option, source, script):
-    """Runs `script` with `source` bound to `container`, and without the host's path of the workspace."""
+    """Runs `script` with `source` bound to `container`, and with `job` hidden."""
     (tmp_path / "container").mkdir(exist_ok=True)
     setup = f"mount {bind_option} {source} container && mount -t tmpfs none job && cd container"
     command = ["unshare", "--mount", "sh", "-c", f"{setup} || exit 99; {script}"]
@@ -273,13 +273,13 @@ def test_moved_mount_is_restored_after_a_reboot(workspace, daemon, git, tmp_path
 @pytest.mark.skipif(not shutil.which("bwrap"), reason="bubblewrap is not installed")
 def test_documented_container_runs_a_job_as_another_user(origin, workspace, tmp_path):
     page = (PROJECT_ROOT / "docs/users/moving-workspaces.md").read_text()
-    recipe = page[page.index("bwrap --unshare-user") : page.index("./build.sh")]
+    recipe = "bwrap" + page.partition("\nbwrap")[2].partition("./build.sh")[0]
     origin.commit({"version": "2"})
     script = "id -u; stat -c %u unread; cat unread; weir -q sync; git clean -qfd; echo 3 >version"
     script += "; git commit -qm Build version"
     result = run_command(["sh", "-c", f"{recipe} sh -ec '{script}'"], cwd=tmp_path)
     assert result.stdout == "1234\n1234\ncontent"
-    assert workspace.get_output("show", "--format=%s", "--name-only").split() == ["Build", "version"]
+    assert workspace.get_output("show", "--format=", "--name-only") == "version"
     check_unchanged(workspace, "3\n")
 
 
@@ -294,3 +294,12 @@ def test_user_without_the_mapping_gets_the_remedy(origin):
         result = run_command([*command, "-C", f"{name}/game", "status"], cwd="/", check=False)
         run_weir("unmount", f"{name}/game")
     assert result.returncode != 0 and "in a user namespace" in result.stderr
+
+
+def test_copied_git_directory_has_no_readable_pending_index(workspace, git, tmp_path):
+    git_directory = get_git_directory(workspace)
+    assert (git_directory / "index").is_symlink()
+    for option in ("-a", "-ax"):
+        run_command(["cp", option, git_directory, tmp_path / option[1:]])
+        result = git.run(f"--git-dir={tmp_path / option[1:]}", "ls-files", check=False)
+        assert result.returncode == 128 and "index" in result.stderr

@@ -91,7 +91,7 @@ std::optional<Path> try_find_git_directory(const VirtualWorkspace& workspace) {
   if (!is_mounted && is_directory(root.get_path() / workspace.name)) {
     return workspace.get_inner_git_directory();
   }
-  const Path outer = workspace.get_outer_git_directory();
+  Path outer = workspace.get_outer_git_directory();
   if (!exists(outer / kVirtualStateDirectory)) {
     return std::nullopt;
   }

@@ -47,7 +47,7 @@ std::optional<Path> search_from(const Path& start, const std::string& id) {
   Path previous_ancestor;
   std::error_code error;
   for (size_t entry_count = 0; !queue.empty(); queue.pop_front()) {
-    const Path directory = queue.front();
+    Path directory = queue.front();
     if (read_device(directory) != device) {
       continue;
     }

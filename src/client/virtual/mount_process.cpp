@@ -38,13 +38,6 @@ void unmount_and_move_in(const LockedWorkspace& workspace) {
   workspace.move_git_directory_in();
 }
 
-// Git reports the path without symbolic links, which a rename would invalidate.
-GitDirectory open_git_directory(const VirtualStatePaths& paths) {
-  GitDirectory directory = GitDirectory::open_without_work_tree(paths.git_dir);
-  directory.git_dir = directory.common_dir = paths.git_dir;
-  return directory;
-}
-
 ObjectStore& limit_caches(ObjectStore& objects) {
   objects.limit_base_cache(kBaseCacheBytes);
   return objects;
@@ -222,7 +215,7 @@ class Mount {
   const VirtualStatePaths paths_ = workspace_.get_paths();
   LoggedProgress progress_;
   // With no working tree, no Git process that this one starts enters the mount.
-  LocalRepository repository_{open_git_directory(paths_)};
+  LocalRepository repository_{open_pinned_git_directory(paths_.git_dir)};
   ObjectStore& objects_ = limit_caches(repository_.get_objects());
   ObjectFetcher fetcher_{repository_, progress_};
 

@@ -8,6 +8,7 @@
 #include "client/auth/git_authenticator.h"
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/location/pinned_directory.h"
 #include "client/promises/pins.h"
 #include "client/store/paths.h"
 #include "client/swarm/piece_server.h"
@@ -61,36 +62,31 @@ void serve_mount(const Path& work_tree, mode_t umask) {
   }
 }
 
-// Returns nullopt if the workspace has been removed. A virtual one need not be mounted.
-std::optional<client::GitDirectory> find_git_directory(const Path& work_tree) {
-  try {
-    return client::GitDirectory::open(work_tree);
-  } catch (const Error&) {
-    const auto workspace = client::VirtualWorkspace::find_at(work_tree);
-    if (!workspace) {
-      return std::nullopt;
-    }
-    return client::GitDirectory::open_without_work_tree(workspace->find_git_directory());
-  }
-}
-
 // Returns the time until the daemon's next renewal, or zero if it needs none.
-Milliseconds renew_pins(const Path& work_tree, Console& console) {
-  const std::optional<client::GitDirectory> directory = find_git_directory(work_tree);
-  if (!directory) {
-    return {};
-  }
+Milliseconds renew_pins(const client::GitDirectory& directory, bool is_mounted, Console& console) {
   client::enable_credential_renewal();
-  client::LocalRepository repository(*directory);
+  client::LocalRepository repository(directory);
   if (!repository.get_remote_setting("promisor")) {
     return {};
   }
   client::ObjectFetcher fetcher(repository, console.get_progress());
   fetcher.disable_node_file_updates();
   const std::chrono::seconds retention = fetcher.list_remote_refs({{"HEAD"}}).retention;
-  const bool is_mounted = client::is_virtual_workspace(*directory) && !directory->work_tree.empty();
   return client::renew_pins_in_background(repository, fetcher, retention) || is_mounted
              ? std::max(client::get_renewal_interval(retention), Milliseconds(1))
+             : Milliseconds();
+}
+
+// The workspace may have been removed. A virtual one may be mounted or unmounted meanwhile, so no
+// process enters its mount.
+Milliseconds renew_pins(const Path& work_tree, Console& console) {
+  if (const auto workspace = client::VirtualWorkspace::find_at(work_tree)) {
+    const client::PinnedDirectory git_directory(workspace->find_git_directory());
+    return renew_pins(client::open_pinned_git_directory(git_directory.get_path()),
+                      client::is_mount_live(work_tree), console);
+  }
+  return exists(work_tree / ".git")
+             ? renew_pins(client::GitDirectory::open(work_tree), /*is_mounted=*/false, console)
              : Milliseconds();
 }
 

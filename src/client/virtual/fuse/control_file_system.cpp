@@ -12,7 +12,6 @@
 namespace weir::client {
 namespace {
 
-constexpr std::string_view kIndexLink = "/pending/index";
 constexpr std::string_view kObjectsPrefix = "/objects/";
 constexpr std::string_view kPackDirectory = "/objects/pack";
 constexpr size_t kFanOutDigits = 2;
@@ -79,10 +78,9 @@ int get_status(const char* c_path, struct stat* status, fuse_file_info* file) {
   return serve([&] {
     const std::string_view path = c_path;
     *status = {.st_nlink = 1, .st_uid = ::geteuid(), .st_gid = ::getegid()};
-    if (path == "/" || path == "/pending" || path == "/objects" || path == kPackDirectory ||
-        parse_fan_out(path)) {
+    if (path == "/" || path == "/objects" || path == kPackDirectory || parse_fan_out(path)) {
       status->st_mode = S_IFDIR | kReadPermissions | kSearchPermissions;
-    } else if (path == kIndexLink) {
+    } else if (path.substr(1) == get_index_trigger_name()) {
       status->st_mode = S_IFLNK | ACCESSPERMS;
     } else {
       status->st_mode = S_IFREG | kReadPermissions;

@@ -6,7 +6,7 @@
 namespace weir::client {
 
 // What stock Git finds through the Git directory of a virtual workspace:
-//   pending/index   a symbolic link to the index, which reading the link materializes
+//   index-----...   a symbolic link to the index, which reading the link materializes
 //   objects/        the BlobAlternate
 struct ControlFileSystem {
   IndexGate& gate;

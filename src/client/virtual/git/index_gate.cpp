@@ -48,6 +48,21 @@ void create_pending_link(const VirtualStatePaths& paths, const Path& link) {
   create_symlink(paths.pending_index.lexically_relative(paths.git_dir), link);
 }
 
+// Release 0.2.0 had no such link, and linked a pending index to control/pending/index.
+void create_trigger_link(const VirtualStatePaths& paths) {
+  if (!is_symlink(paths.pending_index)) {
+    create_symlink(paths.control.filename() / get_index_trigger_name(), paths.pending_index);
+    sync_directory(paths.root);
+  }
+  const Path index = get_index_path(paths);
+  if (is_symlink(index) && paths.git_dir / read_symlink(index) != paths.pending_index) {
+    const Path link = paths.root / "new-index";
+    create_pending_link(paths, link);
+    rename_file(link, index);
+    sync_directory(paths.git_dir);
+  }
+}
+
 UntrackedCacheScope read_untracked_cache_scope(const GitDirectory& directory,
                                                const Path& work_tree) {
   const Config config = Config::load(directory);
@@ -81,10 +96,13 @@ IndexGate::IndexGate(const GitDirectory& directory, const git::ObjectSource& obj
       workspace_(workspace),
       catalog_(catalog),
       nodes_(nodes),
-      change_log_(change_log) {}
+      change_log_(change_log) {
+  create_trigger_link(paths_);
+  suspend_index(paths_);
+}
 
 Path IndexGate::materialize_index(pid_t caller_pid) {
-  return write_pending_index(caller_pid).lexically_relative(paths_.pending_index.parent_path());
+  return write_pending_index(caller_pid).lexically_relative(paths_.control);
 }
 
 Path IndexGate::write_pending_index(pid_t caller_pid) {
@@ -227,7 +245,7 @@ void IndexGate::finish_head_move() {
 // The exchange cannot lose an index that Git renames into place at the same moment.
 void IndexGate::suspend_index(const VirtualStatePaths& paths) {
   const Path index = get_index_path(paths);
-  if (!is_regular(index)) {
+  if (!is_regular(index) || !is_symlink(paths.pending_index)) {
     return;
   }
   const Path saved = get_saved_index_path(paths);

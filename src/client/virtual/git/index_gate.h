@@ -24,7 +24,7 @@ namespace weir::client {
 // Thread-safe. Its mutex is taken before that of the NodeTable.
 class IndexGate {
  public:
-  // The references must outlive it.
+  // The references must outlive it. It makes the index pending.
   IndexGate(const GitDirectory& directory, const git::ObjectSource& objects,
             const LockedWorkspace& workspace, TreeCatalog& catalog, NodeTable& nodes,
             ChangeLog& change_log);
@@ -45,7 +45,8 @@ class IndexGate {
   // Records that HEAD has followed the last sync.
   void finish_head_move();
 
-  // Makes the index pending, so that Git fails while the files are absent. It needs no mount.
+  // Makes the index pending, so that Git fails while the files are absent. It needs no mount, and
+  // does nothing before the first IndexGate of this release.
   static void suspend_index(const VirtualStatePaths& paths);
   // For an unmount: suspends the index and refuses to materialize it, or accepts again.
   void set_closed(bool is_closed);
