@@ -68,3 +68,8 @@ One bit in a table kept the repository from loading, because the table has one c
 
 A node removed only the directories of repositories that its process had opened, so a restart at the wrong moment kept them for good. Removing
 every directory that the log does not name would destroy the last copy of a repository after a recovery. The log now keeps the id of each erased one.
+
+## What a test with one flipped bit found
+
+The first test of a lost object overwrote all of it, and passed. With one flipped bit, the voters served the repaired file and the edge did not: its
+read-ahead ran from an intact chunk into the deleted, damaged one, and the voter refused the whole range. An edge now repeats a failed read without read-ahead.

@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: "Uploads to the object store have not caught up for two hours"
 
+      - alert: WeirBackupIsOld
+        expr: min(weir_backup_age_seconds) > 2 * 24 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has had no complete backup for two days"
+
       - alert: WeirAdminTokenExpires
         expr: max(weir_expiring_tokens{scope="admin"}) > 0
         for: 1d

@@ -223,8 +223,8 @@ def test_a_lost_chunk_is_named_and_everything_else_is_saved(source, start_cluste
     repair = art.get_output("commit-tree", "-m", "Repair", "main^{tree}")
     art.run("push", "-q", target.get_url("game"), f"{repair}:refs/heads/repair")
     git.clone(target.get_url("game"), tmp_path / "whole").run("fsck", "--full")
-    second_directory = tmp_path / "second"
+    new_directory = tmp_path / "second"
     wait_until(
-        lambda: run_backup(target.nodes[0], "create", second_directory, check=False).returncode == 0,
+        lambda: run_backup(target.nodes[0], "create", new_directory, check=False).returncode == 0,
         "the damaged segment is rewritten, and a backup is complete",
     )

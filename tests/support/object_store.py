@@ -14,6 +14,7 @@ from typing import Container, Iterator
 from urllib.parse import urlsplit
 
 from support.cluster import Cluster
+from support.damage import flip_bit
 from support.installers import run_installer
 from support.programs import make_environment, run_command
 from support.waiting import wait_until
@@ -76,6 +77,13 @@ class ObjectStore:
         """`target` follows the bucket's URL, and may have curl's ranges. Returns the bodies."""
         command = self.make_command(method) + ["--data", "content"] * (method == "PUT" and has_body)
         return str(run_command([*command, self.url + target]).stdout)
+
+    def flip_bit(self, key: str, offset: int, scratch_file: Path) -> None:
+        """Damages the object in place, by way of `scratch_file`."""
+        url = f"{self.url}/{key}"
+        run_command([*self.make_command("GET"), "--output", scratch_file, url])
+        flip_bit(scratch_file, offset)
+        run_command([*self.make_command("PUT"), "--upload-file", scratch_file, url])
 
     def create_temporary_credentials(self) -> dict[str, str]:
         """Asks the store's STS, which only MinIO has. The result suits `credentials_file`."""

@@ -25,8 +25,18 @@ void CachedRangeReader::read_range(const storage::SegmentId& id, uint64_t offset
             ? 0
             : cache_.measure_cached_run(segment, offset, kReadAheadDivisor * kMaxReadAheadBytes);
     const SegmentRange read_ahead{range.get_end(), run_bytes / kReadAheadDivisor};
+    std::vector<Bytes> values;
+    try {
+      values = cache_.read_through(segment, {&range, 1}, read_ahead);
+    } catch (const Error&) {
+      if (read_ahead.length == 0) {
+        throw;
+      }
+      // The bytes ahead may belong to a lost entry, which this read does not need.
+      values = cache_.read_through(segment, {&range, 1});
+    }
     // A value that is too short fails the checksum.
-    cache_.read_through(segment, {&range, 1}, read_ahead).front().copy(buffer.data(), range.length);
+    values.front().copy(buffer.data(), range.length);
   }
   if (range.length <= kMaxRangeBytes && is_intact()) {
     return;

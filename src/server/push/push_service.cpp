@@ -153,6 +153,7 @@ class Push {
       }
     }
     std::vector<proto::EntryDeletion> deletions;
+    deletions.reserve(entries_by_segment.size());
     for (const auto& [id, entries] : entries_by_segment) {
       deletions.push_back(make_entry_deletion(repository_, *snapshot.state, *entries.first.segment,
                                               entries.second));
