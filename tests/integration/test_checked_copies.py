@@ -5,7 +5,8 @@ import random
 import pytest
 from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit
-from support.packs import push_change
+from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, make_change
+from support.packs import push_change, send_push
 
 MEBIBYTE = 1 << 20
 MAIN = "refs/heads/main"
@@ -79,6 +80,43 @@ def test_pushing_a_lost_file_again_repairs_it(git, start_cluster, tmp_path, clie
 
     project.check_every_node_serves_all_objects()
     wait_until(lambda: project.count_missing_bytes() == 0, "the status shows no damage")
+
+
+def test_collection_keeps_the_duplicate_of_a_damaged_chunk(start_cluster):
+    cluster = start_cluster(voters=1, retention="1s")
+    node, name = cluster.nodes[0], cluster.create_repository()
+    url, content = cluster.get_url(name), random.Random(1).randbytes(40 * MEBIBYTE)
+    # Neither of two concurrent pushes sees the other's chunks.
+    objects = make_change(content)
+    held = HeldPush(url, encode_push([(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects)))
+
+    def count_staged_bytes():
+        staged_files = node.data_dir.glob("repositories/*/segments/staged-*")
+        return sum(path.stat().st_size for path in staged_files)
+
+    wait_until(lambda: count_staged_bytes() > 2 * MEBIBYTE, "the first chunks are written")
+    push_change(url, "refs/heads/other", content + b"edit")
+    segment = find_largest_file(node.list_segment_files())
+    intact_bytes = segment.read_bytes()[1000:1100]
+    flip_bit(segment, 1050)
+    assert f"ok {MAIN}" in held.finish()
+
+    # Only the death of a large blob makes a cycle look at chunks.
+    commit, _, blob = push_change(url, "refs/heads/dead", random.Random(2).randbytes(5 * MEBIBYTE))
+    send_push(url, [(commit.id, ZERO_ID, "refs/heads/dead")], b"")
+
+    def is_stored(part):
+        try:
+            return any(part in path.read_bytes() for path in node.list_segment_files())
+        except FileNotFoundError:  # A rewrite has replaced a file.
+            return is_stored(part)
+
+    def is_dead_blob_erased():
+        run_weir("admin", "--url", node.url, "gc", name, "--erase", check=False)
+        return not is_stored(blob.content[:100])
+
+    wait_until(is_dead_blob_erased, "a cycle has deleted the unreached chunks")
+    assert is_stored(intact_bytes)
 
 
 def test_a_damaged_segment_does_not_stop_the_merges_of_others(git, start_cluster, tmp_path):

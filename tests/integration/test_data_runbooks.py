@@ -160,8 +160,8 @@ def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git
     kept = source.commit_files({"large": random.Random(2).randbytes(MEBIBYTE)})
     source.commit_files({"secret": secret})
     secret_id = source.resolve_revision("HEAD:secret")
-    source.run("-c", "core.compression=0", "push", "-q", site.url, "main")
-    source.run("push", "-q", "--force", site.url, f"{kept}:{MAIN}")
+    source.run("-c", "core.compression=0", "push", site.url, f"{kept}:{MAIN}", "main:topic")
+    source.run("push", site.url, ":topic")
 
     def fetch_secret():
         shutil.rmtree(tmp_path / "reader", ignore_errors=True)
