@@ -330,10 +330,12 @@ def test_objects_of_lost_log_entries_are_kept_and_repair_uses_them(start_project
     shutil.copytree(node.data_dir, tmp_path / "image")
     node.start()
     project.offload_file("lost")
-    old_keys = set(project.list_keys())
     cluster_id = project.get_status()["object_store"]["cluster_id"]
     wait_for_writer_token(project)
     node.kill()
+    # Until now the voter may delete an upload that a new round has interrupted.
+    old_keys = set(project.proxy.store.list_keys(cluster_id))
+    assert len(old_keys) >= 2
     # The survivor has the first push in its log, but neither its segment nor any upload's record.
     replace_data_directory(node, tmp_path / "image")
     delete_markers(project.cluster)
