@@ -47,6 +47,16 @@ The test stops a sync before each of its calls, and saves every path. One save w
 was made in the same second; the index was written in the next. Git compares whole seconds, and covers this for its own checkouts by reading the files again when it writes the
 index. Weir now compares the stat data of each written file once more, in nanoseconds, after the flush. The check of the unchanged racy entries moved there too.
 
+## Saves at random moments
+`tests/integration/test_concurrent_saves.py` with `WEIR_SAVE_COUNT` raised, half in place and half by rename. Release 0.2.0 fails it within 100 saves, with real files.
+
+| Files | Saves | Lost |
+|---|---|---|
+| Real, during 766 syncs and submits | 10,008 | 0 |
+| Virtual, also during restarts of the mount, seeds 1 to 5 | 9,057 in nine finished runs, and part of a tenth | 1, which ended the tenth |
+
+That one was a save by rename inside a directory that the sync replaced by a file. The sync reported nothing. Its cause was not found in this measurement.
+
 ## Undo
 With `weir.keepBlobs=false`, a blob can expire while its file is half written, and nothing is then left to compare the file with. A failed overwrite now
 truncates its file, since an empty one is recognised without the blob. A kill gives no such chance. The undo then renames a file whose size fits an

@@ -292,7 +292,7 @@ class RandomSaves:
 
 
 @pytest.mark.parametrize("save", [save_in_place, save_by_rename])
-@pytest.mark.parametrize("kind", ["real"])
+@pytest.mark.parametrize("kind", ["real", "virtual"])
 def test_saves_at_random_moments(origin, request, kind, save):
     daemon = request.getfixturevalue("daemon") if kind == "virtual" else None
     saves = RandomSaves(origin, daemon, save)
