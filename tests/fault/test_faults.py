@@ -19,6 +19,7 @@ FAULT_GROUPS = {
     "long-operations": ["slow-push", "slow-restore", "client-power-loss"],
     "history": ["recovery", "cloned-cluster"],
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
+    "store-stalls": ["store-hung", "store-cuts"],
 }
 OPERATIONS = ["light push", "light read", "light fetch", "light lock", "weir read", "git fetch"]
 OPERATIONS += ["light submit", "weir submit", "git history", "weir watch"]

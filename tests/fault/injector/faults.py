@@ -19,7 +19,9 @@ from fault.record import RECOVERY_FAULT
 
 # A run with one of these has an object store, for its other faults too.
 STORE_FAULTS: dict[str, Fault] = {
-    "store-down": store_faults.make_store_fault("is_down", True, is_outage=True),
+    "store-down": store_faults.make_store_fault("is_down", True, is_outage=False),
+    "store-hung": store_faults.hang_store,
+    "store-cuts": store_faults.make_store_fault("cuts_reads", True, is_outage=False),
     "store-slow": store_faults.make_store_fault("delay_seconds", 0.5, is_outage=False),
     "store-wrong-reads": store_faults.make_store_fault("damages_reads", True, is_outage=True),
     "store-wrong-writes": store_faults.make_store_fault("damages_writes", True, is_outage=False),

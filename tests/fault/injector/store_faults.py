@@ -88,11 +88,16 @@ def _offload_small_files(injector: FaultInjector, client: LightClient) -> tuple[
     cluster = injector.cluster
     blobs = [GitObject("blob", client.random.randbytes(20_000)) for _ in range(300)]
     objects = client.make_objects(None, other_blob_ids={blob.id: blob.id for blob in blobs})
-    metric = "weir_object_store_evicted_bytes_total"
-    old_bytes = [voter.get_metric(metric) for voter in cluster.voters]
-    client.replace_values({f"refs/heads/{client.name}": ZERO_ID}, objects + blobs)
-    cluster.wait_until(
-        lambda: all(v.get_metric(metric) > old for v, old in zip(cluster.voters, old_bytes)),
-        "every voter evicts the segment",
-    )
+    refs = {f"refs/heads/{client.name}": ZERO_ID}
+    if client.replace_values(refs, objects + blobs).outcome != Outcome.OK:
+        raise AssertionError("the push of the files has failed")
+
+    def is_evicted() -> bool:
+        """Random content does not compress, so a whole segment has it as it is."""
+        paths = [path for voter in cluster.voters for path in voter.list_segment_files()]
+        large_paths = [path for path in paths if path.stat().st_size > 4 << 20]
+        return not any(blobs[0].content[:64] in path.read_bytes() for path in large_paths)
+
+    cluster.wait_until_recovered()  # No voter has yet to copy the segment.
+    cluster.wait_until(is_evicted, "every voter evicts the segment")
     return objects[0].id, blobs[0].id
