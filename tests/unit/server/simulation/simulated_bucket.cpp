@@ -7,19 +7,32 @@ namespace {
 
 class OwningSource final : public Source {
  public:
-  explicit OwningSource(Bytes bytes) : bytes_(std::move(bytes)), source_(bytes_) {}
-  size_t read(MutableByteView buffer) override { return source_.read(buffer); }
+  // If `is_cut`, the source fails in place of its end.
+  OwningSource(Bytes bytes, bool is_cut)
+      : bytes_(std::move(bytes)), source_(bytes_), is_cut_(is_cut) {}
+
+  size_t read(MutableByteView buffer) override {
+    const size_t length = source_.read(buffer);
+    if (length == 0 && is_cut_) {
+      throw Error(ErrorCode::unavailable, "the store has cut the response");
+    }
+    return length;
+  }
 
  private:
   const Bytes bytes_;
   MemorySource source_;
+  const bool is_cut_;
 };
 
 }  // namespace
 
 void SimulatedBucket::put_object(const std::string& key, ContentOpener open_content,
                                  uint64_t size_bytes) {
-  Object object{read_all(*open_content(0), size_bytes, "an object")};
+  // In two parts, which start at any offset.
+  Object object{Bytes(scheduler_.pick(size_bytes), '\0')};
+  read_fully(*open_content(0), object.content);
+  object.content += read_all(*open_content(object.content.size()), size_bytes, "an object");
   if (scheduler_.is_drawn(2 * fault_percent)) {
     object.content[scheduler_.pick(size_bytes)] ^= 1;
     object.is_intact = false;
@@ -43,7 +56,9 @@ std::unique_ptr<Source> SimulatedBucket::open_object(const std::string& key, uin
   if (damages_reads) {
     bytes[bytes.size() / 2] ^= 2;
   }
-  return std::make_unique<OwningSource>(std::move(bytes));
+  const bool is_cut = !bytes.empty() && scheduler_.is_drawn(fault_percent);
+  bytes.resize(is_cut ? scheduler_.pick(bytes.size()) : bytes.size());
+  return std::make_unique<OwningSource>(std::move(bytes), is_cut);
 }
 
 void SimulatedBucket::delete_object(const std::string& key) {

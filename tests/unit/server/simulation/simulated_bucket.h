@@ -8,8 +8,8 @@
 namespace weir::server::simulation {
 
 // An object store in memory. Writes and deletions pause, and may take effect long after they have
-// failed. It may acknowledge a first write that it has dropped or damaged, and damage a read, but
-// it keeps an object that it once stored intact.
+// failed. It may acknowledge a first write that it has dropped or damaged, and damage or cut a
+// read, but it keeps an object that it once stored intact.
 class SimulatedBucket final : public Bucket {
  public:
   explicit SimulatedBucket(Scheduler& scheduler) : scheduler_(scheduler) {}
