@@ -20,6 +20,7 @@ later one supersedes says so at its top.
 - [The format level: new commands in a cluster that is upgraded one node at a time](format-level.md)
 - [Five ways in which one bad node still hurt](failover-gaps.md)
 - [The cost of an idle node](idle-cost.md)
+- [Positions from two histories](histories.md)
 
 ## Storage
 
@@ -36,6 +37,9 @@ later one supersedes says so at its top.
 - [The object-store tier](object-store.md)
 - [The full-size run](full-size.md)
 - [Backup is one response; restore goes through the log](backup.md) (superseded in part)
+- [Good bytes are dropped only for bytes that were checked](checked-copies.md)
+- [Two clusters with one key prefix](bucket-fence.md)
+- [A slow or absent object store](store-outages.md)
 
 ## The checkout storm
 
@@ -60,12 +64,19 @@ later one supersedes says so at its top.
 - [The index of two million files](index-file.md)
 - [Running filter drivers](filter-drivers.md)
 - [Crash safety of the client](client-crash-safety.md)
+- [Saves that race a checkout of real files](concurrent-saves.md)
+- [The sparse index as the default](sparse-index.md)
 
 ## Virtual workspaces
 
 - [Virtual workspaces: the mount, its journal and its processes](virtual-workspaces.md)
 - [Stock Git in a mount](virtual-git.md)
 - [Reading content in a mount](virtual-reads.md)
+- [A mount's writes against its syncs, and damage against a torn tail](virtual-write-order.md)
+- [A path is not an identity](workspace-identity.md)
+- [Output directories](output-directories.md)
+- [Killing a process that waits in a mount](interrupted-requests.md)
+- [Events for file watchers](file-watchers.md)
 
 ## Clones and stock Git
 
@@ -104,6 +115,7 @@ later one supersedes says so at its top.
 - [An edge has a cache's rights](edge-rights.md)
 - [Limits, and the cost of inputs below them](limits.md) (superseded in part)
 - [SHA-1 collision detection at a push](sha1-collisions.md)
+- [Where WEIR_TOKEN goes](token-scope.md)
 
 ## Testing
 
