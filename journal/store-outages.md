@@ -55,3 +55,12 @@ default of 1 TiB a day leaves stores up to 7 TiB at a weekly pass, and takes abo
 Temporary credentials are three values that must change together, so they are one file, in the JSON that AWS's `credential_process`
 prints. The files are read for each request, which needs no watcher, cache or signal, and is small beside an HTTP round trip.
 Asking STS or an instance's metadata service was rejected: each provider has its own, and their tools can write the file.
+
+## What went wrong on the way
+
+- The breaker made `object-store enable` fail for up to 250 ms after the bucket was created, with the stale result of a probe. One start
+  of `dev-cluster` in a fault run showed it. That command now probes first.
+- The first `store-hung` fault took the eviction of an earlier segment for its own, so its 800 fetches were answered from disk and it
+  waited in vain. It now looks for its own bytes in the voters' files. With parking removed, the ref read in it times out.
+- On MinIO, one run of the test of two clones never resumed deleting. A listing of writer tokens from before `adopt` was judged after it,
+  and stopped deletion again. The listing is now repeated if an adoption overlaps it.

@@ -43,9 +43,14 @@ StoredTokens list_stored_tokens(Bucket& bucket, replication::ReplicatedLog& log,
 // tokens except the newest. Returns that one, unless none is stored.
 std::optional<uint64_t> inspect_tokens(Bucket& bucket, replication::ReplicatedLog& log,
                                        std::string_view key_prefix) {
+  const uint64_t adoption_clock_ms = get_tier(*log.get_state()).adoption_clock_ms();
   const StoredTokens stored = list_stored_tokens(bucket, log, key_prefix);
   const replication::StatePtr state = log.get_state();
   const proto::Tier tier = get_tier(*state);
+  // An adoption during the listing may have deleted the foreign tokens that it shows.
+  if (tier.adoption_clock_ms() != adoption_clock_ms) {
+    return inspect_tokens(bucket, log, key_prefix);
+  }
   const bool is_owned =
       std::ranges::count(list_key_prefixes(*state, tier.first_owned_round()), key_prefix) > 0;
   if (is_owned && !stored.foreign_keys.empty() && !tier.has_second_writer()) {
