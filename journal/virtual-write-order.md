@@ -31,6 +31,23 @@ Two more faults of stale entries came from reading, and lost no bytes. `rename` 
 one in the kernel, which then showed old content under the new name for good. `open(O_CREAT)` of a name cached as absent failed with `EEXIST`.
 Both now answer `ESTALE`: the kernel holds no reference to the node, which proves that its entry is stale.
 
+## The command compared a file that was older than its stamp
+With those fixes, random saves against a real kernel still lost one in about 9,000. The lost save was in a directory that the sync replaced by a file,
+so the first guess was a rename into a detached directory. That was wrong: the workspace's journal had the rename 9 ms *before* the switch.
+
+The process gave the command the stamp of the renamed file, and the command read the path through the mount to see whether it was edited. But the
+kernel moves its cached entry only when the renaming thread runs again after the reply, and a look-up of a cached name takes no lock. So the command
+read the *old* file, found it unedited, and returned the *new* file's stamp as safe to replace. An append has the same window, since the kernel
+updates the size after the reply, and so do `truncate` and `chmod`. The simulation missed it because its kernel updated the cache in the same step.
+
+| Option | Verdict |
+|---|---|
+| Compare the inode number and times that the command saw with the stamp | It needs a retry loop, and says nothing about cached pages |
+| Invalidate each undecided path before answering | It relies on which locks the kernel takes, and needs every ancestor too |
+| **With the stamp, the process names the mode and the content: a blob, a link target or a local file** | Chosen. The command reads the state directory, so no cache lies between the two. It also downloads nothing to compare a moved file |
+
+A clean filter now costs one `git hash-object --path` process for each such file, because `--stdin-paths` would read the mount.
+
 ## Telling damage from a torn tail
 | Option | Verdict |
 |---|---|
@@ -59,6 +76,7 @@ Each fix was then removed in turn (`tests/fault/mutations`). A schedule has 400 
 | `write-to-superseded-node` (the first race) | 0 | An acknowledged write is lost |
 | `acknowledge-late-write` (the write that waits for its download) | 1 | The same |
 | `ignore-version-stamp` | 4 | The same |
+| `compare-through-kernel` (in the simulation's model of the command) | 0 | The same |
 | `replay-damaged-journal` | 3 | The same |
 | `drop-mapped-write` | 0 | A write is not in the recovery directory |
 | `rename-stale-entry` | 0 | The kernel has a stale entry |

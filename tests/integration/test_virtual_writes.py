@@ -17,9 +17,9 @@ from support.workspaces import Origin, read_working_tree
 pytestmark = pytest.mark.usefixtures("daemon")
 
 
-def read_recovered_files(workspace_path):
+def read_recovered_files(workspace):
     """Returns the content of each file in the recovery directory by its path below that."""
-    [directory] = workspace_path.parent.glob("**/weir-virtual/lost+found")
+    directory = get_git_directory(workspace) / "weir-virtual/lost+found"
     paths = [path for path in directory.glob("*/**/*") if path.is_file()]
     return {"/".join(path.relative_to(directory).parts[1:]): path.read_bytes() for path in paths}
 
@@ -57,6 +57,27 @@ def test_save_after_the_switch_and_before_the_invalidation_is_kept(origin, save)
     assert workspace.get_git_status() == [f" M {path}" for path in sorted(saved_paths)]
 
 
+@pytest.mark.parametrize("has_clean_filter", [False, True])
+@pytest.mark.parametrize("stored_content, exit_code", [("old\n", 0), ("old\nedit\n", 3)])
+def test_sync_compares_the_stored_file_and_not_the_kernels_cache(
+    origin, has_clean_filter, stored_content, exit_code
+):
+    """The two differ from the moment that the mount applies a change until the kernel's reply."""
+    origin.commit({"file": "old\n", ".gitattributes": "file filter=lower\n"})
+    workspace = origin.clone("--virtual")
+    origin.commit({"file": "new\n"})
+    if has_clean_filter:
+        workspace.run("config", "filter.lower.clean", "tr A-Z a-z")
+        stored_content = stored_content.upper()
+    cached_content = "old\n" if exit_code else "bad\n"
+    save_by_rename(workspace.path / "file", cached_content)
+    assert (workspace.path / "file").read_text() == cached_content
+    local_files = (get_git_directory(workspace) / "weir-virtual/files").iterdir()
+    [local_file] = [path for path in local_files if path.read_text() == cached_content]
+    local_file.write_text(stored_content)
+    assert workspace.run_weir("sync", check=False).returncode == exit_code
+
+
 @pytest.mark.parametrize("options", [[], ["--force"]])
 def test_write_through_a_descriptor_from_before_the_sync_fails(origin, options):
     origin.commit({"changed": "old", "unchanged": "old"})
@@ -86,7 +107,7 @@ def test_store_to_a_mapping_from_before_the_sync_is_kept_and_reported(origin):
         with pytest.raises(OSError):
             mapping.flush()
     assert (workspace.path / "art/level").read_text() == "new content"
-    assert read_recovered_files(workspace.path) == {"art/level": b"own content"}
+    assert read_recovered_files(workspace) == {"art/level": b"own content"}
     assert "lost+found" in workspace.run_weir("status").stderr
 
 
@@ -123,7 +144,7 @@ def test_damaged_journal_is_an_error_that_keeps_files_under_their_names(origin):
     (workspace.path / "src/main.c").write_text("edit")
     (workspace.path / "notes").write_text("notes")
     run_weir("unmount", workspace.path)
-    [journal] = workspace.path.parent.glob("**/weir-virtual/journal")
+    [journal] = workspace.path.glob(".weir-*/weir-virtual/journal")
     content = bytearray(journal.read_bytes())
     content[offset] ^= 1
     journal.write_bytes(content)
@@ -135,7 +156,7 @@ def test_damaged_journal_is_an_error_that_keeps_files_under_their_names(origin):
     workspace.run_weir("sync", "--force", "HEAD")
     origin.check_workspace(workspace, "main")
     assert workspace.get_output("symbolic-ref", "HEAD") == "refs/heads/main"
-    assert read_recovered_files(workspace.path) == {
+    assert read_recovered_files(workspace) == {
         "journal": content,
         "files/src/main.c": b"edit",
         "files/notes": b"notes",
@@ -146,7 +167,7 @@ def test_damaged_sizes_file_is_fetched_again(origin):
     origin.commit({"file": "content"})
     workspace = origin.clone("--virtual")
     run_weir("unmount", workspace.path)
-    [sizes] = workspace.path.parent.glob("**/weir-virtual/sizes")
+    [sizes] = workspace.path.glob(".weir-*/weir-virtual/sizes")
     sizes.write_bytes(b"damage")
     run_weir("mount", workspace.path)
     origin.check_workspace(workspace, "main")

@@ -21,6 +21,7 @@
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/history/revision.h"
+#include "git/hasher.h"
 #include "util/algorithm.h"
 #include "util/schema.h"
 #include "util/text.h"
@@ -238,13 +239,14 @@ class TreeSwitch {
       const std::string& path = change.path();
       const auto expected =
           decode_version(intent_.is_forced ? change.new_file() : change.old_file());
-      const bool is_expected = expected && has_version(comparator, path, *expected);
-      if (intent_.is_forced && is_expected) {
+      const bool is_expected = expected && has_version(comparator, local, *expected);
+      // A forced switch asks about a node with the right blob only if that needs a conversion.
+      if (intent_.is_forced && is_expected && !local.has_blob_id()) {
         request_.add_kept_paths(path);
       } else if (intent_.is_forced) {
         *request_.add_discarded() = local;
         converted_.add_path(path);
-      } else if (is_expected || has_new_version(change)) {
+      } else if (is_expected || has_new_version(local)) {
         *request_.add_discarded() = local;
       } else {
         conflicts.push_back(escape_text(path) + (expected ? " (local edit)" : " (untracked file)"));
@@ -255,7 +257,8 @@ class TreeSwitch {
   }
 
   // Then replacing the file loses nothing.
-  bool has_new_version(const proto::PathChange& change) {
+  bool has_new_version(const proto::LocalPath& local) {
+    const proto::PathChange& change = local.change();
     const std::optional<git::PathEntry> version = decode_version(change.new_file());
     if (!version) {
       return false;
@@ -263,10 +266,8 @@ class TreeSwitch {
     const FileComparator comparator(directory_, converted_.get_attributes());
     // Another mode is an edit only if it is all that differs from the old version.
     return change.old_file().object_id() == change.new_file().object_id()
-               ? has_version(comparator, change.path(), *version)
-               : test_file(change.path(), [&](const DiskEntry& file) {
-                   return comparator.has_content(file, version->id);
-                 });
+               ? has_version(comparator, local, *version)
+               : has_content(comparator, local, version->id);
   }
 
   std::optional<Bytes> read_text(const std::string& path) const {
@@ -276,21 +277,27 @@ class TreeSwitch {
                : std::nullopt;
   }
 
-  bool has_version(const FileComparator& comparator, const std::string& path,
+  bool has_version(const FileComparator& comparator, const proto::LocalPath& local,
                    const git::PathEntry& version) const {
-    std::pmr::monotonic_buffer_resource memory;
-    const IndexRecord record = IndexRecord::create({path, version.id, version.mode}, memory);
-    return test_file(path,
-                     [&](const DiskEntry& file) { return comparator.has_version(file, record); });
+    return directory_.matches_mode(version.mode, {.st_mode = local.mode()}) &&
+           has_content(comparator, local, version.id);
   }
 
-  // False unless `path` is a regular file or a link.
-  bool test_file(const std::string& path, absl::FunctionRef<bool(const DiskEntry&)> test) const {
-    const std::optional<Directory> parent = directory_.root.open_below(get_parent_prefix(path));
-    const std::string name(get_base_name(path));
-    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
-    return status && (S_ISREG(status->st_mode) || S_ISLNK(status->st_mode)) &&
-           test({*parent, path, name.c_str(), *status});
+  // False unless `local` is a regular file or a link.
+  bool has_content(const FileComparator& comparator, const proto::LocalPath& local,
+                   const git::ObjectId& id) const {
+    if (local.has_link_target()) {
+      return git::hash_object(id.get_algorithm(), git::ObjectType::blob, local.link_target()) == id;
+    }
+    if (!local.has_local_file()) {
+      return local.blob_id() == encode_id(id);
+    }
+    const char* name = local.local_file().c_str();
+    const std::optional<struct stat> status = local_files_.get_status(name);
+    const Path storage_path = paths_.root / kLocalFileDirectoryName / name;
+    return status &&
+           comparator.has_content(
+               {local_files_, local.change().path(), name, *status, storage_path.native()}, id);
   }
 
   LocalRepository& repository_;
@@ -300,6 +307,7 @@ class TreeSwitch {
   const SelectedTree new_tree_;
   const VirtualStatePaths paths_{repository_.get_directory().git_dir};
   const WorkingDirectory directory_{repository_};
+  const Directory local_files_ = Directory::open_root(paths_.root / kLocalFileDirectoryName);
   PathResolver new_paths_{repository_.get_objects(), new_tree_.id};
   const TreeComparison comparison_;
   ConvertedFiles converted_;

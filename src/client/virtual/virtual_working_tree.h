@@ -5,6 +5,9 @@
 // intended move of HEAD in one transaction, and refuses if a file has changed since that decision.
 // The command moves HEAD and clears the record. While the record exists, Git cannot read the index,
 // and the next command completes the move.
+//
+// The command compares the content that the process names with each version stamp, and never reads
+// that file through the mount: the kernel updates its cache only after the process has replied.
 
 #pragma once
 

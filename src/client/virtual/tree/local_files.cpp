@@ -8,10 +8,8 @@
 namespace weir::client {
 namespace {
 
-constexpr char kDirectoryName[] = "files";
-
 std::string get_file_name(NodeId id) {
-  return join_path(kDirectoryName, std::to_string(id));
+  return join_path(kLocalFileDirectoryName, std::to_string(id));
 }
 
 std::unique_ptr<StateFile> require_file(std::unique_ptr<StateFile> file) {
@@ -24,7 +22,7 @@ std::unique_ptr<StateFile> require_file(std::unique_ptr<StateFile> file) {
 }  // namespace
 
 LocalFiles::LocalFiles(StateStorage& storage) : storage_(storage) {
-  storage_.create_directory(kDirectoryName);
+  storage_.create_directory(kLocalFileDirectoryName);
 }
 
 std::unique_ptr<StateFile> LocalFiles::create_file(NodeId id) const {
@@ -68,7 +66,7 @@ struct stat LocalFiles::get_status(NodeId id) const {
 
 std::vector<NodeId> LocalFiles::list_files() const {
   std::vector<NodeId> ids;
-  for (const std::string& name : storage_.list_directory(kDirectoryName)) {
+  for (const std::string& name : storage_.list_directory(kLocalFileDirectoryName)) {
     if (const std::optional<uint64_t> id = parse_unsigned(name)) {
       ids.push_back(*id);
     }
@@ -78,7 +76,7 @@ std::vector<NodeId> LocalFiles::list_files() const {
 }
 
 void LocalFiles::sync_names() const {
-  storage_.sync_directory(kDirectoryName);
+  storage_.sync_directory(kLocalFileDirectoryName);
 }
 
 }  // namespace weir::client

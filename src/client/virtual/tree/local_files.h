@@ -8,6 +8,7 @@ namespace weir::client {
 // In the state directory: the user's files that have no name in the mount. Only the user removes
 // them, and commands warn while there are any.
 inline constexpr char kRecoveryDirectoryName[] = "lost+found";
+inline constexpr char kLocalFileDirectoryName[] = "files";
 
 // The content of edited and new files: one plain file for each node, named by its id. It keeps no
 // file open. Failures throw std::system_error. Thread-safe.

@@ -462,11 +462,30 @@ class SwitchPlanner {
   SwitchResult ask_caller(const Name& entry) {
     proto::LocalPath& local = *plan_.response.add_undecided();
     local.set_version(get_version_stamp(entry));
+    describe_content(entry, local);
     proto::PathChange& change = *local.mutable_change();
     change.set_path(entry.path);
     *change.mutable_old_file() = encode_version(entry.old_file.mode, entry.old_file.id);
     *change.mutable_new_file() = encode_version(entry.new_file.mode, entry.new_file.id);
     return {};
+  }
+
+  void describe_content(const Name& entry, proto::LocalPath& local) const {
+    if (!entry.exists()) {
+      return;
+    }
+    const VirtualNode* node = entry.node;
+    local.set_mode(node ? node->mode : nodes_.to_file_mode(entry.source.mode));
+    if (entry.is_directory()) {
+      return;
+    }
+    if (node == nullptr || !node->object_id.is_zero()) {
+      local.set_blob_id(encode_id(node ? node->object_id : entry.source.id));
+    } else if (node->has_local_file()) {
+      local.set_local_file(std::to_string(node->id));
+    } else if (S_ISLNK(node->mode)) {
+      local.set_link_target(node->link_target);
+    }
   }
 
   bool is_discarded(const Name& entry) const {

@@ -120,6 +120,13 @@ git::ObjectId FilterDrivers::hash_file(std::string_view path) const {
   return hash_process_->hash_file(path);
 }
 
+git::ObjectId FilterDrivers::hash_file_as(const Path& file, std::string_view path) const {
+  const std::scoped_lock lock(mutex_);
+  const Bytes output = run_git(directory_, {{"-c", "core.safecrlf=false", "hash-object",
+                                             fmt::format("--path={}", path), "--", file}});
+  return git::ObjectId::parse_hex(directory_.algorithm, output.substr(0, output.find('\n')));
+}
+
 std::optional<Bytes> FilterDrivers::try_read_smudged_blob(const git::ObjectId& id,
                                                           std::string_view path) const {
   const std::scoped_lock lock(mutex_);  // Git never runs two instances of a filter at once.

@@ -33,6 +33,8 @@ class FilterDrivers {
 
   // Returns the id of the blob that `git add` would store for the file at `path`.
   git::ObjectId hash_file(std::string_view path) const;
+  // The same if `path` had the content of `file`. It starts a process.
+  git::ObjectId hash_file_as(const Path& file, std::string_view path) const;
 
   // Returns the content that blob `id` gets when it is checked out at `path`.
   // Returns nullopt if the driver fails.

@@ -57,7 +57,9 @@ bool FileComparator::has_content(const DiskEntry& entry, const git::ObjectId& id
     return true;
   }
   if (tree_.filters.has_clean_command(conversion.filter_driver)) {
-    return tree_.filters.hash_file(entry.path) == id;
+    return id == (entry.storage_path.empty()
+                      ? tree_.filters.hash_file(entry.path)
+                      : tree_.filters.hash_file_as(entry.storage_path, entry.path));
   }
   return has_converted_content(*file, size, id, conversion);
 }

@@ -13,6 +13,8 @@ struct DiskEntry {
   std::string_view path;
   const char* name;
   struct stat status;
+  // The absolute path of `name`, if that stores the content of `path` outside the working tree.
+  std::string_view storage_path;
 };
 
 enum class ContentMatch : uint8_t {

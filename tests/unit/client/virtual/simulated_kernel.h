@@ -68,7 +68,9 @@ class SimulatedKernel {
     });
   }
 
-  void rename_file(const Path& source, const Path& target) {
+  // `before_reply` runs when the tree has the new name and the cache still has the old one.
+  void rename_file(
+      const Path& source, const Path& target, absl::FunctionRef<void()> before_reply = [] {}) {
     retry_if_stale([&](bool revalidates) {
       const Descriptor old_directory = get_path(source.parent_path(), revalidates);
       const Descriptor new_directory = get_path(target.parent_path(), revalidates);
@@ -76,6 +78,7 @@ class SimulatedKernel {
       const Descriptor replaced = find_path(target, revalidates);
       tree_.rename_node(old_directory->id, source.filename().native(), new_directory->id,
                         target.filename().native(), 0);
+      before_reply();
       old_directory->entries[source.filename()] = nullptr;
       new_directory->entries[target.filename()] = file;
     });

@@ -1,9 +1,9 @@
 // Runs the real NodeTable, FileTree, journal and switch on a simulated disk, server and kernel.
 //
 // Wherever the tree waits for I/O without its mutex, other steps may run: saves, writes through old
-// descriptors and mappings, renames, and the steps of a sync. At any I/O the process may be killed
-// or lose power. Each write has a unique token, and every acknowledged token must stay at its path
-// until its user or a forced sync discards it.
+// descriptors and mappings, renames, and the steps of a sync. A sync also runs between a rename and
+// its reply. At any I/O the process may be killed or lose power. Each write has a unique token, and
+// every acknowledged token must stay at its path until its user or a forced sync discards it.
 //
 // $WEIR_TREE_SEEDS sets the number of schedules.
 
@@ -301,9 +301,14 @@ class TreeSimulation {
     const SimulatedKernel::Descriptor file = kernel_->open_file(temporary_path, true);
     get_tree().write_file(file->id, 0, token);
     forget_path(path);
-    kernel_->rename_file(temporary_path, path);
-    count_event("acknowledged write");
-    acknowledged_[path][token] = false;
+    kernel_->rename_file(temporary_path, path, [&] {
+      count_event("acknowledged write");
+      acknowledged_[path][token] = false;
+      // An invalidation would wait for the directory's lock, which the rename holds.
+      while (draw(4) != 0 && !(sync_ && sync_->stale_entries)) {
+        advance_sync();
+      }
+    });
   }
 
   void move_to_backup(const std::string& path) {
@@ -374,10 +379,7 @@ class TreeSimulation {
     const bool is_forced = sync_->request.is_forced();
     const proto::PathChange& change = local.change();
     const auto expected = decode_version(is_forced ? change.new_file() : change.old_file());
-    const SimulatedKernel::Descriptor file = kernel_->find_path(change.path());
-    const bool is_expected =
-        expected && file && S_ISREG(get_tree().get_status(file->id).st_mode) &&
-        get_tree().read_file(file->id, 0, kMebibyte) == source_.get_blob(expected->id);
+    const bool is_expected = expected && read_content(local) == source_.get_blob(expected->id);
     if (is_forced && is_expected) {
       sync_->request.add_kept_paths(change.path());
     } else if (is_forced || is_expected) {
@@ -386,6 +388,14 @@ class TreeSimulation {
       count_event("conflict");
       sync_.reset();
     }
+  }
+
+  std::optional<Bytes> read_content(const proto::LocalPath& local) {
+    if (local.has_blob_id()) {
+      return source_.get_blob(decode_id(local.blob_id()));
+    }
+    const auto file = storage_->try_open_file(Path(kLocalFileDirectoryName) / local.local_file());
+    return file ? std::optional(file->read_at(0, kMebibyte)) : std::nullopt;
   }
 
   void request_switch() {
