@@ -228,3 +228,17 @@ def test_a_lost_chunk_is_named_and_everything_else_is_saved(source, start_cluste
         lambda: run_backup(target.nodes[0], "create", new_directory, check=False).returncode == 0,
         "the damaged segment is rewritten, and a backup is complete",
     )
+
+
+def test_keep_spares_the_snapshots_of_another_cluster(source, start_cluster, git, tmp_path):
+    directory = tmp_path / "backup"
+    tip = push_change(source.get_url(source.create_repository("game")), MAIN, b"only copy")[0].id
+    create_backup(source.nodes[0], directory)
+    rebuilt = start_cluster(voters=1)
+    node = rebuilt.nodes[0]
+    for _ in range(2):
+        assert "format level 3: 1." in run_backup(node, "create", directory, "--keep", "1").stderr
+    assert sorted(path.name for path in directory.glob("snapshots/*")) == ["1.json", "3.json"]
+    assert "has no repository" in run_backup(node, "restore", directory, check=False).stderr
+    run_backup(node, "restore", directory, "--snapshot", "1")
+    assert git.list_remote_refs(rebuilt.get_url("game")) == {MAIN: tip}

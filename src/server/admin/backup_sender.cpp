@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "replication/model/format_level.h"
+#include "replication/model/history.h"
 #include "replication/model/repository_image.h"
 #include "util/text.h"
 #include "wire/backup_stream.h"
@@ -195,6 +196,7 @@ class BackupSender {
       repositories.back()["segments"] = std::move(segments);
     }
     const nlohmann::json manifest = {{"version", wire::kBackupFormatVersion},
+                                     {"history", get_history_id(*cluster.state).to_hex()},
                                      {"sequence", cluster.state->get_position().sequence},
                                      {"unix_time", cluster.unix_time},
                                      {"repositories", std::move(repositories)}};

@@ -74,6 +74,17 @@ void record_backup(AdminClient& client, Console& console, uint64_t unix_time) {
   }
 }
 
+void prune_snapshots(const BackupDirectory& directory, Console& console, size_t kept_count) {
+  const std::vector<uint64_t> foreign_snapshots = directory.prune_snapshots(kept_count);
+  if (!foreign_snapshots.empty()) {
+    console.get_progress().warn(
+        fmt::format("--keep does not remove snapshots of another cluster, or from before a "
+                    "recovery or format level 3: {}. "
+                    "Delete snapshots/N.json for each that you no longer need",
+                    fmt::join(foreign_snapshots, ", ")));
+  }
+}
+
 void create_backup(AdminClient& client, Console& console, const BackupOptions& options) {
   net::ClientRequest request =
       client.make_request("POST", fmt::format("backup?{}=1", wire::kAllowDamageParameter));
@@ -96,7 +107,7 @@ void create_backup(AdminClient& client, Console& console, const BackupOptions& o
   const nlohmann::json manifest = directory.read_manifest(snapshot);
   const std::vector<std::string> incomplete_names = report_omissions(manifest, console);
   if (options.kept_count) {
-    directory.prune_snapshots(*options.kept_count);
+    prune_snapshots(directory, console, *options.kept_count);
   }
   if (!incomplete_names.empty()) {
     throw Error(ErrorCode::corruption,
@@ -242,6 +253,10 @@ std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory
                   quote_text(options.repository));
     }
   }
+  if (repositories.empty()) {
+    throw Error(ErrorCode::not_found,
+                "snapshot {} has no repository; choose another with --snapshot", snapshot);
+  }
   return repositories;
 }
 
@@ -290,7 +305,7 @@ void add_backup_subcommand(CLI::App& admin, const AdminClientPointer& client, Co
 
   add_action("create", "Add a consistent snapshot, copying only new files", create_backup)
       ->add_option("--keep", options->kept_count, "Then remove all but this many snapshots [all]")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1, 1'000'000));
   add_action("list", "List the snapshots", list_snapshots);
   add_action("verify", "Read and check every file, with no cluster", verify_backup)
       ->add_option("--snapshot", options->snapshot, "Only the files of this snapshot [all]");

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <ranges>
+
 #include "cli/weir/admin/backup_file.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -24,6 +26,11 @@ nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
                 wire::kBackupFormatVersion);
   }
   return manifest;
+}
+
+// A cluster below format level 3 has the id zero, which release 0.2.0 does not write.
+std::string get_history(const nlohmann::json& manifest) {
+  return manifest.value("history", "0000000000000000");
 }
 
 }  // namespace
@@ -149,31 +156,36 @@ uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
   return snapshot;
 }
 
-void BackupDirectory::prune_snapshots(size_t kept_count) const {
+std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const {
   const std::vector<uint64_t> snapshots = list_snapshots();
+  const std::string history = get_history(read_manifest(snapshots.back()));
   std::set<std::string> incomplete_repositories;  // Those with no complete snapshot so far.
   std::set<std::string> needed_names;
+  std::vector<uint64_t> foreign_snapshots;
   std::vector<uint64_t> removed_snapshots;
-  for (size_t age = 0; age < snapshots.size(); ++age) {
-    const uint64_t snapshot = snapshots[snapshots.size() - 1 - age];
+  size_t age = 0;  // Among the snapshots of `history`.
+  for (const uint64_t snapshot : std::views::reverse(snapshots)) {
+    const nlohmann::json manifest = read_manifest(snapshot);
+    if (get_history(manifest) != history) {
+      foreign_snapshots.insert(foreign_snapshots.begin(), snapshot);
+      needed_names.merge(list_snapshot_file_names(manifest));
+      continue;
+    }
     bool is_kept = age < kept_count;
-    if (is_kept || !incomplete_repositories.empty()) {
-      const nlohmann::json manifest = read_manifest(snapshot);
-      for (const nlohmann::json& repository : manifest.at("repositories")) {
-        const std::string name = repository.at("name");
-        if (is_repository_complete(repository)) {
-          is_kept |= incomplete_repositories.erase(name) > 0;
-        } else if (age == 0) {
-          incomplete_repositories.insert(name);
-        }
-      }
-      if (is_kept) {
-        needed_names.merge(list_snapshot_file_names(manifest));
+    for (const nlohmann::json& repository : manifest.at("repositories")) {
+      const std::string name = repository.at("name");
+      if (is_repository_complete(repository)) {
+        is_kept |= incomplete_repositories.erase(name) > 0;
+      } else if (age == 0) {
+        incomplete_repositories.insert(name);
       }
     }
-    if (!is_kept) {
+    if (is_kept) {
+      needed_names.merge(list_snapshot_file_names(manifest));
+    } else {
       removed_snapshots.push_back(snapshot);
     }
+    ++age;
   }
   for (const uint64_t snapshot : removed_snapshots) {
     fs::remove(get_manifest_path(snapshot));
@@ -184,6 +196,7 @@ void BackupDirectory::prune_snapshots(size_t kept_count) const {
       fs::remove(file.path());
     }
   }
+  return foreign_snapshots;
 }
 
 Path BackupDirectory::get_manifest_path(uint64_t snapshot) const {

@@ -46,7 +46,10 @@ class BackupDirectory {
   uint64_t add_snapshot(std::string_view manifest_text) const;
   // Removes all but the newest `kept_count` snapshots and each repository's newest complete one,
   // and the files that none of those names. Only the newest snapshot's repositories count.
-  void prune_snapshots(size_t kept_count) const;
+  //
+  // A snapshot replaces only those of its own history, since a rebuilt or recovered cluster may
+  // lack what earlier ones hold. Returns the snapshots of other histories, which all stay.
+  std::vector<uint64_t> prune_snapshots(size_t kept_count) const;
 
  private:
   Path get_manifest_path(uint64_t snapshot) const;
