@@ -91,6 +91,8 @@ def test_repository_administration(start_cluster, git):
     assert "invalid repository" in run_admin(node, "repo", "create", "a/b", check=False).stderr
     push_change(cluster.get_url("game"), "refs/heads/trunk", b"content")
     run_admin(node, "repo", "set-default-branch", "game", "trunk")
+    typo = run_admin(node, "repo", "set-default-branch", "game", "trnuk", check=False)
+    assert typo.returncode == 4 and "'refs/heads/trnuk' does not exist" in typo.stderr
     [listed] = json.loads(run_admin(node, "repo", "list", "--json").stdout)["repositories"]
     assert (listed["default_branch"], listed["ref_count"]) == ("refs/heads/trunk", 1)
 

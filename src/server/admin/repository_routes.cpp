@@ -86,6 +86,12 @@ void set_default_branch(RepositoryRegistry& registry, net::Request& request,
   const std::string branch =
       parse_branch_name(get_string_field(read_json_object(request), "default_branch"));
   const replication::RepositoryId id = get_repository_id(replica, request);
+  // Otherwise a mistyped name would end the protection of the present default branch.
+  if (const auto state = replica.get_state();
+      has_refs(*state, id) && !find_ref(*state, id, branch)) {
+    throw Error(ErrorCode::not_found, "branch {} does not exist; push it first",
+                quote_text(branch));
+  }
   replica.submit(replication::SetDefaultBranch{id, branch});
   send_json(response, describe_repository(registry, *replica.get_state(), id));
 }
