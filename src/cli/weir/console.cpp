@@ -39,6 +39,18 @@ int get_exit_code(ErrorCode code) {
   return entry == get_exit_codes().end() ? EXIT_FAILURE : entry->value;
 }
 
+// Any argument can appear in an error, and a user can pass a URL with a token as any argument.
+std::string remove_url_credentials(std::string text) {
+  constexpr std::string_view kSeparator = "://";
+  for (size_t start = text.find(kSeparator); start != text.npos;
+       start = text.find(kSeparator, start)) {
+    start += kSeparator.size();
+    const size_t end = text.find_first_of("/ \n", start);
+    text.erase(start, std::string_view(text).substr(start, end - start).rfind('@') + 1);
+  }
+  return text;
+}
+
 // Git paths are bytes. Those that are not UTF-8 are printed with U+FFFD.
 void print_json(const nlohmann::json& value, int indent_width) {
   fmt::print("{}\n", value.dump(indent_width, ' ', /*ensure_ascii=*/true,
@@ -65,13 +77,14 @@ void Console::print_result(const nlohmann::json& value, std::string_view text) {
 
 int Console::report_error(const Error& error) {
   finish_progress();
-  fmt::print(stderr, "weir: error: {}\n", escape_lines(error.what()));
+  const std::string message = remove_url_credentials(error.what());
+  fmt::print(stderr, "weir: error: {}\n", escape_lines(message));
   if (error.get_code() == ErrorCode::unauthenticated) {
     fmt::print(stderr, "Set WEIR_TOKEN, or store a token with a Git credential helper.\n");
   }
   if (prints_json) {
     // One line, because it may end a stream that has one object on each line.
-    print_json({{"error", {{"code", to_string(error.get_code())}, {"message", error.what()}}}}, -1);
+    print_json({{"error", {{"code", to_string(error.get_code())}, {"message", message}}}}, -1);
   }
   return get_exit_code(error.get_code());
 }
