@@ -303,3 +303,25 @@ def test_copied_git_directory_has_no_readable_pending_index(workspace, git, tmp_
         run_command(["cp", option, git_directory, tmp_path / option[1:]])
         result = git.run(f"--git-dir={tmp_path / option[1:]}", "ls-files", check=False)
         assert result.returncode == 128 and "index" in result.stderr
+
+
+def test_git_directory_beside_a_mount_is_private(workspace):
+    assert get_git_directory(workspace).stat().st_mode & 0o777 == 0o700
+
+
+def test_outer_repository_spares_the_git_directory_of_a_mount(origin, git, tmp_path):
+    origin.commit(FILES)
+    outer = origin.clone(name="outer")
+    inner = origin.clone("--virtual", name="outer/game")
+    commit = inner.commit_files({"unpushed": "1"})
+    (inner.path / "edited").write_text("edit")
+    outer.run("clean", "-qfdx")
+    (outer.path / ".git/info").mkdir(exist_ok=True)
+    (outer.path / ".git/info/exclude").write_text("/game\n")
+    outer.run_weir("sync", "--force", "--clean")
+    outer.run("add", "-A")
+    assert not [path for path in outer.get_output("ls-files").splitlines() if "/" in path]
+    run_weir("unmount", inner.path)
+    run_weir("mount", inner.path)
+    check_unchanged(inner)
+    assert git.list_remote_refs(str(inner.path))["refs/heads/main"] == commit

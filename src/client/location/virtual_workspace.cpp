@@ -173,6 +173,14 @@ std::string VirtualWorkspace::format_git_file() const {
   return format_git_file_prefix(kParentLinkName) + name + '\n';
 }
 
+std::string get_outer_git_directory_pattern() {
+  std::string pattern(kNamePrefix);
+  for (size_t index = 0; index < 2 * kNameRandomBytes; ++index) {
+    pattern += "[0-9a-f]";
+  }
+  return pattern + '/';
+}
+
 void check_not_copy_of_mount(const Path& path) {
   Path directory = path;
   std::error_code error;

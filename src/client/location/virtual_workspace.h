@@ -49,6 +49,9 @@ struct VirtualWorkspace {
   bool operator==(const VirtualWorkspace&) const = default;
 };
 
+// A pattern in the syntax of .gitignore that matches the Git directory of any virtual workspace.
+std::string get_outer_git_directory_pattern();
+
 // Throws invalid_input, with the remedy, if the absolute `path` is in a copy of a mount's files.
 void check_not_copy_of_mount(const Path& path);
 

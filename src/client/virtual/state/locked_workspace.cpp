@@ -1,6 +1,7 @@
 #include "client/virtual/state/locked_workspace.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "client/store/staged_file.h"
 #include "util/retry.h"
@@ -23,6 +24,40 @@ PinnedDirectory open_git_directory(const VirtualWorkspace& workspace) {
       {.max_attempt_count = 3},
       [](const Error& error) { return error.get_code() == ErrorCode::io_failure; },
       [&] { return PinnedDirectory(workspace.find_git_directory()); });
+}
+
+bool is_below_working_tree(const Path& path) {
+  std::error_code error;
+  for (Path directory = path; directory.has_relative_path();) {
+    directory = directory.parent_path();
+    if (exists(directory / ".git", error)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// At `outer`, the working tree's mode and .git file do not cover the Git directory. So it gets a
+// mode of its own, and a repository around it must neither stage nor clean it. `git clean -x`
+// spares only a directory whose .git names a repository.
+void protect_git_directory(const Path& git_dir, const Path& outer) {
+  std::filesystem::permissions(git_dir, std::filesystem::perms::owner_all);
+  const auto create_file = [&](const char* name, ByteView content) {
+    if (!exists(git_dir / name)) {
+      write_file_atomically(git_dir / name, content);
+    }
+  };
+  try {
+    create_file(".gitignore", "*\n");
+    if (is_below_working_tree(outer)) {
+      create_file(".git", "gitdir: .\n");
+    } else {
+      remove_file(git_dir / ".git");
+    }
+  } catch (const Error& error) {
+    // A full disk must not prevent the mount, through which the user frees space.
+    spdlog::warn("{}", error.what());
+  }
 }
 
 }  // namespace
@@ -64,6 +99,7 @@ VirtualStatePaths LockedWorkspace::locate_paths() const {
 void LockedWorkspace::move_git_directory_out() const {
   const VirtualWorkspace workspace = locate();
   const Path outer = workspace.get_outer_git_directory();
+  protect_git_directory(git_directory_.get_path(), outer);
   if (git_directory_.read_location() == outer) {
     return;
   }

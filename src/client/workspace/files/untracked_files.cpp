@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
+#include "client/location/virtual_workspace.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
@@ -32,6 +33,8 @@ GitCommand create_command(const GitDirectory& directory, const std::vector<std::
       {"--literal-pathspecs", "-c", "core.fsmonitor=false", "-c", "core.untrackedCache=false"}};
   command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
   if (scope.mode != CleanMode::ignored_too) {
+    // Its working tree may be ignored.
+    command.arguments.push_back("--exclude=" + get_outer_git_directory_pattern());
     for (const Path& path : scope.ignored_directories) {
       command.arguments.push_back("--exclude=/" + path.native());
     }
