@@ -112,3 +112,29 @@ def test_a_forced_sync_resets_and_replaces_submodules(origin, library):
     origin.commit({".gitmodules": None, "lib": None, "lib/file": "vendored"})
     workspace.run_weir("sync", "--force", "--clean", "main")
     origin.check_workspace(workspace, "main")
+
+
+def test_a_forced_sync_ignores_untracked_attributes(origin):
+    origin.commit({"src/changed": "1\n", "src/edited": "1\n"})
+    workspace = origin.clone()
+    (workspace.path / "src/.gitattributes").write_text("* eol=crlf\n")
+    (workspace.path / "src/edited").write_bytes(b"1\r\n")
+    origin.commit({"src/changed": "2\n"})
+    workspace.run_weir("sync", "--force", "--clean")
+    assert (workspace.path / "src/changed").read_bytes() == b"2\n"
+    assert (workspace.path / "src/edited").read_bytes() == b"1\n"
+
+
+@pytest.mark.parametrize("command", ["status", "verify"])
+def test_a_changed_submodule_is_a_local_change(origin, library, command):
+    workspace = origin.clone("--recurse-submodules")
+
+    def list_modified_paths():
+        return workspace.get_json(command)["changes"]["modified"]
+
+    (workspace.path / "lib/untracked").write_text("1")
+    assert list_modified_paths() == []
+    (workspace.path / "lib/file").write_text("edited")
+    assert list_modified_paths() == ["lib"]
+    workspace.run("-C", "lib", "commit", "-qam", "Edit")
+    assert list_modified_paths() == ["lib"]

@@ -258,6 +258,31 @@ def test_unlock_accepts_an_edit_that_the_server_has(alice, bob, destination):
     alice.run_weir("unlock", HERO)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [["submit", "--unlock"], ["push", "-o", "unlock"], ["push", "-o", f"unlock={HERO}"]],
+)
+def test_push_keeps_the_lock_of_a_file_with_a_newer_edit(alice, command):
+    alice.run_weir("adopt")
+    alice.run_weir("lock", HERO, "art/tree.psd")
+    alice.clone.commit_files({HERO: "committed", "src/main.c": "committed"})
+    for path in (HERO, "art/tree.psd", "src/main.c"):
+        (alice.clone.path / path).write_text("saved after the commit")
+    result = alice.run_weir(*command, check=False)
+    assert result.returncode == 3
+    assert f"'{HERO}', which has an uncommitted edit" in result.stdout + result.stderr
+    assert len(alice.list_locks()) == 2
+    alice.clone.run("commit", "-qm", "Save again", HERO)
+    alice.run_weir(*command)
+    assert alice.list_locks() == {"art/tree.psd": "alice"}
+
+
+def test_submit_without_a_commit_names_the_uncommitted_files(alice):
+    (alice.clone.path / HERO).write_text("staged")
+    alice.run_weir("add", HERO)
+    assert f"not submitted:\n  {HERO}" in alice.run_weir("submit", "--unlock").stderr
+
+
 def test_unlock_sees_an_edit_in_a_virtual_workspace(origin, daemon):
     origin.commit({HERO: "v1", "art/tree.psd": "v1"})
     workspace = origin.clone("--virtual")

@@ -78,11 +78,7 @@ ObjectTotals count_objects(LocalRepository& repository, ObjectFetcher& fetcher,
 std::optional<std::vector<HeldLock>> find_locks_on_changes(LocalRepository& repository,
                                                            ObjectFetcher& fetcher,
                                                            const LocalChanges& changes) {
-  std::vector<std::string> paths;
-  for (const auto* list :
-       {&changes.unmerged, &changes.staged, &changes.modified, &changes.deleted}) {
-    paths.insert(paths.end(), list->begin(), list->end());
-  }
+  const std::vector<std::string> paths = changes.list_paths();
   try {
     return find_locks(repository, fetcher, paths, std::nullopt, get_deadline_after(kServerTimeout));
   } catch (const Error& error) {
@@ -108,6 +104,7 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
   }
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   status.changes = find_local_changes(repository, fetcher, index, FileCheck::by_stat);
+  add_changed_submodules(repository, status.changes);
 
   const std::vector<git::ObjectId> tips = list_remote_tips(repository);
   if (options.counts_objects) {

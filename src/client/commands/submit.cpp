@@ -5,7 +5,9 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/push.h"
 #include "client/commands/workspace_lock.h"
+#include "client/store/paths.h"
 #include "client/workspace/checkout/preconditions.h"
+#include "client/workspace/files/local_changes.h"
 #include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/resolution.h"
@@ -96,6 +98,17 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
   finish_sync(repository, *result, {}, std::nullopt);
 }
 
+// A submit with no new commit succeeds, as a repeated one must. The user may have forgotten to
+// commit.
+void warn_of_uncommitted_changes(LocalRepository& repository, ObjectFetcher& fetcher) {
+  std::vector<std::string> paths = list_uncommitted_paths(repository, fetcher);
+  if (!paths.empty()) {
+    std::ranges::transform(paths, paths.begin(), escape_text);
+    fetcher.get_progress().warn(fmt::format(
+        "these changes are not committed, so they were not submitted:{}", format_list(paths)));
+  }
+}
+
 }  // namespace
 
 SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -117,6 +130,9 @@ SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
   }
   try {
     move_workspace(repository, fetcher, head, summary);
+    if (summary.pushed_object_count == 0) {
+      warn_of_uncommitted_changes(repository, fetcher);
+    }
   } catch (const Error& error) {
     summary.is_workspace_at_result = repository.read_head().commit == summary.landed_id;
     fetcher.get_progress().warn(fmt::format(

@@ -34,14 +34,9 @@ Paths list_changed_files(const git::ObjectSource& objects, const git::ObjectId& 
 
 Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
                              const Paths& paths) {
-  const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
-  const LocalChanges changes = find_local_changes(repository, fetcher, index, FileCheck::by_stat);
   Paths edited_paths;
-  for (const auto* list :
-       {&changes.unmerged, &changes.staged, &changes.modified, &changes.deleted}) {
-    std::ranges::copy_if(*list, std::inserter(edited_paths, edited_paths.end()),
-                         [&](const std::string& path) { return paths.contains(path); });
-  }
+  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher), paths,
+                                std::inserter(edited_paths, edited_paths.end()));
   const git::ObjectId zero_id(repository.get_algorithm());
   const Paths tracked_paths =
       list_changed_files(FetchingReader(repository, fetcher), zero_id,

@@ -1,14 +1,23 @@
 #include "client/push/released_locks.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
+#include "client/store/git_command.h"
+#include "client/workspace/files/local_changes.h"
 #include "client/workspace/files/lockable.h"
+#include "client/workspace/history/tracking.h"
 #include "util/schema.h"
+#include "util/text.h"
 #include "wire/lock_requests.pb.h"
 #include "wire/locks.h"
+#include "wire/submit.h"
 
 namespace weir::client {
 namespace {
+
+constexpr std::string_view kUnlockPathPrefix = "unlock=";
 
 void erase_held_paths(Remote& remote, LockedPathSet& paths) {
   proto::LockQuery query;
@@ -26,14 +35,85 @@ void erase_held_paths(Remote& remote, LockedPathSet& paths) {
                   });
 }
 
+bool may_release_locks(const PushOptions& options) {
+  return std::ranges::any_of(options.server_options, [](const std::string& option) {
+    return option.starts_with("unlock");
+  });
+}
+
+// The files that the commits of `ref` change, without those that its destination is known to have.
+std::vector<std::string> list_edited_paths(const LocalRepository& repository, const RefPush& ref) {
+  const std::string destination =
+      ref.name.starts_with(wire::kSubmitRefPrefix)
+          ? std::string(kBranchPrefix) +
+                ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
+          : ref.name;
+  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), destination);
+  const auto base = tracking_ref ? repository.get_refs().resolve(*tracking_ref) : std::nullopt;
+  const Bytes commits = run_git(
+      repository.get_directory(),
+      {{"rev-list", ref.new_id.to_hex(), "--not", base ? base->to_hex() : "--remotes", "--"}});
+  const Bytes paths = run_git(repository.get_directory(),
+                              {.arguments = {"diff-tree", "--stdin", "-r", "-c", "--root",
+                                             "--no-commit-id", "--name-only", "-z"},
+                               .input = commits});
+  return absl::StrSplit(paths, '\0', absl::SkipEmpty());
+}
+
+// The uncommitted files whose locks the push would release.
+std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const PushOptions& options,
+                                               std::span<const RefPush> refs) {
+  LocalRepository repository = LocalRepository::discover();
+  const std::vector<std::string> uncommitted_paths = list_uncommitted_paths(repository, fetcher);
+  if (uncommitted_paths.empty()) {
+    return {};
+  }
+  LockedPathSet released_paths;
+  for (const std::string& option : options.server_options) {
+    if (option.starts_with(kUnlockPathPrefix)) {
+      released_paths.insert(option.substr(kUnlockPathPrefix.size()));
+    }
+  }
+  if (std::ranges::count(options.server_options, "unlock") > 0) {
+    for (const RefPush& ref : refs) {
+      if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
+        std::ranges::copy(list_edited_paths(repository, ref),
+                          std::inserter(released_paths, released_paths.end()));
+      }
+    }
+  }
+  std::vector<std::string> paths;
+  std::ranges::set_intersection(uncommitted_paths, released_paths, std::back_inserter(paths));
+  if (!paths.empty()) {
+    LockedPathSet unlocked_paths(paths.begin(), paths.end());
+    erase_held_paths(fetcher.get_remote(), unlocked_paths);
+    std::erase_if(paths, [&](const std::string& path) { return unlocked_paths.contains(path); });
+  }
+  return paths;
+}
+
 }  // namespace
+
+void reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOptions& options,
+                                   std::span<RefPush> refs) {
+  if (!may_release_locks(options)) {
+    return;
+  }
+  const std::vector<std::string> paths = list_endangered_paths(fetcher, options, refs);
+  for (RefPush& ref : refs) {
+    if (!paths.empty() && ref.status == PushStatus::pending) {
+      ref.reject(
+          fmt::format("it would unlock {}, which has an uncommitted edit; commit or discard the "
+                      "edit, or keep the locks",
+                      quote_text(paths.front())));
+    }
+  }
+}
 
 // The record is read before the query, so a lock that is taken meanwhile stays in it.
 void record_released_locks(const GitDirectory& directory, ObjectFetcher& fetcher,
                            const PushOptions& options) {
-  if (std::ranges::none_of(options.server_options, [](const std::string& option) {
-        return option.starts_with("unlock");
-      })) {
+  if (!may_release_locks(options)) {
     return;
   }
   try {

@@ -74,7 +74,10 @@ std::string PushBridge::push(const std::vector<std::string>& refspecs) {
   }
   options_.shows_messages = !reporter_;
   if (!is_dry_run_) {
-    run_reported([&] { send_pending_refs(repository_, fetcher_, options_, result); });
+    run_reported([&] {
+      reject_unlock_of_edited_files(fetcher_, options_, result.refs);
+      send_pending_refs(repository_, fetcher_, options_, result);
+    });
     record_released_locks(repository_.get_directory(), fetcher_, options_);
   }
   if (reporter_) {

@@ -18,9 +18,11 @@ void run_verify(bool requires_clean, Console& console) {
   client::LocalRepository repository = client::LocalRepository::discover();
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const client::WorkspaceLock lock(repository, fetcher);
-  const auto& [object_count, changes] = client::verify(repository, fetcher);
+  auto [object_count, changes] = client::verify(repository, fetcher);
   if (requires_clean) {
     client::check_clean(repository, fetcher, changes);
+  } else {
+    client::add_changed_submodules(repository, changes);
   }
   nlohmann::json value = to_json(repository.read_head());
   value.update(

@@ -72,7 +72,7 @@ class Checkout {
         intent_(std::move(intent)),
         target_tree_(target_tree),
         keeps_blobs_(repository.get_config().get_bool("weir.keepblobs").value_or(true)),
-        tree_(repository),
+        tree_(repository, intent_.is_forced),
         lockable_(repository),
         options_(get_plan_options()),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}

@@ -195,6 +195,11 @@ LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetc
   changes.file_count = std::ranges::count_if(index.records, [](const IndexRecord& record) {
     return !record.skips_worktree() && !record.is_unmerged();
   });
+  for (const IndexRecord& record : index.records) {
+    if (record.get_mode() == git::kModeGitlink) {
+      changes.submodules.emplace_back(record.get_path());
+    }
+  }
   changes.unmerged = index.list_unmerged_paths();
   std::optional<git::PathEntry> head;
   if (const std::optional<git::ObjectId> commit = repository.read_head().commit) {
@@ -203,6 +208,34 @@ LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetc
   changes.staged = list_staged_paths(objects, index, head,
                                      check == FileCheck::by_stat ? &index.cache_tree : nullptr);
   return changes;
+}
+
+std::vector<std::string> LocalChanges::list_paths() const {
+  std::vector<std::string> paths;
+  for (const auto* list : {&unmerged, &staged, &modified, &deleted}) {
+    paths.insert(paths.end(), list->begin(), list->end());
+  }
+  sort_and_deduplicate(paths);
+  return paths;
+}
+
+std::vector<std::string> list_uncommitted_paths(LocalRepository& repository,
+                                                ObjectFetcher& fetcher) {
+  const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
+  return find_local_changes(repository, fetcher, index, FileCheck::by_stat).list_paths();
+}
+
+void add_changed_submodules(const LocalRepository& repository, LocalChanges& changes) {
+  if (changes.submodules.empty()) {
+    return;
+  }
+  GitCommand command{
+      {"--literal-pathspecs", "diff-files", "--name-only", "--diff-filter=M", "-z", "--"}};
+  std::ranges::copy(changes.submodules, std::back_inserter(command.arguments));
+  const std::vector<std::string> paths =
+      absl::StrSplit(run_git(repository.get_directory(), command), '\0', absl::SkipEmpty());
+  std::ranges::copy(paths, std::back_inserter(changes.modified));
+  sort_and_deduplicate(changes.modified);
 }
 
 }  // namespace weir::client

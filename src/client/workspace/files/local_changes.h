@@ -16,6 +16,10 @@ struct LocalChanges {
   std::vector<std::string> deleted;
   // Files whose content differs although their stat data matches the index, so Git cannot notice.
   std::vector<std::string> damaged;
+  std::vector<std::string> submodules;  // All that the index has, changed or not.
+
+  // The sorted paths that are unmerged, staged, modified or deleted.
+  std::vector<std::string> list_paths() const;
 };
 
 enum class FileCheck : uint8_t {
@@ -27,5 +31,12 @@ enum class FileCheck : uint8_t {
 
 LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetcher,
                                 const EncodedIndex& index, FileCheck check);
+
+// The paths whose staged or working version differs from HEAD, by FileCheck::by_stat.
+std::vector<std::string> list_uncommitted_paths(LocalRepository& repository,
+                                                ObjectFetcher& fetcher);
+
+// Adds to `changes.modified` each submodule that is at another commit or has an edit.
+void add_changed_submodules(const LocalRepository& repository, LocalChanges& changes);
 
 }  // namespace weir::client

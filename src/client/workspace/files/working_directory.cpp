@@ -40,14 +40,15 @@ std::optional<Bytes> read_attribute_blob(const ObjectStore& objects, const Index
 
 }  // namespace
 
-WorkingDirectory::WorkingDirectory(LocalRepository& repository)
+WorkingDirectory::WorkingDirectory(LocalRepository& repository, bool is_forced_checkout)
     : root(Directory::open_root(repository.get_directory().work_tree)),
       objects(repository.get_objects()),
       attribute_settings(
           AttributeSettings::load(repository.get_directory(), repository.get_config())),
       filters(repository.get_directory(), repository.get_config()),
       trusts_executable_bit(repository.get_config().get_bool("core.filemode").value_or(true)),
-      supports_links(repository.get_config().get_bool("core.symlinks").value_or(true)) {}
+      supports_links(repository.get_config().get_bool("core.symlinks").value_or(true)),
+      reads_untracked_attributes(!is_forced_checkout) {}
 
 bool WorkingDirectory::matches_mode(uint32_t mode, const struct stat& status) const {
   if (mode == git::kModeGitlink) {
@@ -72,7 +73,8 @@ Attributes WorkingDirectory::get_checkout_attributes(const EncodedIndex& index,
                                                      const EncodedIndex& previous_index) const {
   return {attribute_settings, [this, &index, &previous_index](const std::string& path) {
             const IndexRecord* record = index.find(path);
-            if (record == nullptr && previous_index.find(path) != nullptr) {
+            if (record == nullptr &&
+                (!reads_untracked_attributes || previous_index.find(path) != nullptr)) {
               return std::optional<Bytes>();
             }
             // The file also replaces a blob that was evicted.

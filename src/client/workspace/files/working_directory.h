@@ -11,7 +11,7 @@ namespace weir::client {
 // Thread-safe.
 struct WorkingDirectory {
   // `repository` must outlive this object.
-  explicit WorkingDirectory(LocalRepository& repository);
+  explicit WorkingDirectory(LocalRepository& repository, bool is_forced_checkout = false);
 
   // Whether a file with `status` has the type and permissions of the tree entry mode `mode`.
   bool matches_mode(uint32_t mode, const struct stat& status) const;
@@ -20,7 +20,7 @@ struct WorkingDirectory {
   // tree overrides that of `index`. This object and the indexes must outlive the results.
   Attributes get_checkin_attributes(const EncodedIndex& index) const;
   // The attributes by which Git writes the files of `index`, which replaces `previous_index`. Only
-  // an untracked .gitattributes file is read from the working tree.
+  // an untracked .gitattributes file is read from the working tree, and not by a forced checkout.
   Attributes get_checkout_attributes(const EncodedIndex& index,
                                      const EncodedIndex& previous_index) const;
 
@@ -31,6 +31,7 @@ struct WorkingDirectory {
   const FilterDrivers filters;
   const bool trusts_executable_bit;  // core.fileMode
   const bool supports_links;         // core.symlinks. Without it a link is a plain file.
+  const bool reads_untracked_attributes;
 };
 
 // Writes the bytes that `blob`, whose id is `id`, has in the working tree.
