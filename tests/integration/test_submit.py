@@ -135,6 +135,20 @@ def test_removed_commit_does_not_land_again(alice, bob, run_admin, is_replayed, 
     assert list_subjects(alice) == ["Edit", *before]
 
 
+def test_removed_commit_does_not_land_through_the_merge_of_a_pull(alice, bob, run_admin):
+    before = list_subjects(alice)
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    land(bob, {"secret.key": "key"}, "Secret")
+    alice.run_weir("fetch")
+    alice.clone.run("merge", "-q", "origin/main")
+    run_admin("ref", "restore", "main")
+    error = alice.get_weir_error("submit", "main")
+    assert "which was removed from main" in error
+    run_suggested_rebase(alice, error)
+    alice.run_weir("submit", "main")
+    assert list_subjects(alice) == ["Edit", *before]
+
+
 @pytest.mark.parametrize(
     "theirs, ours, path",
     [

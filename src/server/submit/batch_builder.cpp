@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <ranges>
+
 #include "git/commit.h"
 #include "replication/model/refs.h"
 #include "replication/model/resent_pushes.h"
@@ -109,6 +111,7 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   IdList commits = list_unlanded_commits(submitted_tip, new_commits, request.nonce());
   if (!request.reapplies_commits()) {
     check_origins(commits);
+    check_merged_commits(commits);
   }
   const bool is_fast_forward = tip_ == stored_tip_ && list_commits(tip_, {submitted_tip}).empty();
   if (is_fast_forward) {
@@ -177,6 +180,26 @@ void BatchBuilder::check_origins(const IdList& commits) const {
     const auto position = std::ranges::find(former_ids, match->commit);
     throw_refusal(std::ranges::count(commits, *position) > 0 ? *position : *std::prev(position),
                   fmt::format("was removed from {}", format_branch(branch_)));
+  }
+}
+
+// The merge of a `git pull` has the branch's commits below its second parent. One that another
+// branch still has may be merged from there.
+void BatchBuilder::check_merged_commits(const IdList& commits) const {
+  for (const ObjectId& merge : commits) {
+    const IdList parents = list_parents(merge);
+    for (const ObjectId& parent : parents | std::views::drop(1)) {
+      const IdList merged = list_commits(parent, {stored_tip_});
+      const auto match =
+          merged.empty() ? std::nullopt : branches_.find_dropped_commit(snapshot_, branch_, merged);
+      if (match && !branches_.is_on_any_branch(snapshot_, match->commit)) {
+        throw Error(ErrorCode::invalid_input,
+                    "merge commit {0:.12} would land commit {1:.12}, which was removed from {2}. "
+                    "Fetch, and move your commits with 'git rebase --onto origin/{2} {1:.12}'. To "
+                    "land it too, use 'weir submit --{3}' or 'git push -o {3}'",
+                    merge, match->commit, format_branch(branch_), wire::kReapplyOption);
+      }
+    }
   }
 }
 

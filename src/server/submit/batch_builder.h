@@ -34,6 +34,7 @@ class BatchBuilder {
                                uint64_t nonce) const;
   // These take the result of list_unlanded_commits().
   void check_origins(const IdList& commits) const;
+  void check_merged_commits(const IdList& commits) const;
   void check_replayable(const IdList& commits) const;
   void check_merge(const git::ObjectId& merge, const git::ObjectId& base,
                    const IdList& replayed_commits) const;
