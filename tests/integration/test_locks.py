@@ -277,6 +277,17 @@ def test_push_keeps_the_lock_of_a_file_with_a_newer_edit(alice, command):
     assert alice.list_locks() == {"art/tree.psd": "alice"}
 
 
+def test_unlocking_push_from_a_subdirectory_and_from_a_bare_clone(origin, git, tmp_path):
+    origin.commit({HERO: "v1"})
+    workspace = origin.clone()
+    workspace.run_weir("lock", HERO)
+    workspace.commit_files({HERO: "v2"})
+    workspace.run("-C", "art", "push", "-o", "unlock")
+    assert workspace.get_json("locks")["locks"] == []
+    bare = git.clone(f"weir::{origin.url}", tmp_path / "bare.git", "--bare")
+    bare.run("push", "-o", "unlock", "origin", "main:refs/heads/copy")
+
+
 def test_submit_without_a_commit_names_the_uncommitted_files(alice):
     (alice.clone.path / HERO).write_text("staged")
     alice.run_weir("add", HERO)

@@ -63,6 +63,9 @@ std::vector<std::string> list_edited_paths(const LocalRepository& repository, co
 // The uncommitted files whose locks the push would release.
 std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const PushOptions& options,
                                                std::span<const RefPush> refs) {
+  if (run_git(Path("."), {{"rev-parse", "--is-inside-work-tree"}}) != "true\n") {
+    return {};
+  }
   LocalRepository repository = LocalRepository::discover();
   const std::vector<std::string> uncommitted_paths = list_uncommitted_paths(repository, fetcher);
   if (uncommitted_paths.empty()) {
