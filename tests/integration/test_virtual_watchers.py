@@ -78,6 +78,18 @@ def test_events_are_for_names_that_were_looked_up_or_listed(origin):
         assert watcher.read_events() == ["+entered/known", "+listed/a"]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can remount")
+def test_name_that_the_kernel_has_forgotten_gets_its_event(origin):
+    origin.commit({"config": "1"})
+    workspace = origin.clone("--virtual")
+    (workspace.path / "config").stat()
+    with Watcher(workspace.path, "") as watcher:
+        run_command(["mount", "-i", "-o", "remount", workspace.path])  # Drops the unused entries.
+        origin.commit({"config": "2"})
+        workspace.run_weir("sync")
+        assert watcher.read_events() == ["+config"]
+
+
 def test_reader_sees_only_real_files_while_events_are_sent(origin):
     changed, removed = ([f"{index % 4}/{prefix}{index}" for index in range(600)] for prefix in "cr")
     origin.commit(dict.fromkeys(changed + removed, "old"))

@@ -66,7 +66,9 @@ FileTree::FileTree(NodeTable& nodes, ChangeLog& change_log, ByteView git_file)
 std::optional<NodeStatus> FileTree::look_up(NodeId directory, std::string_view name) {
   check_name_length(name);
   return nodes_.run_locked([&] {
-    VirtualNode* child = nodes_.find_child(nodes_.get_directory(directory), name);
+    VirtualNode& parent = nodes_.get_directory(directory);
+    parent.directory->requested_names.add_name(name);
+    VirtualNode* child = nodes_.find_child(parent, name);
     return child != nullptr ? std::optional(add_reference(*child)) : std::nullopt;
   });
 }
@@ -89,7 +91,7 @@ void FileTree::list_directory(NodeId directory, uint64_t offset, bool adds_refer
   // `offset` advances, so a repetition for absent sizes visits no entry twice.
   nodes_.run_locked([&] {
     VirtualNode& node = nodes_.get_directory(directory);
-    node.was_listed = true;
+    node.directory->requested_names.add_all_names();
     const VirtualNode& parent = node.links.empty() ? node : *node.links.front().directory;
     for (; offset < kDotDotOffset; ++offset) {
       const bool is_dot = offset + 1 == kDotOffset;

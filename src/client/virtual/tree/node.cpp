@@ -25,6 +25,25 @@ FileTime get_file_clock_time() {
   return to_file_time(time);
 }
 
+void RequestedNames::add_name(std::string_view name) {
+  // A build asks for ever new temporary names.
+  constexpr size_t kMaxHashCount = 4096;
+  if (hashes_.size() == kMaxHashCount) {
+    add_all_names();
+  } else if (!has_all_names_) {
+    hashes_.insert(compute_checksum(name));
+  }
+}
+
+void RequestedNames::add_all_names() {
+  has_all_names_ = true;
+  hashes_ = absl::flat_hash_set<uint32_t>();
+}
+
+bool RequestedNames::contains(std::string_view name) const {
+  return has_all_names_ || hashes_.contains(static_cast<uint32_t>(compute_checksum(name)));
+}
+
 FileTime DirectoryContent::get_source_time(std::string_view name) const {
   if (source_times.empty()) {
     return source_time;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <sys/stat.h>
 
@@ -30,6 +31,19 @@ FileTime get_file_clock_time();
 
 struct VirtualNode;
 
+// The names of a directory that programs have asked for since the process started, also those that
+// the kernel has forgotten since. It may contain others too.
+class RequestedNames {
+ public:
+  void add_name(std::string_view name);
+  void add_all_names();
+  bool contains(std::string_view name) const;
+
+ private:
+  bool has_all_names_ = false;
+  absl::flat_hash_set<uint32_t> hashes_;
+};
+
 struct DirectoryContent {
   // When the entries of the source appeared, unless `source_times` has a later time for one.
   FileTime source_time = 0;
@@ -40,6 +54,7 @@ struct DirectoryContent {
   absl::flat_hash_map<std::string, VirtualNode*> cached_files;
   // The offsets in listings of the names whose hashes have collided.
   absl::flat_hash_map<std::string, uint32_t> displaced_offsets;
+  RequestedNames requested_names;
 
   FileTime get_source_time(std::string_view name) const;
 };
@@ -69,7 +84,6 @@ struct VirtualNode {
 
   absl::InlinedVector<Link, 1> links;  // Empty for the root, and after the last unlink.
   uint64_t kernel_reference_count = 0;
-  bool was_listed = false;                     // Of a directory, since the process started.
   uint64_t write_count = 0;                    // Since the process started.
   std::optional<uint64_t> synced_write_count;  // At the last NodeTable::sync_file_first().
   Clock::time_point last_lookup_time;

@@ -514,7 +514,7 @@ class SwitchPlanner {
         cached != directory->directory->cached_files.end() ? cached->second : entry.node;
     // The kernel remembers absent names too.
     const bool is_cached = node != nullptr || !entry.exists();
-    if (is_cached || directory->was_listed) {
+    if (is_cached || directory->directory->requested_names.contains(entry.name)) {
       const bool becomes_directory = !entry.new_file.exists() || entry.new_file.is_submodule();
       plan_.changed_names.push_back({directory->id, entry.path, is_removed,
                                      is_removed ? entry.is_directory() : becomes_directory});
