@@ -138,3 +138,12 @@ def test_a_changed_submodule_is_a_local_change(origin, library, command):
     assert list_modified_paths() == ["lib"]
     workspace.run("-C", "lib", "commit", "-qam", "Edit")
     assert list_modified_paths() == ["lib"]
+
+
+def test_clean_keeps_an_output_directory_in_a_submodule(origin, library, daemon):
+    workspace = origin.clone("--virtual", "--recurse-submodules")
+    workspace.run("config", "weir.outputDirectory", "lib/build")
+    workspace.run_weir("mount")
+    (workspace.path / "lib/build/main.o").write_text("output")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert (workspace.path / "lib/build/main.o").read_text() == "output"

@@ -97,6 +97,21 @@ def test_linked_outputs_of_the_previous_release_move_into_the_mount(origin):
     assert describe_outputs() == expected
 
 
+@needs_release
+def test_linked_output_that_is_open_for_writing_is_kept_and_reported(origin):
+    origin.commit({"file": "1"})
+    with use_release():
+        workspace = origin.clone("--virtual", "--output-directory=build")
+        log = open(workspace.path / "build/log", "w")
+        run_weir("daemon", "stop")
+    with log:
+        result = run_weir("mount", workspace.path)
+        log.write("after the upgrade")
+    remainder = get_git_directory(workspace) / "weir-virtual/outputs"
+    assert str(remainder) in result.stderr
+    assert (remainder / "build/log").read_text() == "after the upgrade"
+
+
 @both_kinds
 @pytest.mark.parametrize("directories", [None, ["src"]], ids=["full", "sparse"])
 def test_clean_ignored_leaves_the_files_of_a_fresh_clone(origin, options, directories):

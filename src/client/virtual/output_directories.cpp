@@ -32,6 +32,17 @@ void exclude_path(const GitDirectory& directory, const Path& path) {
   }
 }
 
+// A submodule has rules of its own, which `git clean` in it follows.
+void exclude_in_submodules(const Path& work_tree, const Path& path) {
+  for (Path parent = path.parent_path(); !parent.empty(); parent = parent.parent_path()) {
+    std::error_code error;
+    if (const Path root = work_tree / parent;
+        exists(root / ".git", error) && canonical(root) == root) {
+      exclude_path(GitDirectory::open(root), path.lexically_relative(parent));
+    }
+  }
+}
+
 // It stops at a file, and at a symbolic link, which could lead out of `root`.
 void create_directories_below(Path root, const Path& path) {
   for (const Path& name : path) {
@@ -55,6 +66,7 @@ std::vector<Path> list_output_directories(const Config& config) {
 void create_output_directories(const LocalRepository& repository) {
   for (const Path& path : list_output_directories(repository.get_config())) {
     exclude_path(repository.get_directory(), path);
+    exclude_in_submodules(repository.get_directory().work_tree, path);
     create_directories_below(repository.get_directory().work_tree, path);
   }
 }

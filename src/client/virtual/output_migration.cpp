@@ -14,6 +14,7 @@
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
 #include "client/virtual/state/record_file.h"
+#include "client/workspace/files/directory.h"
 #include "client/workspace/files/untracked_files.h"
 #include "util/child_process.h"
 #include "util/text.h"
@@ -38,6 +39,18 @@ ChangeTimes read_change_times(const Path& root) {
   return times;
 }
 
+// Whether a process has a file below `root` open or mapped for writing: the kernel then grants no
+// read lease.
+bool has_writer(const Path& root) {
+  return std::ranges::any_of(fs::recursive_directory_iterator(root), [](const auto& entry) {
+    if (!is_regular_file(entry.symlink_status())) {
+      return false;
+    }
+    const File file = File::open(entry.path(), O_RDONLY);
+    return !try_lease_file(file, F_RDLCK) && errno == EAGAIN;
+  });
+}
+
 void remove_tree(const Path& root) {
   make_directories_writable(root);
   fs::remove_all(root);
@@ -51,7 +64,8 @@ void replace_link_by_copy(const Path& link, const Path& source, const Path& copy
   if (result.exit.code != 0) {
     remove_tree(copy);
     throw Error(ErrorCode::io_failure,
-                "cannot copy the outputs in {} to {}; free disk space, or delete some of them",
+                "cannot copy the outputs in {} to {}; make them readable, free disk space, or "
+                "delete some of them",
                 quote_text(source.native()), quote_text(link.native()));
   }
   // The mount keeps its files on the file system of `source`.
@@ -71,8 +85,8 @@ void migrate_directory(const Path& link, const Path& source) {
   remove_tree(copy);
   const ChangeTimes times = read_change_times(source);
   replace_link_by_copy(link, source, copy);
-  // A running build may have written what the copy lacks.
-  if (read_change_times(source) == times) {
+  // A running build may have written what the copy lacks, or may still do so.
+  if (!has_writer(source) && read_change_times(source) == times) {
     remove_tree(source);
   }
 }
