@@ -4,12 +4,14 @@ import errno
 import mmap
 import os
 import random
+import shutil
+import signal
 import subprocess
 import time
 
 import pytest
 from support import wait_until
-from support.mounts import get_git_directory
+from support.mounts import get_git_directory, is_process_running
 from support.programs import find_program, make_environment, run_weir
 from support.releases import needs_release, use_release
 from support.workspaces import Origin, read_working_tree
@@ -161,6 +163,63 @@ def test_damaged_journal_is_an_error_that_keeps_files_under_their_names(origin):
         "files/src/main.c": b"edit",
         "files/notes": b"notes",
     }
+
+
+def test_loss_of_the_journal_and_every_edited_file_is_an_error(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone("--virtual")
+    assert workspace.get_git_status() == []
+    run_weir("unmount", workspace.path)
+    [state] = workspace.path.glob(".weir-*/weir-virtual")
+    (state / "journal").unlink()
+    shutil.rmtree(state / "files")
+    assert "is damaged" in workspace.run_weir("mount", check=False).stderr
+    assert workspace.run("commit", "-am", "Empty tree", check=False).returncode == 128
+    workspace.run_weir("sync", "--force", "HEAD")
+    origin.check_workspace(workspace, "main")
+
+
+def test_files_that_an_older_journal_lacks_are_kept_and_reported(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone("--virtual")
+    old_content = (get_git_directory(workspace) / "weir-virtual/journal").read_bytes()
+    (workspace.path / "notes").write_text("notes")
+    run_weir("unmount", workspace.path)
+    [journal] = workspace.path.glob(".weir-*/weir-virtual/journal")
+    journal.write_bytes(old_content)
+    assert "lost+found" in workspace.run_weir("mount").stderr
+    [path] = get_git_directory(workspace).glob("weir-virtual/lost+found/*")
+    assert path.read_text() == "notes"
+
+
+def test_lost_saved_index_is_not_replaced_by_that_of_the_last_sync(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone("--virtual")
+    workspace.commit_files({"file": "2"})
+    (workspace.path / "file").write_text("edit")
+    run_weir("unmount", workspace.path)
+    [index] = workspace.path.glob(".weir-*/weir-virtual/saved-index")
+    index.unlink()
+    run_weir("mount", workspace.path)
+    assert workspace.run("commit", "-m", "Revert by accident", check=False).returncode == 128
+    assert "index" in workspace.run_weir("sync", "HEAD", check=False).stderr
+    (get_git_directory(workspace) / "index").unlink()
+    workspace.run("reset", "-q")
+    assert workspace.get_git_status() == [" M file"]
+
+
+def test_store_to_a_mapping_survives_the_termination_of_the_mount(origin, daemon):
+    origin.commit({"level": "old content"})
+    workspace = origin.clone("--virtual")
+    [pid] = daemon.list_mount_pids()
+    with open(workspace.path / "level", "r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    with mapping:
+        mapping[:3] = b"own"
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(pid), "the end of the mount's process")
+    run_weir("mount", workspace.path)
+    assert (workspace.path / "level").read_text() == "own content"
 
 
 def test_damaged_sizes_file_is_fetched_again(origin):

@@ -8,10 +8,12 @@
 
 #include "client/auth/token_variable.h"
 #include "client/daemon/local_socket.h"
+#include "client/promises/local_work.h"
 #include "client/virtual/fuse/control_file_system.h"
 #include "client/virtual/fuse/tree_file_system.h"
 #include "client/virtual/read_only_policy.h"
 #include "client/virtual/state/locked_workspace.h"
+#include "util/child_process.h"
 #include "util/environment.h"
 #include "util/schema.h"
 #include "util/stop_signal.h"
@@ -92,6 +94,7 @@ class Mount {
 
   [[noreturn]] void stop_and_exit() {
     server_.stop();
+    flush_mappings();
     gate_.set_closed(true);
     workspace_.remove_mounts();
     nodes_.sync();
@@ -138,6 +141,19 @@ class Mount {
     });
     add(kUnmountMethod, [this](ByteView) { return unmount(false); });
     add(kDetachMethod, [this](ByteView) { return unmount(true); });
+  }
+
+  // A child makes the call, since a process that is killed in a request to its own mount never
+  // ends.
+  void flush_mappings() const {
+    const VirtualWorkspace location = workspace_.locate();
+    try {
+      if (std::ranges::count(VirtualWorkspace::list_mounted(), location) > 0) {
+        run_process({.arguments = {"sync", "--file-system", "--", location.work_tree}});
+      }
+    } catch (const Error& error) {
+      spdlog::warn("cannot write back the mapped files: {}", error.what());
+    }
   }
 
   // After a failure, as on a full disk, the files stay where they are until the next call.
@@ -229,7 +245,8 @@ class Mount {
 
   ChangeLog change_log_;
   RepositoryTreeSource source_{catalog_, blobs_};
-  NodeTable nodes_{*storage_, source_, read_umask()};
+  // The list of mounted commits is first written while a mount runs.
+  NodeTable nodes_{*storage_, source_, read_umask(), exists(paths_.git_dir / kMountedCommitsFile)};
   FileTree files_{nodes_, change_log_, workspace_.locate().format_git_file()};
   IndexGate gate_{repository_.get_directory(), objects_, workspace_, catalog_, nodes_, change_log_};
   BlobAlternate alternate_{objects_, catalog_, nodes_, blobs_};

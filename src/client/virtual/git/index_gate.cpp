@@ -10,6 +10,7 @@
 #include "client/store/staged_file.h"
 #include "client/virtual/git/index_difference.h"
 #include "client/virtual/git/index_generator.h"
+#include "client/workspace/files/directory.h"
 #include "util/environment.h"
 #include "util/process_info.h"
 #include "util/text.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr std::chrono::seconds kHeadMoveTimeout{5};
 constexpr std::string_view kSavedIndexName = "saved-index";
 constexpr std::string_view kHookIndexName = "hook-index";
+// Git and `weir` refuse it as a damaged index, which has the same remedies as in any repository.
+constexpr std::string_view kLostIndexContent = "The index was lost.\n";
 
 Path get_index_path(const VirtualStatePaths& paths) {
   return paths.git_dir / "index";
@@ -46,6 +49,13 @@ StatData read_stat_data(const Path& path) {
 void create_pending_link(const VirtualStatePaths& paths, const Path& link) {
   remove_file(link);
   create_symlink(paths.pending_index.lexically_relative(paths.git_dir), link);
+}
+
+void replace_absent_index(const VirtualStatePaths& paths) {
+  if (!exists(symlink_status(get_index_path(paths)))) {
+    create_pending_link(paths, get_index_path(paths));
+    sync_directory(paths.git_dir);
+  }
 }
 
 // Release 0.2.0 had no such link, and linked a pending index to control/pending/index.
@@ -98,6 +108,10 @@ IndexGate::IndexGate(const GitDirectory& directory, const git::ObjectSource& obj
       nodes_(nodes),
       change_log_(change_log) {
   create_trigger_link(paths_);
+  // A copy of the workspace lacks the index if the tool has skipped symbolic links.
+  if (get_checkout().generation() > 0) {
+    replace_absent_index(paths_);
+  }
   suspend_index(paths_);
 }
 
@@ -126,12 +140,27 @@ Path IndexGate::write_pending_index(pid_t caller_pid) {
   if (!std::exchange(has_served_index_, true)) {
     absorb_saved_index();
   }
-  // Git may commit from now on, so the end of the head move must not be undone by a power loss.
+  std::optional<File> generated_file;
+  const proto::CheckoutState checkout = get_checkout();
+  if (!find_saved_index()) {
+    const Path path = get_saved_index_path(paths_, checkout.generation());
+    if (checkout.has_index_file()) {
+      write_file_atomically(path, kLostIndexContent);
+    } else {
+      generate_index_file(checkout, path);
+      sync_directory(paths_.root);
+      generated_file = File::open(path, O_RDONLY);
+    }
+  }
+  if (!checkout.has_index_file()) {
+    update_checkout([](proto::CheckoutState& state) { state.set_has_index_file(true); });
+  }
+  // Git may commit from now on, so a power loss must undo neither that nor the end of the head
+  // move.
   nodes_.sync();
-  if (const std::optional<Path> saved = find_saved_index()) {
-    rename_file(*saved, get_index_path(paths_));
-  } else {
-    generated_file_ = generate_index_file(get_checkout(), get_index_path(paths_));
+  rename_file(find_saved_index().value(), get_index_path(paths_));
+  if (generated_file) {
+    generated_file_ = StatData::from_status(get_file_status(*generated_file));
   }
   sync_directory(paths_.git_dir);
   return get_index_path(paths_);
@@ -158,7 +187,7 @@ Path IndexGate::write_hook_index() {
 // visit every file. It is written again from its difference to the mounted tree instead.
 void IndexGate::absorb_saved_index() {
   const std::optional<Path> saved = find_saved_index();
-  proto::CheckoutState checkout = get_checkout();
+  const proto::CheckoutState checkout = get_checkout();
   if (!saved || checkout.generation() == 0) {
     return;
   }
@@ -170,10 +199,10 @@ void IndexGate::absorb_saved_index() {
     index.verify_checksum();
     const IndexOverlay overlay =
         compare_index(objects_, index, SelectedTree::decode(checkout.selection()), false);
-    checkout.mutable_staged_entries()->Assign(overlay.begin(), overlay.end());
-    TransactionBuilder changes;
-    *changes.transaction.mutable_checkout() = std::move(checkout);
-    nodes_.run_locked([&] { nodes_.commit(changes); });
+    update_checkout([&](proto::CheckoutState& state) {
+      state.mutable_staged_entries()->Assign(overlay.begin(), overlay.end());
+      state.clear_has_index_file();
+    });
     nodes_.sync();
   } catch (const std::exception& error) {
     spdlog::warn("the index stays as it is: {}", error.what());
@@ -189,7 +218,7 @@ void IndexGate::absorb_saved_index() {
 bool IndexGate::is_index_described() {
   const std::scoped_lock lock(mutex_);
   return is_symlink(get_index_path(paths_))
-             ? !find_saved_index()
+             ? !find_saved_index() && !get_checkout().has_index_file()
              : generated_file_ == read_stat_data(get_index_path(paths_));
 }
 
@@ -197,10 +226,7 @@ void IndexGate::replace_index(absl::FunctionRef<void(uint64_t generation)> commi
   const std::scoped_lock lock(mutex_);
   const uint64_t generation = get_checkout().generation();
   const Path saved = get_saved_index_path(paths_, generation);
-  if (!exists(symlink_status(get_index_path(paths_)))) {
-    create_pending_link(paths_, get_index_path(paths_));
-    sync_directory(paths_.git_dir);
-  }
+  replace_absent_index(paths_);
   suspend_index(paths_);
   if (is_regular(get_saved_index_path(paths_))) {
     rename_file(get_saved_index_path(paths_), saved);
@@ -231,12 +257,7 @@ void IndexGate::remove_obsolete_index() {
 
 void IndexGate::finish_head_move() {
   const std::scoped_lock lock(mutex_);
-  nodes_.run_locked([this] {
-    TransactionBuilder changes;
-    *changes.transaction.mutable_checkout() = nodes_.get_checkout();
-    changes.transaction.mutable_checkout()->clear_head_move();
-    nodes_.commit(changes);
-  });
+  update_checkout([](proto::CheckoutState& checkout) { checkout.clear_head_move(); });
   head_moved_.notify_all();
   has_hook_index_ = false;
   remove_file(paths_.root / kHookIndexName);
@@ -268,6 +289,14 @@ proto::CheckoutState IndexGate::get_checkout() {
   return nodes_.run_locked([this] { return nodes_.get_checkout(); });
 }
 
+void IndexGate::update_checkout(absl::FunctionRef<void(proto::CheckoutState&)> update) {
+  nodes_.run_locked([&] {
+    TransactionBuilder changes;
+    update(*changes.transaction.mutable_checkout() = nodes_.get_checkout());
+    nodes_.commit(changes);
+  });
+}
+
 std::optional<Path> IndexGate::find_saved_index() {
   for (const Path& path :
        {get_saved_index_path(paths_), get_saved_index_path(paths_, get_checkout().generation())}) {
@@ -280,7 +309,7 @@ std::optional<Path> IndexGate::find_saved_index() {
 
 // Git compares times in whole seconds. It misses an edit of equal size in the second of the sync
 // if the index has the file's old stat data, and is dated later.
-StatData IndexGate::generate_index_file(const proto::CheckoutState& checkout, const Path& path) {
+void IndexGate::generate_index_file(const proto::CheckoutState& checkout, const Path& path) {
   const auto get_commit_count = [this] {
     return nodes_.run_locked([this] { return nodes_.get_commit_count(); });
   };
@@ -308,9 +337,6 @@ StatData IndexGate::generate_index_file(const proto::CheckoutState& checkout, co
   const std::array times = {to_timespec(valid_time), to_timespec(valid_time)};
   check_system_call(::futimens(staged->get_file().get_descriptor(), times.data()));
   staged->rename_to(path);
-  struct stat status{};
-  check_system_call(::fstat(staged->get_file().get_descriptor(), &status));
-  return StatData::from_status(status);
 }
 
 }  // namespace weir::client

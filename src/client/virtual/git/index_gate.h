@@ -8,7 +8,8 @@
 // The true content of a pending index is the file saved-index or saved-index-GENERATION, or else
 // what the journal's CheckoutState describes. A sync first makes the index pending, which saves it,
 // and then changes the files and the generation in one transaction. So files and index change
-// together. Until HEAD has followed, the index stays pending.
+// together. Until HEAD has followed, the index stays pending. Before Git gets the index, the
+// journal records that the CheckoutState no longer describes it, so a lost file is an error.
 
 #pragma once
 
@@ -53,12 +54,13 @@ class IndexGate {
 
  private:
   proto::CheckoutState get_checkout();
+  void update_checkout(absl::FunctionRef<void(proto::CheckoutState&)> update);
   std::optional<Path> find_saved_index();
   Path write_pending_index(pid_t caller_pid);
   bool is_sync_hook(pid_t pid);
   Path write_hook_index();
   void absorb_saved_index();
-  StatData generate_index_file(const proto::CheckoutState& checkout, const Path& path);
+  void generate_index_file(const proto::CheckoutState& checkout, const Path& path);
 
   const GitDirectory directory_;
   const git::ObjectSource& objects_;

@@ -59,19 +59,23 @@ proto::EntryRecord& TransactionBuilder::add_entry(NodeId directory, std::string_
   return record;
 }
 
-NodeTable::NodeTable(StateStorage& storage, TreeSource& source, mode_t umask)
+NodeTable::NodeTable(StateStorage& storage, TreeSource& source, mode_t umask, bool expects_journal)
     : source_(source), umask_(umask), files_(storage), journal_(storage) {
   // A killed process may have replaced the journal without making the new name durable.
   storage.sync_directory(".");
   const JournalCondition condition = replay_journal();
-  if (condition == JournalCondition::damaged || (nodes_.empty() && !files_.list_files().empty())) {
+  if (condition == JournalCondition::damaged ||
+      (nodes_.empty() && (expects_journal || !files_.list_files().empty()))) {
     start_empty_tree(salvage_files(storage, journal_, files_));
   } else if (nodes_.empty()) {
     start_empty_tree({});
   }
   reconcile_files(condition == JournalCondition::torn);
-  if (journal_.has_old_format() && files_.get_space().f_bavail > 0) {
-    write_snapshot();  // On a full disk, compact_journal() does it later.
+  // A copy of the workspace by `cp -al` shares the journal's inode.
+  const bool is_journal_shared = storage.find_status(kJournalName).value().st_nlink > 1;
+  // On a full disk, compact_journal() converts the format later.
+  if (is_journal_shared || (journal_.has_old_format() && files_.get_space().f_bavail > 0)) {
+    write_snapshot();
   }
   TransactionBuilder changes;
   proto::NodeRecord& root = changes.set_node(get_node(kRootNodeId));
@@ -424,18 +428,22 @@ VirtualNode* NodeTable::detach_child(VirtualNode& directory, const std::string& 
   return child;
 }
 
-// After a crash, the journal and the directory of local files may each be ahead of the other.
+// After a crash, the journal and the directory of local files may each be ahead of the other. A
+// journal that has ended at an earlier record, or is an older copy, lacks the newest files.
 void NodeTable::reconcile_files(bool has_torn_tail) {
   std::vector<NodeId> unlinked = std::exchange(files_to_remove_, {});
   std::ranges::sort(unlinked);
   const std::vector<NodeId> present = files_.list_files();
   journal_.get_position().file->sync();
+  const NodeId first_unrecorded_id = next_id_;
   for (const NodeId id : present) {
     next_id_ = std::max(next_id_, id + 1);
     if (const VirtualNode* node = find_node(id); node != nullptr && node->has_local_file()) {
       continue;
     }
-    if (has_torn_tail && !std::ranges::binary_search(unlinked, id)) {
+    const bool may_hold_work =
+        has_torn_tail || (id >= first_unrecorded_id && files_.get_status(id).st_size > 0);
+    if (may_hold_work && !std::ranges::binary_search(unlinked, id)) {
       files_.recover_file(id, fmt::format("{}-{:016x}", get_unix_time(), generate_nonce()));
     }
     files_.remove_file(id);

@@ -46,8 +46,9 @@ using ReadOnlyPolicy = std::function<bool(const std::string& path)>;
 // Callers use it only inside run_locked(), unless a method says that it is thread-safe.
 class NodeTable {
  public:
-  // Replays the journal, or starts an empty root. The references must outlive it.
-  NodeTable(StateStorage& storage, TreeSource& source, mode_t umask);
+  // Replays the journal, or starts an empty root. With `expects_journal`, an absent one is damage.
+  // The references must outlive it.
+  NodeTable(StateStorage& storage, TreeSource& source, mode_t umask, bool expects_journal = false);
 
   // Calls `operation` under the table's mutex. If it needs sizes from the server, they are fetched
   // without the mutex and it starts again, so it must commit only after its last look-up.
