@@ -4,13 +4,14 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
 from support import wait_until
 from support.mounts import get_git_directory, list_mount_points
-from support.programs import PROJECT_ROOT, find_program, run_command, run_weir
+from support.programs import PROJECT_ROOT, find_program, make_environment, run_command, run_weir
 from support.workspaces import Origin, Workspace
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -315,6 +316,7 @@ def test_outer_repository_spares_the_git_directory_of_a_mount(origin, git, tmp_p
     inner = origin.clone("--virtual", name="outer/game")
     commit = inner.commit_files({"unpushed": "1"})
     (inner.path / "edited").write_text("edit")
+    outer.run("stash", "--all")
     outer.run("clean", "-qfdx")
     (outer.path / ".git/info").mkdir(exist_ok=True)
     (outer.path / ".git/info/exclude").write_text("/game\n")
@@ -325,3 +327,47 @@ def test_outer_repository_spares_the_git_directory_of_a_mount(origin, git, tmp_p
     run_weir("mount", inner.path)
     check_unchanged(inner)
     assert git.list_remote_refs(str(inner.path))["refs/heads/main"] == commit
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+def test_sync_spares_the_workspace_that_has_taken_its_path(origin, tmp_path, options):
+    origin.commit(FILES)
+    workspace = origin.clone(*options, name="job/game")
+    successor = origin.clone(*options, name="other/game")
+    (successor.path / "edited").write_text("edit")
+    (successor.path / "untracked").write_text("notes")
+    (workspace.path / "untracked").write_text("log")
+    origin.commit({"version": "2"})
+    command = ["flock", get_git_directory(workspace), "sh", "-c", "echo; cat"]
+    lock_holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    lock_holder.stdout.readline()
+    command = [find_program("weir"), "-C", workspace.path, "sync", "--force", "--clean"]
+    with subprocess.Popen(command, env=make_environment(), stderr=subprocess.PIPE) as sync:
+        try:
+            assert b"waiting" in sync.stderr.readline()
+            (tmp_path / "job").rename(tmp_path / "renamed")
+            (tmp_path / "other").rename(tmp_path / "job")
+        finally:
+            lock_holder.communicate()
+        error = sync.stderr.read()
+    (workspace.path / "untracked").unlink()
+    check_unchanged(workspace)
+    assert sync.returncode == 3 and b"was moved or deleted during the command" in error
+
+
+def test_copy_without_symbolic_links_keeps_the_index(workspace, git, tmp_path):
+    workspace.run("add", "edited")
+    run_weir("unmount", workspace.path)
+    run_command(["cp", "-a", tmp_path / "job", tmp_path / "backup"])
+    run_command(["find", tmp_path / "backup", "-type", "l", "-delete"])
+    run_weir("mount", tmp_path / "backup/game")
+    assert Workspace(git, tmp_path / "backup/game").get_git_status() == ["M  edited"]
+
+
+def test_copy_by_hard_links_gets_its_own_journal(origin, workspace, git, tmp_path):
+    run_weir("unmount", workspace.path)
+    run_command(["cp", "-al", tmp_path / "job", tmp_path / "backup"])
+    origin.commit({"version": "2"})
+    run_weir("-C", tmp_path / "backup/game", "sync", "--force")
+    run_weir("mount", workspace.path)
+    check_unchanged(workspace)

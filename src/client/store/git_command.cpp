@@ -46,6 +46,7 @@ GitResult try_run_git(const Path& directory, const GitCommand& command) {
 }
 
 GitResult try_run_git(const GitDirectory& directory, const GitCommand& command) {
+  directory.check_not_moved();
   GitCommand bound = command;
   bound.added_environment.push_back("GIT_DIR=" + directory.git_dir.native());
   if (!directory.work_tree.empty()) {

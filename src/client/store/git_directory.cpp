@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "client/store/git_command.h"
 #include "git/ref_name.h"
@@ -29,6 +30,24 @@ std::vector<std::string> list_location_variables() {
               result.describe_errors());
 }
 
+std::shared_ptr<const File> open_directory(const Path& path) {
+  return std::make_shared<File>(File::open(path, O_PATH | O_DIRECTORY));
+}
+
+// Both are read now, since overlayfs may give an unmoved directory another inode number.
+void check_same_directory(const File* opened, const Path& path) {
+  struct stat expected{};
+  struct stat actual{};
+  if (opened != nullptr &&
+      (::fstat(opened->get_descriptor(), &expected) != 0 || ::stat(path.c_str(), &actual) != 0 ||
+       expected.st_dev != actual.st_dev || expected.st_ino != actual.st_ino)) {
+    throw Error(ErrorCode::conflict,
+                "{} was moved or deleted during the command; run it again at the workspace's "
+                "present path",
+                quote_text(opened->get_path().native()));
+  }
+}
+
 GitDirectory query_directory(const Path& start_directory, std::vector<std::string> environment,
                              bool has_work_tree) {
   GitCommand command{.arguments = {"rev-parse", "--path-format=absolute", "--show-object-format",
@@ -51,7 +70,10 @@ GitDirectory query_directory(const Path& start_directory, std::vector<std::strin
   return {.work_tree = has_work_tree ? lines[3] : "",
           .git_dir = lines[1],
           .common_dir = lines[2],
-          .algorithm = git::parse_hash_algorithm(lines[0])};
+          .algorithm = git::parse_hash_algorithm(lines[0]),
+          .opened_common_dir = open_directory(lines[2]),
+          .opened_work_tree =
+              has_work_tree && lines[1] != lines[2] ? open_directory(lines[3]) : nullptr};
 }
 
 }  // namespace
@@ -101,6 +123,11 @@ GitDirectory GitDirectory::open(const Path& work_tree) {
 
 GitDirectory GitDirectory::open_without_work_tree(const Path& git_dir) {
   return query_directory(".", {"GIT_DIR=" + git_dir.native()}, false);
+}
+
+void GitDirectory::check_not_moved() const {
+  check_same_directory(opened_common_dir.get(), common_dir);
+  check_same_directory(opened_work_tree.get(), work_tree);
 }
 
 }  // namespace weir::client

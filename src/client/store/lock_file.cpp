@@ -20,6 +20,7 @@ constexpr std::chrono::seconds kLockTimeout{3};
 constexpr std::chrono::seconds kMinAbandonedLockAge{1};
 
 Path get_owners_directory(const GitDirectory& directory) {
+  directory.check_not_moved();
   return directory.get_weir_directory() / "locks";
 }
 
@@ -80,11 +81,16 @@ void collect_git_locks(const Path& directory, std::vector<Path>& paths) {
 }  // namespace
 
 LockSet::LockSet(const GitDirectory& directory)
-    : owners_directory_(get_owners_directory(directory)), owner_file_(owners_directory_) {}
+    : directory_(directory),
+      owners_directory_(get_owners_directory(directory)),
+      owner_file_(owners_directory_) {}
 
 LockSet::~LockSet() {
   for (const Path& lock_path : lock_paths_) {
-    ::unlink(lock_path.c_str());
+    // After a move, the path may be that of another workspace's lock.
+    if (read_owner(lock_path) == owner_file_.get_path().filename().native()) {
+      ::unlink(lock_path.c_str());
+    }
   }
 }
 
@@ -107,9 +113,11 @@ void LockSet::acquire(const Path& path) {
     }
   }
   lock_paths_.push_back(lock_path);
+  directory_.check_not_moved();
 }
 
 void LockSet::replace_file(const Path& path, ByteView content) const {
+  directory_.check_not_moved();
   StagedFile staged(owners_directory_);
   std::error_code error;
   // A config file may hold credentials, so restricted permissions must survive.

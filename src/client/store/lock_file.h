@@ -31,6 +31,7 @@ class LockSet {
   void replace_file(const Path& path, ByteView content) const;
 
  private:
+  GitDirectory directory_;
   Path owners_directory_;
   StagedFile owner_file_;
   std::vector<Path> lock_paths_;

@@ -124,6 +124,7 @@ class TreeSwitch {
     flush_mapped_files(repository_.get_directory().work_tree);
     carry_index();
     for (int attempt_count = 1;; ++attempt_count) {
+      repository_.get_directory().check_not_moved();
       auto response = parse_message<proto::SwitchResponse>(
           call_mount_process(paths_.git_dir, kSwitchTreeMethod, request_.SerializeAsString()));
       if (response.undecided().empty()) {
@@ -362,6 +363,7 @@ void complete_head_move(const LocalRepository& repository, Progress& progress,
 CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
                                              const CheckoutOptions& options) {
   const GitDirectory& directory = repository_.get_directory();
+  directory.check_not_moved();
   if (options.is_forced) {
     remove_file(Path(repository_.get_index_path()).concat(".lock"));
     complete_head_move(repository_, fetcher_.get_progress(),

@@ -174,6 +174,7 @@ void EncodedIndex::write(Sink& output) const {
 }
 
 void EncodedIndex::replace_file(const GitDirectory& directory, const Path& path) const {
+  directory.check_not_moved();
   // The next command cleans the first directory. GIT_INDEX_FILE may be on another file system.
   StagedFile staged(path.parent_path() == directory.git_dir
                         ? directory.get_weir_directory() / "locks"
