@@ -80,7 +80,7 @@ std::string describe_local_changes(const client::LocalChanges& changes) {
        {std::pair("unmerged:", &changes.unmerged), std::pair("staged:", &changes.staged),
         std::pair("modified:", &changes.modified), std::pair("deleted:", &changes.deleted)}) {
     for (const std::string& path : *paths) {
-      lines.push_back(fmt::format("{:<10}{}", label, escape_text(path)));
+      lines.push_back(fmt::format("{:<10}{}", label, path));
     }
   }
   return lines.empty() ? "No tracked file has a local change."

@@ -101,9 +101,8 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
 // A submit with no new commit succeeds, as a repeated one must. The user may have forgotten to
 // commit.
 void warn_of_uncommitted_changes(LocalRepository& repository, ObjectFetcher& fetcher) {
-  std::vector<std::string> paths = list_uncommitted_paths(repository, fetcher);
+  const std::vector<std::string> paths = list_uncommitted_paths(repository, fetcher);
   if (!paths.empty()) {
-    std::ranges::transform(paths, paths.begin(), escape_text);
     fetcher.get_progress().warn(fmt::format(
         "these changes are not committed, so they were not submitted:{}", format_list(paths)));
   }

@@ -126,8 +126,7 @@ VerifyResult verify(LocalRepository& repository, ObjectFetcher& fetcher) {
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   index.verify_checksum();
   result.changes = find_local_changes(repository, fetcher, index, FileCheck::by_content);
-  if (std::vector<std::string> paths = result.changes.damaged; !paths.empty()) {
-    std::ranges::transform(paths, paths.begin(), escape_text);
+  if (const std::vector<std::string>& paths = result.changes.damaged; !paths.empty()) {
     throw Error(ErrorCode::corruption,
                 "these files differ from the index although their size and times are unchanged; "
                 "remove them and run 'git restore' on them:{}",

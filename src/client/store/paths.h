@@ -34,8 +34,8 @@ inline bool is_from_current_directory(std::string_view path) {
   return first_name == "." || first_name == "..";
 }
 
-// Formats `items` as an indented list for an error message, each on a new line. A long list is
-// shortened, and ends with the number of omitted items.
+// Formats `items` as an indented list for an error message, each on a new line and passed
+// through escape_text(). A long list is shortened, and ends with the number of omitted items.
 std::string format_list(std::span<const std::string> items);
 
 }  // namespace weir::client

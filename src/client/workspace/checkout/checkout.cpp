@@ -42,7 +42,7 @@ std::string format_conflicts(std::vector<Conflict> conflicts) {
   std::vector<std::string> lines;
   lines.reserve(conflicts.size());
   for (const Conflict& conflict : conflicts) {
-    lines.push_back(fmt::format("{} ({})", escape_text(conflict.path),
+    lines.push_back(fmt::format("{} ({})", conflict.path,
                                 kDescriptions.at(static_cast<size_t>(conflict.kind))));
   }
   return format_list(lines);

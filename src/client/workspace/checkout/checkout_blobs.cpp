@@ -6,7 +6,6 @@
 
 #include "client/store/paths.h"
 #include "client/workspace/checkout/blob_consumers.h"
-#include "util/text.h"
 #include "util/threads.h"
 
 namespace weir::client {
@@ -76,7 +75,7 @@ void throw_if_paths_missing(std::span<const MissingObject> missing,
   std::vector<std::string> lines;
   for (size_t index = 0; index < blobs.size(); ++index) {
     if (ids.contains(blobs[index].id)) {
-      lines.push_back(fmt::format("{} ({})", escape_text(get_path(index)), blobs[index].id));
+      lines.push_back(fmt::format("{} ({})", get_path(index), blobs[index].id));
     }
   }
   if (!has_expired) {

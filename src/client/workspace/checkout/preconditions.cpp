@@ -86,8 +86,7 @@ void discard_operations_in_progress(const GitDirectory& directory) {
 }
 
 void check_merged(const EncodedIndex& index) {
-  if (std::vector<std::string> paths = index.list_unmerged_paths(); !paths.empty()) {
-    std::ranges::transform(paths, paths.begin(), escape_text);
+  if (const std::vector<std::string> paths = index.list_unmerged_paths(); !paths.empty()) {
     throw Error(ErrorCode::conflict, "resolve these merge conflicts first:{}", format_list(paths));
   }
 }

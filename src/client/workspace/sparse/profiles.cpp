@@ -81,7 +81,6 @@ Selection ProfileCatalog::read_profile(const std::string& name) const {
   if (!is_file || name != escape_text(name)) {
     std::vector<std::string> names = list_names();
     const std::string suggestion = suggest_name(name, names);
-    std::ranges::transform(names, names.begin(), escape_text);
     throw Error(ErrorCode::not_found, "there is no profile {}{}; {}/ has{}", quote_text(name),
                 suggestion, kProfileDirectory, names.empty() ? " none" : ":" + format_list(names));
   }
