@@ -90,6 +90,32 @@ def test_concurrent_clones_download_once(origin):
         origin.check_workspace(workspace, "main")
 
 
+def test_concurrent_clones_of_different_commits_download_once(origin):
+    commit_random_files(origin, "src")
+    commits = [origin.commit({"README": str(index)}) for index in range(4)]
+    host = Host(origin)
+    with ThreadPoolExecutor() as pool:
+        results = list(pool.map(lambda commit: host.clone(commit, "--revision", commit), commits))
+    assert sum(received_bytes for _, received_bytes in results) < 1.2 * 300 * 2000
+    for (workspace, _), commit in zip(results, commits):
+        origin.check_workspace(workspace, commit)
+
+
+@pytest.mark.parametrize("size", [2000, 9 << 20], ids=["small", "large"])
+def test_each_workspace_keeps_the_mode_of_its_packs(origin, size):
+    origin.commit({"file": random.Random(1).randbytes(size)})
+    host = Host(origin)
+    config = Path(host.env["GIT_CONFIG_GLOBAL"])
+    modes = {"public": 0o644, "private": 0o600, "later": 0o644}
+    for index, (name, mode) in enumerate(modes.items()):
+        config.write_text(f"[core]\nsharedRepository = 0{mode:o}\n")
+        _, received_bytes = host.clone(name)
+        assert index == 0 or received_bytes < min(size, MAX_UNCACHED_BYTES)
+    for name, mode in modes.items():
+        paths = (origin.directory / name / ".git/objects/pack").glob("*.pack")
+        assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {mode & 0o444}
+
+
 @pytest.mark.parametrize("suffix", [".pack", ".idx", ""])
 @pytest.mark.parametrize("damage", ["flip", "truncate", "remove"])
 def test_damaged_file_is_replaced(origin, suffix, damage):

@@ -194,7 +194,7 @@ def test_damaged_bundle_in_the_host_store_is_never_content(origin, tmp_path):
     environment = {"XDG_CACHE_HOME": str(tmp_path / "cache")}
     first, second = (origin.clone("--virtual", name=name, env=environment) for name in "ab")
     assert (first.path / "file").read_bytes() == contents[0]
-    paths = tmp_path.glob("cache/weir/*/*/responses/*")
+    paths = tmp_path.glob("cache/weir/*/*/bundles/*")
     [path] = [path for path in paths if contents[0] in path.read_bytes()]
     path.write_bytes(path.read_bytes().replace(*contents))
     assert (second.path / "file").read_bytes() == contents[0]

@@ -1,10 +1,16 @@
 """What a mount downloads before it is read, and what it takes from earlier bundles."""
 
+import contextlib
+import os
 import random
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from support import wait_until
-from support.mounts import read_bundles
+from support.mounts import list_stored_blobs, read_bundles
 from support.workspaces import Origin
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -20,29 +26,146 @@ def count_bundles(cache, content):
     return sum(content[:100] in bundle for bundle in read_bundles(cache))
 
 
-def test_unchanged_files_of_a_directory_are_not_downloaded_again(git, start_cluster, tmp_path):
-    cluster = start_cluster(voters=1)
-    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
-    files = {f"dir/file{index:02}": make_content(index) for index in range(30)}
-    origin.commit(files)
-    cache = tmp_path / "cache"
-    environment = {"XDG_CACHE_HOME": str(cache)}
-    workspace = origin.clone("--virtual", env=environment)
-    origin.check_workspace(workspace, "main")
+class MeteredOrigin(Origin):
+    """Has a node of its own, whose sent bytes are those of one test."""
 
-    first_and_last = [files["dir/file00"], files["dir/file29"]]
+    def __init__(self, git, directory, cluster):
+        super().__init__(git, directory, cluster.get_url(cluster.create_repository()))
+        self.node = cluster.nodes[0]
+        self.cache = directory / "cache"
+        self.config_path = directory / "gitconfig"
+        self.env = {"XDG_CACHE_HOME": str(self.cache), "GIT_CONFIG_GLOBAL": str(self.config_path)}
+
+    def mount(self, name, *options):
+        return self.clone("--virtual", *options, name=name, env=self.env)
+
+    def get_sent_bytes(self):
+        return self.node.get_metric("weir_repository_sent_bytes_total")
+
+
+@pytest.fixture
+def metered(git, start_cluster, tmp_path):
+    return MeteredOrigin(git, tmp_path, start_cluster(voters=1))
+
+
+def test_unchanged_files_of_a_directory_are_not_downloaded_again(metered):
+    files = {f"dir/file{index:02}": make_content(index) for index in range(30)}
+    metered.commit(files)
+    workspace = metered.mount("first")
+    metered.check_workspace(workspace, "main")
+
     # Each new file moves the boundary between the directory's two bundles, so both are new.
     for sync_count in range(1, 4):
-        origin.commit({f"dir/added{sync_count}": make_content(f"added {sync_count}")})
-        workspace.run_weir("sync", env=environment)
-        wait_until(
-            lambda: all(count_bundles(cache, content) > sync_count for content in first_and_last),
-            "the prefetch",
-        )
-    # A second workspace has nothing in the kernel's cache, and reads the composed bundles.
-    origin.check_workspace(origin.clone("--virtual", name="other", env=environment), "main")
-    sent_bytes = cluster.nodes[0].get_metric("weir_repository_sent_bytes_total")
-    assert len(files) * FILE_BYTES < sent_bytes < (len(files) + 8) * FILE_BYTES
+        content = make_content(f"added {sync_count}")
+        metered.commit({f"dir/added{sync_count}": content})
+        workspace.run_weir("sync", env=metered.env)
+        wait_until(lambda: count_bundles(metered.cache, content), "the prefetch")
+    # A second workspace has nothing in the kernel's cache.
+    metered.check_workspace(metered.mount("other"), "main")
+    assert len(files) * FILE_BYTES < metered.get_sent_bytes() < (len(files) + 4) * FILE_BYTES
+    assert count_bundles(metered.cache, files["dir/file00"]) == 1
+
+
+def test_changed_files_arrive_as_deltas_that_any_workspace_can_read(metered):
+    files = {f"dir/file{index}": make_content(index) for index in range(10)}
+    metered.commit(files)
+    workspace = metered.mount("first")
+    metered.check_workspace(workspace, "main")
+    whole_versions = []
+    for version in range(1, 10):
+        metered.commit({path: content + b"!" * version for path, content in files.items()})
+        start_bytes = metered.get_sent_bytes()
+        workspace.run_weir("sync", env=metered.env)
+        metered.check_workspace(workspace, "main")
+        if metered.get_sent_bytes() - start_bytes > FILE_BYTES:
+            whole_versions.append(version)
+    assert whole_versions == [7]  # A chain has at most six deltas.
+
+    start_bytes = metered.get_sent_bytes()
+    real = metered.clone(name="real", env=metered.env)
+    metered.check_workspace(metered.mount("second"), "main")
+    assert metered.get_sent_bytes() - start_bytes < FILE_BYTES
+    shutil.rmtree(metered.cache)
+    metered.check_workspace(real, "main")
+    real.check_integrity()
+
+
+def test_concurrent_mounts_of_different_commits_download_once(metered):
+    files = {f"dir{index % 8}/file{index}": make_content(index) for index in range(80)}
+    metered.commit(files)
+    commits = [
+        metered.commit({f"dir{index}/version": f"{index} {version}" for index in range(8)})
+        for version in range(4)
+    ]
+    workspaces = [metered.mount(commit, "--revision", commit) for commit in commits]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(metered.check_workspace, workspaces, commits))
+    assert metered.get_sent_bytes() < 1.1 * len(files) * FILE_BYTES
+
+
+@pytest.mark.parametrize("pattern", ["bundle-index-*", "bundles/*"])
+@pytest.mark.parametrize("damage", ["overwrite", "truncate", "remove"])
+def test_damaged_bundles_and_indexes_cost_only_downloads(metered, pattern, damage):
+    files = {f"dir/file{index}": make_content(index) for index in range(5)}
+    metered.commit(files)
+    workspace = metered.mount("first")
+    metered.check_workspace(workspace, "main")
+    paths = list(metered.cache.glob(f"weir/*/*/{pattern}"))
+    assert paths
+    metered.commit({"dir/file0": files["dir/file0"] + b"a delta whose base is damaged"})
+    workspace.run_weir("sync", env=metered.env)
+    metered.check_workspace(workspace, "main")
+    for path in paths:
+        size = path.stat().st_size
+        if damage == "overwrite":
+            path.write_bytes(random.Random(0).randbytes(size))
+        elif damage == "truncate":
+            os.truncate(path, size // 3)
+        else:
+            path.unlink()
+    real = metered.clone(name="real", env=metered.env)
+    metered.check_workspace(real, "main")
+    real.check_integrity()
+    [packs] = metered.cache.glob("weir/*/*/packs")
+    shutil.rmtree(packs)
+    metered.check_workspace(metered.mount("second"), "main")
+
+
+@pytest.mark.parametrize("cache_size", ["0", "4m"])
+def test_small_store_does_not_download_a_directory_for_each_file(metered, cache_size):
+    # They exceed the mount's memory too, and consecutive reads are in different directories.
+    files = {f"dir{index % 70}/file{index}": make_content(index) for index in range(70 * 20)}
+    metered.commit(files)
+    metered.config_path.write_text(f"[weir]\ncacheSize = {cache_size}\n")
+    workspace = metered.mount("workspace")
+    for path, content in files.items():
+        assert (workspace.path / path).read_bytes() == content
+    # One prefetch and one miss for each bundle, and then single files.
+    assert metered.get_sent_bytes() < 3.1 * len(files) * FILE_BYTES
+    assert sum(map(len, read_bundles(metered.cache))) < 6 << 20
+    assert list_stored_blobs(workspace) == set()
+
+
+@pytest.mark.parametrize("is_hydrated", [True, False])
+def test_large_files_that_are_read_in_turn_are_loaded_once(metered, daemon, is_hydrated):
+    files = {f"large{index}": random.Random(index).randbytes(8 << 20) for index in range(12)}
+    metered.commit(files)
+    metered.config_path.write_text("[weir]\ncacheSize = 0\n")
+    workspace = metered.mount("workspace")
+    if is_hydrated:
+        workspace.run_weir("hydrate", env=metered.env)
+    block_size = 128 << 10
+    with contextlib.ExitStack() as stack:
+        inputs = [stack.enter_context(open(workspace.path / path, "rb")) for path in files]
+        for offset in range(0, 8 << 20, block_size):
+            for file, content in zip(inputs, files.values()):
+                assert file.read(block_size) == memoryview(content)[offset:][:block_size]
+    total_bytes = len(files) << 23
+    assert metered.get_sent_bytes() < 1.2 * total_bytes
+    [pid] = daemon.list_mount_pids()
+    written_bytes = int(re.search(r"wchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
+    # One copy is extracted, and one goes to the kernel.
+    assert written_bytes < 2.2 * total_bytes
 
 
 def test_a_scan_stops_missing(origin, tmp_path):

@@ -31,8 +31,8 @@ def get_git_directory(workspace: Workspace) -> Path:
 
 
 def read_bundles(cache_directory: Path) -> list[bytes]:
-    """Returns the responses in a host store. A bundle has the raw ids of its blobs."""
-    return [path.read_bytes() for path in cache_directory.glob("weir/*/*/responses/[0-9a-f]*")]
+    """Returns the bundles in a host store. A bundle has the raw ids of its blobs."""
+    return [path.read_bytes() for path in cache_directory.glob("weir/*/*/bundles/[0-9a-f]*")]
 
 
 def list_stored_blobs(workspace: Workspace) -> set[str]:

@@ -3,8 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <numeric>
 
+#include "client/fetch/blob_cache.h"
 #include "client/fetch/blob_packs.h"
+#include "client/host_store/stored_bundles.h"
 #include "client/store/pack_reader.h"
 #include "client/store/pack_writer.h"
 #include "util/threads.h"
@@ -76,27 +79,39 @@ bool has_intact_data(const Pack& pack) {
 
 class StoredBlobCopier {
  public:
-  StoredBlobCopier(StoredPacks& stored_packs, const ObjectStore& store, const BlobRequest& request,
+  StoredBlobCopier(HostStore& host_store, const ObjectStore& store, const BlobRequest& request,
                    BlobConsumer& consumer, TransferProgress& progress)
-      : stored_packs_(stored_packs),
+      : host_store_(host_store),
+        stored_packs_(host_store.get_packs()),
         store_(store),
         request_(request),
         consumer_(consumer),
         progress_(progress),
         reader_(store.get_algorithm(), kBaseCacheBytes) {
-    const PackList packs = stored_packs.open_other_packs(store);
-    for (size_t index = 0; index < request.blobs.size() && !packs.empty(); ++index) {
+    const PackList packs = stored_packs_.open_other_packs(store);
+    StoredBundles bundles(host_store.get_directory());
+    const bool has_bundles = !bundles.is_empty();
+    if (packs.empty() && !has_bundles) {
+      return;
+    }
+    for (size_t index = 0; index < request.blobs.size(); ++index) {
       missed_.try_emplace(request.blobs[index].id, index);
     }
     for (const PackPointer& pack : packs) {
       find_hits(pack);
     }
+    for (size_t index = 0; index < request.blobs.size() && has_bundles; ++index) {
+      const git::ObjectId& id = request.blobs[index].id;
+      if (missed_.contains(id) && bundles.read_entry(id, /*max_size=*/0)) {
+        bundled_hits_.push_back({.index = index});
+        missed_.erase(id);
+      }
+    }
   }
 
-  bool has_any_blob() const { return !sources_.empty(); }
-  bool has_every_blob() const { return has_any_blob() && missed_.empty(); }
+  bool has_any_blob() const { return !sources_.empty() || !bundled_hits_.empty(); }
 
-  // Returns the indexes of the blobs that are left to download.
+  // Adds to `totals`. Returns the indexes of the blobs that are left to download.
   std::vector<size_t> copy_blobs(BlobFetchResult& totals) {
     run_on_threads(sources_.size(), get_core_count(),
                    [&](size_t index) { prepare_source(sources_[index]); });
@@ -113,10 +128,12 @@ class StoredBlobCopier {
         hit.is_delivered = try_deliver_blob(*source, hit);
       }
     });
+    copy_bundled_blobs();
     if (writer_) {
       writer_->commit();
     }
-    totals = {.blob_count = blob_count_, .content_bytes = content_bytes_};
+    totals.blob_count += blob_count_;
+    totals.content_bytes += content_bytes_;
     return list_missed_indexes();
   }
 
@@ -190,23 +207,50 @@ class StoredBlobCopier {
     if (!source.is_linked) {
       copy_entry(source, hit.offset, id, object->data);
     }
-    consumer_.consume(hit.index, object->data);
+    deliver_blob(hit.index, object->data);
+    return true;
+  }
+
+  void copy_bundled_blobs() {
+    if (bundled_hits_.empty()) {
+      return;
+    }
+    BlobCache cache(store_, &host_store_);
+    cache.refresh_packs();
+    run_on_threads(bundled_hits_.size(), choose_thread_count(bundled_hits_.size(), kBlobsPerTask),
+                   [&](size_t position) {
+                     SourcePack::Hit& hit = bundled_hits_[position];
+                     const git::ObjectId& id = request_.blobs[hit.index].id;
+                     if (const std::optional<BlobCache::Blob> blob = cache.try_read(id)) {
+                       write_blob(id, blob->whole_entry, blob->content);
+                       deliver_blob(hit.index, blob->content);
+                       hit.is_delivered = true;
+                     }
+                   });
+  }
+
+  void deliver_blob(size_t index, ByteView content) {
+    consumer_.consume(index, content);
     ++blob_count_;
-    content_bytes_ += object->data.size();
+    content_bytes_ += content.size();
     progress_.add_expected(TransferPhase::blobs, 1);
     progress_.add_received(TransferPhase::blobs, 1, 0);
-    return true;
   }
 
   void copy_entry(const SourcePack& source, uint64_t offset, const git::ObjectId& id,
                   ByteView content) {
-    std::call_once(writer_flag_, [&] { writer_.emplace(store_); });
     const uint64_t end = *std::ranges::upper_bound(source.offsets, offset);
     const ByteView entry = source.pack->get_data_from(offset).substr(0, end - offset);
-    if (git::parse_entry_header(id.get_algorithm(), entry).is_delta()) {
+    const bool is_delta = git::parse_entry_header(id.get_algorithm(), entry).is_delta();
+    write_blob(id, is_delta ? ByteView() : entry, content);
+  }
+
+  void write_blob(const git::ObjectId& id, ByteView whole_entry, ByteView content) {
+    std::call_once(writer_flag_, [&] { writer_.emplace(store_); });
+    if (whole_entry.empty()) {
       writer_->append_object(id, git::ObjectType::blob, content);
     } else {
-      writer_->append_entry(id, entry);
+      writer_->append_entry(id, whole_entry);
     }
   }
 
@@ -215,17 +259,22 @@ class StoredBlobCopier {
     for (const auto& [id, index] : missed_) {
       indexes.push_back(index);
     }
-    for (const SourcePack& source : sources_) {
-      for (const SourcePack::Hit& hit : source.hits) {
+    const auto add_undelivered = [&](const std::vector<SourcePack::Hit>& hits) {
+      for (const SourcePack::Hit& hit : hits) {
         if (!hit.is_delivered) {
           indexes.push_back(hit.index);
         }
       }
+    };
+    add_undelivered(bundled_hits_);
+    for (const SourcePack& source : sources_) {
+      add_undelivered(source.hits);
     }
     std::ranges::sort(indexes);
     return indexes;
   }
 
+  HostStore& host_store_;
   StoredPacks& stored_packs_;
   const ObjectStore& store_;
   const BlobRequest& request_;
@@ -235,20 +284,17 @@ class StoredBlobCopier {
 
   absl::flat_hash_map<git::ObjectId, size_t> missed_;  // The first index of each id.
   std::vector<SourcePack> sources_;
+  std::vector<SourcePack::Hit> bundled_hits_;
   std::once_flag writer_flag_;
   std::optional<PackWriter> writer_;
   std::atomic<uint64_t> blob_count_ = 0;
   std::atomic<uint64_t> content_bytes_ = 0;
 };
 
-// Checkouts of different profiles share little, so they do not wait for each other.
-Bytes make_lock_key(const BlobRequest& request) {
-  if (!request.checkout) {
-    return Bytes(request.blobs.front().id.get_bytes());
-  }
-  wire::CheckoutRequest checkout = *request.checkout;
-  checkout.base_tree.reset();
-  return checkout.encode();
+std::optional<File> lock_blobs(const HostStore& host_store, const BlobRequest& request) {
+  std::vector<git::ObjectId> ids(request.blobs.size());
+  std::ranges::transform(request.blobs, ids.begin(), &RequestedBlob::id);
+  return request.uses_only_host_store ? std::nullopt : host_store.lock_download(ids);
 }
 
 }  // namespace
@@ -256,35 +302,41 @@ Bytes make_lock_key(const BlobRequest& request) {
 BlobFetchResult fetch_blobs_through_host_store(HostStore& host_store, const ObjectStore& store,
                                                const BlobRequest& request, BlobConsumer& consumer,
                                                TransferProgress& progress, BlobDownload download) {
-  if (request.blobs.empty()) {
-    return {};
-  }
-  std::optional<File> lock = host_store.lock_download(make_lock_key(request));
-  const PackList old_packs = store.get_packs();
-  StoredBlobCopier copier(host_store.get_packs(), store, request, consumer, progress);
-  if (copier.has_every_blob()) {
+  BlobRequest rest = request;
+  std::vector<size_t> indexes(request.blobs.size());  // Of each of `rest` in `request`.
+  std::iota(indexes.begin(), indexes.end(), 0);
+  PartConsumer rest_consumer(consumer, indexes);
+  BlobFetchResult copied;
+  std::optional<File> lock;
+  // Copying needs no lock, and meanwhile another command may download more of the rest. A round
+  // that finds only damaged blobs is the last.
+  for (bool has_progress = true; !rest.blobs.empty();) {
+    lock = lock_blobs(host_store, rest);
+    if (!has_progress) {
+      break;
+    }
+    StoredBlobCopier copier(host_store, store, rest, rest_consumer, progress);
+    if (!copier.has_any_blob()) {
+      break;
+    }
     lock.reset();
-  }
-  BlobFetchResult result;
-  if (copier.has_any_blob()) {
-    BlobFetchResult copied;
-    const std::vector<size_t> indexes = copier.copy_blobs(copied);
-    BlobRequest rest = request;
+    std::vector<size_t> missed_indexes = copier.copy_blobs(copied);
+    has_progress = missed_indexes.size() < indexes.size();
     rest.blobs.clear();
-    for (const size_t index : indexes) {
+    for (size_t& index : missed_indexes) {
+      index = indexes[index];
       rest.blobs.push_back(request.blobs[index]);
     }
-    PartConsumer rest_consumer(consumer, indexes);
-    if (indexes.empty()) {
-      return copied;
-    }
-    result = download(rest, rest_consumer);
-    result.blob_count += copied.blob_count;
-    result.content_bytes += copied.content_bytes;
-  } else {
-    result = download(request, consumer);
+    indexes = std::move(missed_indexes);
   }
+  if (rest.blobs.empty()) {
+    return copied;
+  }
+  const PackList old_packs = store.get_packs();
+  BlobFetchResult result = download(rest, rest_consumer);
   host_store.update_packs(old_packs, store);
+  result.blob_count += copied.blob_count;
+  result.content_bytes += copied.content_bytes;
   return result;
 }
 

@@ -38,9 +38,13 @@ void add_file_groups(const Path& directory, uint64_t max_bytes, std::vector<File
     } else {
       FileGroup& group = by_stem[path.stem()];
       group.paths.push_back(path);
-      group.charged_bytes += get_charged_bytes(status.st_nlink > 1 ? 0 : status.st_size, max_bytes);
-      group.last_use_time =
-          std::max(group.last_use_time, {status.st_mtim.tv_sec, status.st_mtim.tv_nsec});
+      const uint64_t size = std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE);
+      group.charged_bytes += get_charged_bytes(status.st_nlink > 1 ? 0 : size, max_bytes);
+      // These may be a workspace's files too, so the store never sets their times.
+      if (path.extension() != ".pack" && path.extension() != ".idx") {
+        group.last_use_time =
+            std::max(group.last_use_time, {status.st_mtim.tv_sec, status.st_mtim.tv_nsec});
+      }
     }
   }
   for (auto& [stem, group] : by_stem) {

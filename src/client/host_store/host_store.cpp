@@ -21,8 +21,13 @@ constexpr uint64_t kDefaultMaxBytes = 20 * kGibibyte;
 // By default the store takes at most this part of its file system.
 constexpr uint64_t kDefaultCapacityDivisor = 10;
 constexpr uint64_t kMaxUncopiedHistoryBytes = 64 * kMebibyte;
-constexpr Milliseconds kLockTimeout = std::chrono::seconds(60);
-constexpr Milliseconds kLockPollInterval{10};
+constexpr Milliseconds kFirstLockPollInterval{1};
+constexpr Milliseconds kMaxLockPollInterval{10};
+// Two downloads then repeat at most 1.2% of the larger one, on average.
+constexpr size_t kMaxLockedIdCount = 32;
+// The kernel compares each new lock with all others, so a small download takes fewer.
+constexpr size_t kMinLockedIdCount = 2;
+constexpr size_t kIdsPerLock = 8;
 
 std::string hash_key(ByteView key) {
   return git::hash_bytes(git::HashAlgorithm::sha256, key).to_hex();
@@ -55,7 +60,8 @@ git::EntryHeader read_first_entry(const Pack& pack) {
 
 }  // namespace
 
-std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_view url) {
+std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_view url,
+                                           StoreUse use) {
   const std::optional<int64_t> max_bytes = config.get_integer("weir.cachesize");
   const Path configured_root = config.get_path("weir.cachedirectory").value_or("");
   if (max_bytes && *max_bytes <= 0) {
@@ -83,26 +89,56 @@ std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_vie
   return std::make_shared<HostStore>(
       StoreOptions{.user_directory = directory,
                    .max_bytes = max_bytes ? static_cast<uint64_t>(*max_bytes) : default_max_bytes,
-                   .keeps_copies = is_configured},
+                   .keeps_copies = is_configured,
+                   .use = use},
       parsed.get_origin() + parsed.path);
 }
 
 HostStore::HostStore(StoreOptions options, std::string_view repository_key)
-    : directory_(std::move(options), hash_key(repository_key)) {}
+    : directory_(std::move(options), hash_key(repository_key)),
+      hash_seed_(compute_checksum(repository_key)) {}
 
-// Each key locks one byte of an empty file, so no lock leaves a file behind.
 std::optional<File> HostStore::lock_download(ByteView key) const {
+  return lock_hashes(std::array{compute_checksum(key, hash_seed_)}, kLockTimeout);
+}
+
+std::optional<File> HostStore::lock_download(std::span<const git::ObjectId> ids,
+                                             Milliseconds timeout) const {
+  std::vector<uint64_t> hashes;
+  hashes.reserve(ids.size());
+  for (const git::ObjectId& id : ids) {
+    hashes.push_back(compute_checksum(id.get_bytes(), hash_seed_));
+  }
+  const size_t count = std::min(
+      ids.size(), std::clamp(ids.size() / kIdsPerLock, kMinLockedIdCount, kMaxLockedIdCount));
+  std::ranges::partial_sort(hashes, hashes.begin() + static_cast<ptrdiff_t>(count));
+  return lock_hashes(std::span(hashes).first(count), timeout);
+}
+
+// Each hash locks one byte of an empty file, so no lock leaves a file behind. The ascending order
+// excludes a deadlock.
+std::optional<File> HostStore::lock_hashes(std::span<const uint64_t> sorted_hashes,
+                                           Milliseconds timeout) const {
   try {
     File file = File::open(directory_.get_options().user_directory / "locks", O_RDWR | O_CREAT);
-    const uint64_t hash = compute_checksum(key, compute_checksum(directory_.get_path("").native()));
-    struct flock range{.l_type = F_WRLCK,
-                       .l_whence = SEEK_SET,
-                       .l_start = static_cast<off_t>(hash >> 2),
-                       .l_len = 1};
-    const auto is_locked_or_failed = [&] {
-      return ::fcntl(file.get_descriptor(), F_OFD_SETLK, &range) == 0 || errno != EAGAIN;
+    const auto try_lock_rest = [&] {
+      for (; !sorted_hashes.empty(); sorted_hashes = sorted_hashes.subspan(1)) {
+        struct flock range{.l_type = F_WRLCK,
+                           .l_whence = SEEK_SET,
+                           .l_start = static_cast<off_t>(sorted_hashes.front() >> 2),
+                           .l_len = 1};
+        if (::fcntl(file.get_descriptor(), F_OFD_SETLK, &range) != 0 && errno == EAGAIN) {
+          return false;
+        }
+      }
+      return true;
     };
-    poll_until(is_locked_or_failed, kLockTimeout, kLockPollInterval);
+    poll_until(try_lock_rest, {.timeout = timeout,
+                               .first_delay = kFirstLockPollInterval,
+                               .max_delay = kMaxLockPollInterval});
+    if (directory_.get_options().use == StoreUse::following) {
+      return std::nullopt;
+    }
     return file;
   } catch (const Error&) {
     return std::nullopt;
@@ -141,7 +177,7 @@ bool HostStore::try_read_response(ByteView key, Bytes& response) const {
 }
 
 bool HostStore::has_response(ByteView key) const {
-  return ::access(directory_.get_path(get_response_file_name(key)).c_str(), R_OK) == 0;
+  return directory_.has_file(get_response_file_name(key));
 }
 
 void HostStore::add_response(ByteView key, ByteView response) {

@@ -6,6 +6,7 @@
 
 #include "client/host_store/eviction.h"
 #include "client/store/staged_file.h"
+#include "util/clock.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -15,6 +16,8 @@ namespace {
 // A process that runs for long reports each time that it has added this part of the bound.
 constexpr uint64_t kReportDivisor = 64;
 constexpr mode_t kPrivateMode = 0700;
+// The evictor orders files by mtime, and a followed file's lies this far in the past.
+constexpr std::chrono::seconds kFollowedFileAge = std::chrono::years(20);
 
 }  // namespace
 
@@ -43,13 +46,30 @@ StoreDirectory::~StoreDirectory() {
   }
 }
 
+bool StoreDirectory::has_file(const Path& name) const {
+  return ::access(get_path(name).c_str(), R_OK) == 0;
+}
+
+std::optional<File> StoreDirectory::try_open_file(const Path& name, int flags) const {
+  Path path = get_path(name);
+  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct stat status{};
+  if (!descriptor.is_open() || ::fstat(descriptor.get(), &status) != 0) {
+    return std::nullopt;
+  }
+  // Setting the time writes to the file system's journal, so it is done once a second at most.
+  if (options_.use == StoreUse::foreground && status.st_mtime != get_unix_time()) {
+    ::futimens(descriptor.get(), nullptr);
+  }
+  return File(std::move(descriptor), std::move(path));
+}
+
 bool StoreDirectory::try_read_file(const Path& name, Bytes& output) const {
   const size_t start = output.size();
   try {
-    if (const std::optional<File> file = File::open_if_exists(get_path(name), O_RDONLY)) {
+    if (const std::optional<File> file = try_open_file(name, O_RDONLY)) {
       output.resize(start + file->get_size());
       file->read_at(0, MutableByteView(output).subspan(start));
-      ::futimens(file->get_descriptor(), nullptr);
       return true;
     }
   } catch (const Error&) {
@@ -68,6 +88,10 @@ bool StoreDirectory::add_file(const Path& name, absl::FunctionRef<void(File&)> w
     create_parent_directories(path);
     StagedFile file(path.parent_path());
     write_content(file.get_file());
+    if (options_.use == StoreUse::following) {
+      const timespec time{.tv_sec = get_unix_time() - kFollowedFileAge.count()};
+      ::futimens(file.get_file().get_descriptor(), std::array{time, time}.data());
+    }
     file.rename_to(path);
     count_added_file(file.get_file().get_size());
     return true;
@@ -101,7 +125,9 @@ bool StoreDirectory::add_link(const Path& name, const Path& source) {
 }
 
 void StoreDirectory::mark_used(const Path& name) const {
-  ::utimensat(AT_FDCWD, get_path(name).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  if (options_.use == StoreUse::foreground) {
+    ::utimensat(AT_FDCWD, get_path(name).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  }
 }
 
 void StoreDirectory::remove(const Path& name) const {

@@ -8,6 +8,13 @@
 
 namespace weir::client {
 
+enum class StoreUse : uint8_t {
+  foreground,
+  // For content that nobody has asked for yet. What is added is evicted first, until a foreground
+  // command reads it, and no foreground command waits for its download.
+  following,
+};
+
 struct StoreOptions {
   Path user_directory;     // Holds the directories of all repositories.
   uint64_t max_bytes = 0;  // For all of them together.
@@ -16,6 +23,7 @@ struct StoreOptions {
   // disk traffic with no gain. Set it where the store outlives the workspaces
   // (journal/host-store.md).
   bool keeps_copies = false;
+  StoreUse use = StoreUse::foreground;
 };
 
 // The store holds whatever the user may read, so nobody else may read it or write to it.
@@ -23,7 +31,8 @@ struct StoreOptions {
 void create_private_directory(const Path& path);
 
 // The files of one repository in the host store, and their share of its bound. Nothing is synced,
-// and a file that cannot be added is left out. Thread-safe.
+// and a file that cannot be added is left out. Files with one stem are evicted together.
+// Thread-safe.
 class StoreDirectory {
  public:
   StoreDirectory(StoreOptions options, const Path& name);
@@ -33,8 +42,11 @@ class StoreDirectory {
   const StoreOptions& get_options() const { return options_; }
   Path get_path(const Path& name) const { return path_ / name; }
 
-  // Returns false if the file is absent or unreadable. Otherwise it appends the content to `output`
-  // and delays the file's eviction.
+  bool has_file(const Path& name) const;
+  // `flags` are those of open(2). Returns nullopt after any failure, and otherwise delays the
+  // file's eviction.
+  std::optional<File> try_open_file(const Path& name, int flags) const;
+  // The same, and appends the content to `output`.
   bool try_read_file(const Path& name, Bytes& output) const;
   // Each of these replaces the file in one step, and returns whether it did.
   bool add_file(const Path& name, ByteView content);

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "client/store/pack_writer.h"
-#include "util/shared_permissions.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
@@ -58,15 +58,24 @@ bool has_content_of(const File& file, const Pack& pack, git::HashAlgorithm algor
   }
 }
 
+// All links to a file have one mode, owner and group, so those must be right as they are.
+bool has_attributes_of_new_pack(const File& file, const ObjectStore& objects) {
+  StagedFile sample(objects.get_directory() / "pack", S_IRUSR | S_IRGRP | S_IROTH);
+  const auto read_attributes = [](const File& open_file) {
+    struct stat status{};
+    if (::fstat(open_file.get_descriptor(), &status) != 0) {
+      throw_system_error("examine", quote_text(open_file.get_path().native()));
+    }
+    return std::tuple(status.st_dev, status.st_mode | S_IWUSR, status.st_uid, status.st_gid);
+  };
+  return read_attributes(file) == read_attributes(sample.get_file());
+}
+
 // It links the open file, whatever has its name by now.
 bool try_link_file(const File& file, const Path& path) {
   const std::string source = fmt::format("/proc/self/fd/{}", file.get_descriptor());
   file.sync();
-  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
-    return false;
-  }
-  apply_shared_permissions(path);
-  return true;
+  return ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
 }
 
 }  // namespace
@@ -138,11 +147,8 @@ void StoredPacks::remove_excess_packs() const {
 }
 
 bool can_link_pack(const Pack& pack, const ObjectStore& objects) {
-  struct stat source{};
-  struct stat destination{};
-  return ::stat(pack.get_path().c_str(), &source) == 0 &&
-         ::stat(objects.get_directory().c_str(), &destination) == 0 &&
-         source.st_dev == destination.st_dev;
+  const std::optional<File> file = File::open_if_exists(pack.get_path(), O_RDONLY);
+  return file && has_attributes_of_new_pack(*file, objects);
 }
 
 bool try_link_pack(const Pack& pack, const ObjectStore& objects) {
@@ -150,8 +156,9 @@ bool try_link_pack(const Pack& pack, const ObjectStore& objects) {
   const auto open_verified_file = [&](const char* extension) {
     std::optional<File> file =
         File::open_if_exists(Path(pack.get_path()).replace_extension(extension), O_RDONLY);
-    return file && has_content_of(*file, pack, objects.get_algorithm()) ? std::move(file)
-                                                                        : std::nullopt;
+    const bool is_usable = file && has_attributes_of_new_pack(*file, objects) &&
+                           has_content_of(*file, pack, objects.get_algorithm());
+    return is_usable ? std::move(file) : std::nullopt;
   };
   const std::optional<File> data = open_verified_file(".pack");
   const std::optional<File> index = open_verified_file(".idx");

@@ -33,11 +33,11 @@ class StoredPacks {
   std::map<Path, PackPointer> open_packs_;  // The result of the last open_other_packs().
 };
 
-// Whether `pack` and `objects` are on one file system.
+// Whether `pack` has the file system, mode, owner and group that a new pack of `objects` would get.
 bool can_link_pack(const Pack& pack, const ObjectStore& objects);
 
 // Gives `objects` a hard link to `pack`, as a durable promisor pack. The caller has verified it.
-// Returns false if the two are on different file systems, or the pack has been evicted.
+// Returns false unless can_link_pack() still holds. It never changes the file.
 bool try_link_pack(const Pack& pack, const ObjectStore& objects);
 
 }  // namespace weir::client

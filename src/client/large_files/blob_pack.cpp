@@ -48,7 +48,13 @@ Path BlobPack::publish(const ObjectStore& store, const git::ObjectId& id, bool i
   suffix.append(checksum.get_bytes());
   file_.write_at(size_, suffix);
   file_.truncate(size_ + suffix.size());
-  return publish_pack(store, file_, {&entry, 1}, checksum, is_promisor);
+  Path path = publish_pack(store, file_, {&entry, 1}, checksum, is_promisor);
+  // Like every pack, it is read-only. Not earlier, since an interrupted download is resumed.
+  using std::filesystem::perms;
+  std::error_code ignored;
+  permissions(path, perms::owner_write | perms::group_write | perms::others_write,
+              std::filesystem::perm_options::remove, ignored);
+  return path;
 }
 
 }  // namespace weir::client

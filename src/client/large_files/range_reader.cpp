@@ -8,10 +8,9 @@
 namespace weir::client {
 namespace {
 
-// As much as a whole download has in flight.
-constexpr uint64_t kMaxReadAheadBytes = 24 * kMebibyte;
-constexpr size_t kMaxBatchCount = 16;
-constexpr size_t kMaxScratchBatchCount = 4;
+// The batches that are not for reading ahead.
+constexpr size_t kMinBatchCount = 4;
+constexpr size_t kBatchesPerScratchBatch = 4;
 // The kernel issues the reads of one sequential reader on several threads, in any order.
 constexpr uint64_t kMaxSequentialGapBytes = 2 * kMebibyte;
 
@@ -27,7 +26,7 @@ LargeBlobReader::~LargeBlobReader() {
   stop_source_.request_stop();
 }
 
-void LargeBlobReader::read_at(uint64_t offset, MutableByteView output) {
+void LargeBlobReader::read_at(uint64_t offset, MutableByteView output, size_t max_batch_count) {
   if (offset > size_ || output.size() > size_ - offset) {
     throw Error(ErrorCode::internal, "{} bytes at offset {} are past the end of blob {}",
                 output.size(), offset, id_);
@@ -35,6 +34,7 @@ void LargeBlobReader::read_at(uint64_t offset, MutableByteView output) {
   const uint64_t end_offset = offset + output.size();
   for (bool is_first = true; !output.empty(); is_first = false) {
     std::unique_lock lock(mutex_);
+    max_batch_count_ = std::clamp(max_batch_count, kMinBatchCount, kMaxBatchCount);
     load_manifest();
     const auto [begin, batch] = *find_or_start_batch(
         find_chunk(offset), find_chunk(end_offset - 1) + 1, std::launch::deferred);
@@ -119,7 +119,7 @@ Bytes LargeBlobReader::collect_batch(size_t begin, size_t end) {
       .collect_batch(begin, end, batch);
   Bytes content = std::exchange(batch.content, {});
   lock.lock();
-  if (scratch_batches_.size() < kMaxScratchBatchCount) {
+  if (scratch_batches_.size() < max_batch_count_ / kBatchesPerScratchBatch) {
     scratch_batches_.push_back(std::move(batch));
   }
   return content;
@@ -130,11 +130,12 @@ void LargeBlobReader::read_ahead(uint64_t offset, uint64_t end_offset) {
   const uint64_t gap = std::max(offset, next_offset_) - std::min(offset, next_offset_);
   sequential_bytes_ = gap <= kMaxSequentialGapBytes ? sequential_bytes_ + (end_offset - offset) : 0;
   next_offset_ = end_offset;
-  if (sequential_bytes_ < kBatchBytes) {
+  const uint64_t window_bytes =
+      std::min(sequential_bytes_, (max_batch_count_ - kMinBatchCount) * kBatchBytes);
+  if (window_bytes < kBatchBytes) {
     return;
   }
-  const uint64_t window_end =
-      std::min(size_, end_offset + std::min(sequential_bytes_, kMaxReadAheadBytes));
+  const uint64_t window_end = std::min(size_, end_offset + window_bytes);
   for (size_t index = find_chunk(end_offset); offsets_[index] < window_end;) {
     index = find_or_start_batch(index, manifest_.chunks.size(), std::launch::async)->second.end;
   }

@@ -12,13 +12,16 @@ namespace weir::client {
 // against the blob's verified manifest. It holds up to 48 MiB. Thread-safe.
 class LargeBlobReader {
  public:
+  static constexpr size_t kMaxBatchCount = 16;
+
   // It makes no request.
   LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size);
   // Cancels the reads ahead.
   ~LargeBlobReader();
 
-  // Fills all of `output`, which ends at or before the end of the blob, or throws.
-  void read_at(uint64_t offset, MutableByteView output);
+  // Fills all of `output`, which ends at or before the end of the blob, or throws. A lower
+  // `max_batch_count` keeps fewer batches of chunks in memory, and shortens the read ahead.
+  void read_at(uint64_t offset, MutableByteView output, size_t max_batch_count = kMaxBatchCount);
 
  private:
   using BatchFuture = std::shared_future<Bytes>;
@@ -44,6 +47,8 @@ class LargeBlobReader {
   const git::ObjectId id_;
   const uint64_t size_;
   TransferProgress progress_;
+
+  std::atomic<size_t> max_batch_count_ = kMaxBatchCount;
 
   std::mutex scratch_mutex_;
   std::vector<ChunkCollector::Batch> scratch_batches_;

@@ -1,6 +1,6 @@
 #include "client/virtual/content/bundle_cache.h"
 
-#include "client/host_store/host_store.h"
+#include "client/fetch/blob_cache.h"
 #include "wire/promised_objects.h"
 #include "wire/protocol.h"
 
@@ -13,75 +13,30 @@ constexpr uint64_t kMaxBundleBytes = kMebibyte;
 constexpr size_t kMaxBundleBlobs = 256;
 
 constexpr uint64_t kLayoutCacheBytes = 16 * kMebibyte;
-// Reading a bundle from the host store again costs less than the first use of more memory.
-constexpr uint64_t kBundleCacheBytes = 12 * kMebibyte;
-constexpr uint64_t kBundleCacheBytesWithoutStore = 48 * kMebibyte;
-constexpr uint64_t kBaseCacheBytes = 16 * kMebibyte;
 constexpr uint64_t kBytesPerLayoutEntry = 128;
 constexpr std::chrono::seconds kPackListingInterval{1};
+// The holder of a lock may be a clone that runs for minutes.
+constexpr std::chrono::seconds kLockTimeout{2};
+constexpr size_t kMaxRememberedKeyCount = 100'000;
 
-Bytes make_store_key(const BundleKey& key) {
-  return "bundle " + key;
-}
-
-void download_records(Remote& remote, std::span<const git::ObjectId> ids, Bytes& response) {
-  wire::ObjectsRequest request{ids.front().get_algorithm()};
-  for (const git::ObjectId& id : ids) {
-    request.objects.push_back({id});
+void remember_key(absl::flat_hash_set<uint64_t>& checksums, uint64_t checksum) {
+  if (checksums.size() >= kMaxRememberedKeyCount) {
+    checksums.clear();
   }
-  const Bytes body = request.encode();
-  const auto check_records = [](ByteView message) {
-    for (wire::RecordReader reader(message); reader.read_next();) {
-    }
-  };
-  remote.download({.endpoint = std::string(wire::kObjectsEndpoint),
-                   .body = body,
-                   .affinity = compute_checksum(wire::join_ids(ids)),
-                   .prefers_current_node = true,
-                   .is_shared = true},
-                  response, check_records);
+  checksums.insert(checksum);
 }
 
 }  // namespace
 
-Bundle::Bundle(ByteView response) : message_(response) {
-  wire::RecordReader reader(message_);
-  while (const std::optional<wire::Record> record = reader.read_next()) {
-    if (record->kind == wire::RecordKind::entry) {
-      entries_.emplace(record->id, record->entry);
-    }
-  }
-}
-
-ByteView Bundle::find_entry(const git::ObjectId& blob) const {
-  const auto entry = entries_.find(blob);
-  return entry != entries_.end() ? entry->second : ByteView();
-}
-
-std::optional<Bytes> Bundle::try_inflate(const git::ObjectId& blob) const {
-  try {
-    const ByteView entry = find_entry(blob);
-    const git::EntryHeader header = git::parse_entry_header(blob.get_algorithm(), entry);
-    if (header.type != git::EntryType::blob || header.inflated_size >= wire::kLargeBlobBytes) {
-      return std::nullopt;
-    }
-    return git::inflate_bytes(entry.substr(header.encoded_size), header.inflated_size);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
 BundleCache::BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, TreeCatalog& catalog,
                          bool joins_blobs)
-    : objects_(objects),
-      fetcher_(fetcher),
+    : fetcher_(fetcher),
       catalog_(catalog),
       joins_blobs_(joins_blobs),
-      layouts_(kLayoutCacheBytes, /*shard_count=*/1),
-      bundles_(fetcher.get_remote().get_host_store() != nullptr ? kBundleCacheBytes
-                                                                : kBundleCacheBytesWithoutStore,
-               /*shard_count=*/1),
-      pack_reader_(objects.get_algorithm(), kBaseCacheBytes) {}
+      blobs_(std::make_unique<BlobCache>(objects, fetcher.get_remote().get_host_store())),
+      layouts_(kLayoutCacheBytes, /*shard_count=*/1) {}
+
+BundleCache::~BundleCache() = default;
 
 std::shared_ptr<const BundleLayout> BundleCache::find_layout(const git::ObjectId& tree) {
   if (auto cached = layouts_.find(tree)) {
@@ -128,147 +83,115 @@ BundleKey BundleCache::find_key(const git::ObjectId& tree, const git::ObjectId& 
   return BundleKey(blob.get_bytes());
 }
 
-std::optional<Bytes> BundleCache::read_from_shared_pack(const git::ObjectId& blob) {
-  const std::optional<PackedLocation> location = find_in_shared_packs(blob);
-  try {
-    return location
-               ? std::optional(pack_reader_.read_object(*location->pack, location->offset).data)
-               : std::nullopt;
-  } catch (const Error&) {
-    return std::nullopt;
-  }
+std::optional<Bytes> BundleCache::try_read_blob(const git::ObjectId& id) {
+  std::optional<BlobCache::Blob> blob = blobs_->try_read(id);
+  return blob ? std::optional(std::move(blob->content)) : std::nullopt;
 }
 
-LoadedBundle BundleCache::load_bundle(const BundleKey& key, const git::ObjectId& previous_tree) {
-  LoadedBundle loaded = fetch_bundle(key, previous_tree, {});
-  if (key.size() > git::get_hash_size(objects_.get_algorithm())) {
-    keep_in_memory(key, loaded.bundle);
+LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
+                                  const DirectoryVersions& directory) {
+  const uint64_t checksum = compute_checksum(key);
+  LoadedBlob loaded;
+  std::unique_lock lock(mutex_);
+  if (!missed_keys_.contains(checksum)) {
+    lock.unlock();
+    loaded.network_time = fetch_bundle(key, directory, {});
+    lock.lock();
+    remember_key(missed_keys_, checksum);
+  }
+  lock.unlock();
+  loaded.content = try_read_blob(id);
+  if (!loaded.content) {
+    loaded.network_time = blobs_->download(fetcher_.get_remote(), {{id}}, key == id.get_bytes());
+    loaded.content = try_read_blob(id);
   }
   return loaded;
 }
 
-bool BundleCache::has_bundle(const BundleKey& key) {
-  const HostStore* host_store = fetcher_.get_remote().get_host_store();
-  return bundles_.find(key) || (host_store && host_store->has_response(make_store_key(key))) ||
-         std::ranges::all_of(wire::split_ids(objects_.get_algorithm(), key),
-                             [this](const git::ObjectId& id) {
-                               return objects_.contains(id) || find_in_shared_packs(id);
-                             });
+void BundleCache::forget_misses() {
+  const std::scoped_lock lock(mutex_);
+  missed_keys_.clear();
 }
 
-std::optional<Clock::duration> BundleCache::prefetch_bundle(const BundleKey& key,
-                                                            const git::ObjectId& previous_tree,
-                                                            const std::stop_token& stop_token) {
-  const LoadedBundle loaded = fetch_bundle(key, previous_tree, stop_token);
-  if (fetcher_.get_remote().get_host_store() == nullptr) {
-    keep_in_memory(key, loaded.bundle);
-  }
-  return loaded.network_time;
-}
-
-void BundleCache::discard_bundle(const BundleKey& key) {
-  bundles_.erase(key);
-  if (HostStore* host_store = fetcher_.get_remote().get_host_store()) {
-    host_store->add_response(make_store_key(key), "");
-  }
-}
-
-LoadedBundle BundleCache::fetch_bundle(const BundleKey& key, const git::ObjectId& previous_tree,
-                                       const std::stop_token& stop_token) {
-  return fetches_.run(key, [&] {
-    LoadedBundle loaded{bundles_.find(key)};
-    if (loaded.bundle) {
-      return loaded;
-    }
-    Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
-    Bytes buffer;
-    const auto accept = [&](ByteView response) {
-      loaded.bundle = std::make_shared<const Bundle>(response);
-    };
-    const auto download = [&] {
-      std::vector<git::ObjectId> ids = wire::split_ids(objects_.get_algorithm(), key);
-      const Bytes stored_records = take_stored_records(previous_tree, ids);
-      buffer = wire::encode_records_header(objects_.get_algorithm());
-      if (!ids.empty()) {
-        const Clock::time_point start = Clock::now();
-        download_records(remote, ids, buffer);
-        loaded.network_time = Clock::now() - start;
-      }
-      accept(buffer += stored_records);
-    };
-    if (HostStore* host_store = remote.get_host_store()) {
-      host_store->read_or_download(make_store_key(key), buffer, accept, download);
-    } else {
-      download();
-    }
-    return loaded;
-  });
-}
-
-Bytes BundleCache::take_stored_records(const git::ObjectId& tree, std::vector<git::ObjectId>& ids) {
-  const auto layout = tree.is_zero() ? nullptr : find_layout(tree);
-  if (!layout) {
-    return {};
-  }
-  Bytes records;
-  absl::flat_hash_map<uint32_t, std::shared_ptr<const Bundle>> bundles_by_index;
-  std::erase_if(ids, [&](const git::ObjectId& id) {
-    const auto index = layout->part_indexes.find(id);
-    if (index == layout->part_indexes.end()) {
-      return false;
-    }
-    const auto [bundle, is_new] = bundles_by_index.try_emplace(index->second);
-    if (is_new) {
-      bundle->second = find_stored_bundle(layout->parts[index->second].key);
-    }
-    const ByteView entry = bundle->second ? bundle->second->find_entry(id) : ByteView();
-    if (!entry.empty()) {
-      wire::append_record(records, {.id = id, .entry = entry});
-    }
-    return !entry.empty();
-  });
-  return records;
-}
-
-std::shared_ptr<const Bundle> BundleCache::find_stored_bundle(const BundleKey& key) {
-  if (std::shared_ptr<const Bundle> bundle = bundles_.find(key)) {
-    return bundle;
-  }
-  const HostStore* host_store = fetcher_.get_remote().get_host_store();
-  Bytes response;
-  try {
-    return host_store != nullptr && host_store->try_read_response(make_store_key(key), response)
-               ? std::make_shared<const Bundle>(response)
-               : nullptr;
-  } catch (const Error&) {
-    return nullptr;
-  }
-}
-
-void BundleCache::keep_in_memory(const BundleKey& key, std::shared_ptr<const Bundle> bundle) {
-  const uint64_t cost_bytes = key.size() + bundle->get_size();
-  bundles_.insert(key, std::move(bundle), cost_bytes);
-}
-
-std::optional<PackedLocation> BundleCache::find_in_shared_packs(const git::ObjectId& blob) {
-  HostStore* host_store = fetcher_.get_remote().get_host_store();
-  if (host_store == nullptr) {
-    return std::nullopt;
-  }
+bool BundleCache::needs_prefetch(const BundleKey& key) {
+  const uint64_t checksum = compute_checksum(key);
   std::unique_lock lock(mutex_);
-  if (!shared_packs_ || Clock::now() >= next_listing_time_) {
-    shared_packs_ =
-        std::make_shared<const PackList>(host_store->get_packs().open_other_packs(objects_));
+  if (complete_keys_.contains(checksum) || missed_keys_.contains(checksum)) {
+    return false;
+  }
+  lock.unlock();
+  refresh_packs();
+  if (!blobs_->contains_all(wire::split_ids(catalog_.get_algorithm(), key))) {
+    return true;
+  }
+  lock.lock();
+  remember_key(complete_keys_, checksum);
+  return false;
+}
+
+std::optional<Clock::duration> BundleCache::fetch_bundle(const BundleKey& key,
+                                                         const DirectoryVersions& directory,
+                                                         const std::stop_token& stop_token) {
+  return fetches_.run(key, [&] {
+    Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
+    std::vector<git::ObjectId> ids = wire::split_ids(catalog_.get_algorithm(), key);
+    blobs_->remove_present_ids(ids);
+    std::optional<File> download_lock;
+    if (const HostStore* host_store = remote.get_host_store()) {
+      download_lock = host_store->lock_download(ids, kLockTimeout);
+      refresh_packs();
+      blobs_->remove_present_ids(ids);
+    }
+    std::optional<Clock::duration> network_time;
+    if (!ids.empty()) {
+      // Hosts serve each other only equal requests, and their bases differ.
+      const bool has_peers = remote.find_tracker_affinity().has_value();
+      network_time =
+          blobs_->download(remote, choose_bases(ids, has_peers ? DirectoryVersions() : directory),
+                           /*is_shared=*/true);
+    }
+    const uint64_t checksum = compute_checksum(key);
+    const std::scoped_lock lock(mutex_);
+    if (network_time && complete_keys_.contains(checksum)) {
+      complete_keys_.clear();
+    }
+    remember_key(complete_keys_, checksum);
+    return network_time;
+  });
+}
+
+void BundleCache::refresh_packs() {
+  const std::scoped_lock lock(listing_mutex_);
+  if (Clock::now() >= next_listing_time_) {
+    blobs_->refresh_packs();
     next_listing_time_ = get_deadline_after(kPackListingInterval);
   }
-  const std::shared_ptr<const PackList> packs = shared_packs_;
-  lock.unlock();
-  for (const PackPointer& pack : *packs) {
-    if (const std::optional<uint32_t> position = pack->get_index().find_position(blob)) {
-      return PackedLocation{pack, pack->get_index().get_offset(*position)};
+}
+
+std::vector<wire::RequestedObject> BundleCache::choose_bases(const std::vector<git::ObjectId>& ids,
+                                                             const DirectoryVersions& directory) {
+  absl::flat_hash_map<git::ObjectId, std::optional<git::ObjectId>> bases;
+  for (const git::ObjectId& id : ids) {
+    bases.try_emplace(id);
+  }
+  if (!directory.previous_tree.is_zero() && directory.previous_tree != directory.tree) {
+    const ListingPointer listing = catalog_.get_listing(directory.tree);
+    const ListingPointer previous_listing = catalog_.get_listing(directory.previous_tree);
+    for (const ListedEntry& entry : listing->get_entries()) {
+      const ListedEntry* previous =
+          bases.contains(entry.id) ? previous_listing->find(entry.name) : nullptr;
+      if (previous != nullptr && previous->is_blob() && previous->id != entry.id &&
+          blobs_->is_usable_base(previous->id)) {
+        bases[entry.id] = previous->id;
+      }
     }
   }
-  return std::nullopt;
+  std::vector<wire::RequestedObject> blobs;
+  blobs.reserve(ids.size());
+  for (const git::ObjectId& id : ids) {
+    blobs.push_back({id, bases[id]});
+  }
+  return blobs;
 }
 
 }  // namespace weir::client

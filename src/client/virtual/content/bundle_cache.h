@@ -2,17 +2,19 @@
 // them.
 //
 // A bundle follows from its tree alone, so every workspace and host asks for the same ones and they
-// can share them. It is kept in the host store as it came, with no pack, index or fsync, and only
-// the blobs that are read are inflated and hashed. After a sync, the blobs that a directory's
-// previous bundles have are copied from those.
+// can share them. A request leaves out the blobs that the host has, in whatever bundle or pack, and
+// names the previous version of each other blob as a delta base.
 
 #pragma once
 
-#include "client/store/pack_reader.h"
+#include <absl/container/flat_hash_set.h>
+
 #include "client/virtual/content/tree_catalog.h"
 #include "util/single_flight.h"
 
 namespace weir::client {
+
+class BlobCache;
 
 // The ids of a bundle's blobs, one after the other.
 using BundleKey = Bytes;
@@ -28,27 +30,15 @@ struct BundleLayout {
   absl::flat_hash_map<git::ObjectId, uint32_t> part_indexes;
 };
 
-// It is immutable, and its content is unverified.
-class Bundle {
- public:
-  // Throws corruption.
-  explicit Bundle(ByteView response);
-  Bundle(Bundle&&) = delete;
-
-  // Returns the Git pack entry of `blob`, or an empty view.
-  ByteView find_entry(const git::ObjectId& blob) const;
-  // Returns nullopt if `blob` is absent or malformed.
-  std::optional<Bytes> try_inflate(const git::ObjectId& blob) const;
-  size_t get_size() const { return message_.size(); }
-
- private:
-  const Bytes message_;
-  absl::flat_hash_map<git::ObjectId, ByteView> entries_;
+// The directory of a bundle. With a zero id, no delta is requested.
+struct DirectoryVersions {
+  git::ObjectId tree;
+  git::ObjectId previous_tree;
 };
 
-struct LoadedBundle {
-  std::shared_ptr<const Bundle> bundle;
-  std::optional<Clock::duration> network_time;  // Unset if the host had the bundle.
+struct LoadedBlob {
+  std::optional<Bytes> content;                 // Verified.
+  std::optional<Clock::duration> network_time;  // Unset if the host had the blob.
 };
 
 // Thread-safe.
@@ -57,49 +47,49 @@ class BundleCache {
   // The references must outlive it. Without `joins_blobs`, each blob is a bundle of its own.
   BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, TreeCatalog& catalog,
               bool joins_blobs);
+  ~BundleCache();
 
   // Returns null if the sizes of `tree` have not been fetched. Large blobs are in no bundle.
   std::shared_ptr<const BundleLayout> find_layout(const git::ObjectId& tree);
   // The bundle of `blob` in the directory `tree`, or one of its own if that lacks it.
   BundleKey find_key(const git::ObjectId& tree, const git::ObjectId& blob);
 
-  // Returns null unless the bundle is in memory.
-  std::shared_ptr<const Bundle> find_bundle(const BundleKey& key) { return bundles_.find(key); }
-  // Returns unverified content from a pack that another workspace has put in the host store.
-  std::optional<Bytes> read_from_shared_pack(const git::ObjectId& blob);
+  // Returns verified content if this host has it.
+  std::optional<Bytes> try_read_blob(const git::ObjectId& id);
+  // Downloads the blob `id`. The rest of its bundle `key` comes with it only at the first miss
+  // since forget_misses(), so a store that cannot hold the working set costs one more copy at most.
+  // The result has no content if the response lacks the blob or has wrong bytes.
+  LoadedBlob load_blob(const git::ObjectId& id, const BundleKey& key,
+                       const DirectoryVersions& directory);
+  void forget_misses();
 
-  // `previous_tree` is an earlier version of the bundle's directory, or zero.
-  LoadedBundle load_bundle(const BundleKey& key, const git::ObjectId& previous_tree);
-  // Whether reading its blobs needs no network.
-  bool has_bundle(const BundleKey& key);
-  // Brings the bundle into the host store, or into memory if there is none. Returns how long the
-  // network took, if it was needed.
-  std::optional<Clock::duration> prefetch_bundle(const BundleKey& key,
-                                                 const git::ObjectId& previous_tree,
-                                                 const std::stop_token& stop_token);
-  // Replaces the bundle, after one of its blobs has failed its hash.
-  void discard_bundle(const BundleKey& key);
+  bool needs_prefetch(const BundleKey& key);
+  // Downloads the blobs of `key` that this host lacks. Returns how long the network took, if it was
+  // needed.
+  std::optional<Clock::duration> fetch_bundle(const BundleKey& key,
+                                              const DirectoryVersions& directory,
+                                              const std::stop_token& stop_token);
+  // As BlobCache::refresh_packs(), once a second at most.
+  void refresh_packs();
 
  private:
-  LoadedBundle fetch_bundle(const BundleKey& key, const git::ObjectId& previous_tree,
-                            const std::stop_token& stop_token);
-  // Returns the records that the host's bundles of `tree` have for `ids`, and removes those ids.
-  Bytes take_stored_records(const git::ObjectId& tree, std::vector<git::ObjectId>& ids);
-  std::shared_ptr<const Bundle> find_stored_bundle(const BundleKey& key);
-  void keep_in_memory(const BundleKey& key, std::shared_ptr<const Bundle> bundle);
-  std::optional<PackedLocation> find_in_shared_packs(const git::ObjectId& blob);
+  using KeySet = absl::flat_hash_set<uint64_t>;  // Of checksums.
 
-  const ObjectStore& objects_;
+  std::vector<wire::RequestedObject> choose_bases(const std::vector<git::ObjectId>& ids,
+                                                  const DirectoryVersions& directory);
+
   ObjectFetcher& fetcher_;
   TreeCatalog& catalog_;
   const bool joins_blobs_;
+  const std::unique_ptr<BlobCache> blobs_;
   LruCache<git::ObjectId, BundleLayout> layouts_;
-  LruCache<BundleKey, Bundle> bundles_;
-  SingleFlight<BundleKey, LoadedBundle> fetches_;
+  SingleFlight<BundleKey, std::optional<Clock::duration>> fetches_;
 
-  PackReader pack_reader_;
   std::mutex mutex_;
-  std::shared_ptr<const PackList> shared_packs_;
+  KeySet missed_keys_;
+  KeySet complete_keys_;  // Saves the prefetch its lookups, until a read shows an eviction.
+
+  std::mutex listing_mutex_;
   Deadline next_listing_time_;
 };
 

@@ -61,6 +61,8 @@ void Prefetcher::start_checkout(Checkout checkout) {
   }
   next_checkout_ = std::move(checkout);
   neighbour_requests_.clear();
+  used_bundles_.clear();
+  bundles_.forget_misses();
   round_trip_time_.reset();  // The machine may have moved.
   history_hit_rate_ = 1;
   checkout_task_.wake();
@@ -70,14 +72,21 @@ void Prefetcher::record_use(const BundleUse& use) {
   if (!is_enabled_ || use.trees.empty()) {
     return;
   }
+  const uint64_t checksum = compute_checksum(use.key);
   const std::scoped_lock lock(mutex_);
+  if (used_bundles_.size() > kMaxRememberedCount) {
+    used_bundles_.clear();
+  }
+  if (!used_bundles_.insert(checksum).second) {
+    return;
+  }
   last_use_time_ = Clock::now();
   history_hit_rate_ += ((use.was_read_before ? 1 : 0) - history_hit_rate_) * kHitRateWeight;
   record_network_time(use.network_time);
   // A miss that the history knows has only overtaken its prefetch.
   int64_t budget_bytes =
       use.network_time && !use.was_read_before ? compute_miss_budget(*round_trip_time_) : 0;
-  if (const auto neighbour = unused_neighbours_.extract(compute_checksum(use.key))) {
+  if (const auto neighbour = unused_neighbours_.extract(checksum)) {
     budget_bytes += kBudgetPerUsedByte * neighbour.mapped();
   }
   if (budget_bytes > 0) {
@@ -143,10 +152,10 @@ void Prefetcher::prefetch_recorded_files(const git::ObjectId& tree,
       }
       const uint32_t index = layout->part_indexes.at(file->id);
       const BundleKey& key = layout->parts[index].key;
-      if (visited_parts.emplace(file->tree, index).second && !bundles_.has_bundle(key)) {
+      if (visited_parts.emplace(file->tree, index).second && bundles_.needs_prefetch(key)) {
         const std::string& file_path = *path++;
         lock.unlock();
-        fetch_bundle(key, find_previous_tree(file_path), stop_token);
+        fetch_bundle(key, {file->tree, find_previous_tree(file_path)}, stop_token);
         return true;
       }
     }
@@ -208,7 +217,7 @@ bool Prefetcher::collect_bundles(const git::ObjectId& tree, std::vector<BundleKe
     if (budget_bytes_ <= 0) {
       return false;
     }
-    if (part.is_single_blob || bundles_.has_bundle(part.key)) {
+    if (part.is_single_blob || !bundles_.needs_prefetch(part.key)) {
       continue;
     }
     const int64_t cost_bytes = static_cast<int64_t>(part.content_bytes) + kBundleOverheadBytes;
@@ -228,10 +237,9 @@ bool Prefetcher::collect_bundles(const git::ObjectId& tree, std::vector<BundleKe
   return true;
 }
 
-void Prefetcher::fetch_bundle(const BundleKey& key, const git::ObjectId& previous_tree,
+void Prefetcher::fetch_bundle(const BundleKey& key, const DirectoryVersions& directory,
                               const std::stop_token& stop_token) {
-  const std::optional<Clock::duration> time =
-      bundles_.prefetch_bundle(key, previous_tree, stop_token);
+  const std::optional<Clock::duration> time = bundles_.fetch_bundle(key, directory, stop_token);
   const std::scoped_lock lock(mutex_);
   record_network_time(time);
 }

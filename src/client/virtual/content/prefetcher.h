@@ -20,7 +20,7 @@
 
 namespace weir::client {
 
-// A read has needed a bundle that was not in memory.
+// A read of one blob of a bundle.
 struct BundleUse {
   const BundleKey& key;
   const std::vector<git::ObjectId>& trees;  // The file's directories, from its own up to the root.
@@ -62,7 +62,7 @@ class Prefetcher {
   void prefetch_neighbours(const std::stop_token& stop_token);
   // Adds the absent bundles below `tree` while `budget_bytes_` lasts. Returns whether it added all.
   bool collect_bundles(const git::ObjectId& tree, std::vector<BundleKey>& keys);
-  void fetch_bundle(const BundleKey& key, const git::ObjectId& previous_tree,
+  void fetch_bundle(const BundleKey& key, const DirectoryVersions& directory,
                     const std::stop_token& stop_token);
   size_t choose_request_count();
   // Needs `mutex_`.
@@ -81,6 +81,7 @@ class Prefetcher {
   std::deque<NeighbourRequest> neighbour_requests_;
   // The content bytes of the neighbours that are not used yet, by the checksum of their keys.
   absl::flat_hash_map<uint64_t, int64_t> unused_neighbours_;
+  absl::flat_hash_set<uint64_t> used_bundles_;  // Since the last checkout, by the same checksums.
   // The shortest recent one. A longer time comes from load, which more requests would worsen.
   std::optional<Clock::duration> round_trip_time_;
   double history_hit_rate_ = 1;  // A moving average of BundleUse::was_read_before.

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "client/host_store/host_store.h"
+#include "client/host_store/stored_bundles.h"
+#include "client/store/pack_reader.h"
+#include "client/transport/remote.h"
+#include "wire/records.h"
+
+namespace weir::client {
+
+// Small blobs by id, from wherever this host has them: the local repository, or the host store's
+// bundles and packs. What it downloads goes to the host store and not to the repository, and to a
+// bounded memory if the store is off, small or full. Thread-safe.
+class BlobCache {
+ public:
+  struct Blob {
+    Bytes content;
+    Bytes whole_entry;  // Its pack entry, if a bundle has it as one that is no delta.
+  };
+
+  // The arguments must outlive it. `host_store` may be null.
+  BlobCache(const ObjectStore& objects, HostStore* host_store);
+
+  // Returns verified content, without the network. A damaged copy counts as absent.
+  std::optional<Blob> try_read(const git::ObjectId& id) { return try_read(id, kMaxDeltaDepth); }
+  // These three read no content, so try_read() may still fail.
+  bool contains_all(std::span<const git::ObjectId> ids) const;
+  void remove_present_ids(std::vector<git::ObjectId>& ids) const;
+  bool is_usable_base(const git::ObjectId& id) const;
+
+  // Finds the packs that other workspaces have added to the host store, and unmaps evicted ones.
+  void refresh_packs();
+
+  // Makes one request for `blobs`, whose base ids pass is_usable_base(), unless the response is
+  // cut at the server's size target. Blobs that the remote lacks are left out. `is_shared` is
+  // RemoteRequest's. Returns how long the network took.
+  Clock::duration download(Remote& remote, std::vector<wire::RequestedObject> blobs,
+                           bool is_shared);
+
+ private:
+  // Each delta of a chain is one more read and one more pass over the content.
+  static constexpr size_t kMaxDeltaDepth = 6;
+
+  std::optional<Blob> try_read(const git::ObjectId& id, size_t max_depth);
+  // These return unverified content, and throw for malformed data.
+  std::optional<Blob> read_from_bundles(const git::ObjectId& id, size_t max_depth);
+  std::optional<Blob> read_from_packs(const git::ObjectId& id);
+
+  // The handle is null without a host store.
+  std::unique_ptr<StoredBundles> open_bundles() const;
+  bool is_within_depth(StoredBundles* bundles, const git::ObjectId& id, size_t max_depth) const;
+  std::optional<Bytes> read_entry(StoredBundles* bundles, const git::ObjectId& id,
+                                  size_t max_size) const;
+  std::optional<PackedLocation> find_in_store_packs(const git::ObjectId& id) const;
+  void add_records(ByteView records);
+
+  const ObjectStore& objects_;
+  HostStore* const host_store_;
+  PackReader pack_reader_;
+  mutable LruCache<git::ObjectId, Bytes> memory_entries_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const PackList> store_packs_ = std::make_shared<const PackList>();
+};
+
+}  // namespace weir::client
