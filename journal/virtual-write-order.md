@@ -53,9 +53,11 @@ A clean filter now costs one `git hash-object --path` process for each such file
 |---|---|
 | A bad record before an intact one is damage | A power loss can persist a later sector without an earlier one. It misses a bad last record and a truncation. Used only for format 1, which has nothing better |
 | A "synced" record after each `fsync` | A truncation removes it too |
-| **The synced size in the header, written after the `fsync`** | Chosen. It is never ahead of the disk, and the next periodic sync makes it durable, so an `fsync` waits for no second flush |
+| **The synced size in the header, written after the `fsync`** | Chosen. It is never ahead of the disk |
 
-What remains: damage to records that the header does not cover yet, at most about two seconds of them, together with a crash, reads as a torn tail.
+At first the next periodic sync made the header durable, so that an `fsync` waited for no second flush. Then a power loss together with
+damage to the last records read as a torn tail, and silently undid a save that `fsync` had confirmed. The header is now flushed
+before the `fsync` returns. That costs a second flush of one sector, and only if the journal has grown.
 
 After damage, replaying the intact records around the gap would show a tree that never existed. Refusing to mount would leave an agent with no
 command that repairs it, since every command mounts first. So the files are linked into `lost+found` under the names that the records give,

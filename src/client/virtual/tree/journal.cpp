@@ -108,20 +108,18 @@ void Journal::replace(const std::vector<Bytes>& records) {
   }
   file_.replace(encode_header(size), records);
   synced_size_ = size;
-  has_unsynced_header_ = false;
   has_old_format_ = false;
 }
 
 void Journal::sync(const Position& position) {
   position.file->sync();
-  has_unsynced_header_ = false;
   if (has_old_format_ || position.size == synced_size_) {
     return;
   }
   try {
     position.file->write_at(0, encode_header(position.size));
+    position.file->sync();
     synced_size_ = position.size;
-    has_unsynced_header_ = true;
   } catch (const std::system_error& error) {
     // The records are durable. A copy-on-write file system refuses this write when it is full.
     spdlog::warn("cannot update the header of the mount's journal: {}", error.what());

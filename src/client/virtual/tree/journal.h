@@ -42,15 +42,13 @@ class Journal {
   void replace(const std::vector<Bytes>& records);
 
   Position get_position() const { return {file_.get_file(), file_.get_size()}; }
-  // Makes `position` durable, and writes it to the header, which the next call makes durable.
-  // These two may run beside append(), append_or_defer() and get_position().
+  // Makes `position` durable, and then a header that covers it.
+  // It may run beside append(), append_or_defer() and get_position().
   void sync(const Position& position);
-  bool has_unsynced_header() const { return has_unsynced_header_; }
 
  private:
   RecordFile file_;
   uint64_t synced_size_ = 0;
-  bool has_unsynced_header_ = false;
   bool has_old_format_ = false;
 };
 

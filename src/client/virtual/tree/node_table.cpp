@@ -259,7 +259,7 @@ void NodeTable::sync() {
       file->sync();
     }
   }
-  if (commit_count != synced_commit_count_ || journal_.has_unsynced_header()) {
+  if (commit_count != synced_commit_count_) {
     files_.sync_names();
     journal_.sync(position);
     synced_commit_count_ = commit_count;

@@ -80,6 +80,15 @@ TEST_F(MountState, EachFlippedBitIsReported) {
   EXPECT_GT(flip_each_bit(), 0.8);
 }
 
+TEST_F(MountState, DamageToTheLastSyncedRecordIsReportedAfterAPowerLoss) {
+  for (uint64_t seed = 0; seed < 32; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::unique_ptr<SimulatedStorage> storage = storage_.copy_after_power_loss(random);
+    storage->get_content(kJournalName).back() ^= 1;
+    EXPECT_TRUE(start_mount(*storage)) << "seed " << seed;
+  }
+}
+
 TEST_F(MountState, EachFlippedBitIsReportedInFormat1) {
   convert_to_format_1();
   EXPECT_GT(flip_each_bit(), 0.8);
