@@ -12,7 +12,7 @@ import time
 import pytest
 from support import wait_until
 from support.mounts import get_git_directory, is_process_running
-from support.programs import find_program, make_environment, run_weir
+from support.programs import find_program, make_environment, run_command, run_weir
 from support.releases import needs_release, use_release
 from support.workspaces import Origin, read_working_tree
 
@@ -301,3 +301,9 @@ def test_link_unlink_and_rename_update_the_change_time(origin, is_edited):
         change()
         after = path.stat()
         assert after.st_ctime_ns > before.st_ctime_ns and after.st_mtime_ns == before.st_mtime_ns
+
+
+def test_reading_a_directory_does_not_change_it(origin, tmp_path):
+    origin.commit({f"a/b{index}/c/file": "1" for index in range(3)})
+    workspace = origin.clone("--virtual")
+    assert run_command(["tar", "-cf", tmp_path / "archive", "a"], cwd=workspace.path).stderr == ""

@@ -345,6 +345,7 @@ VirtualNode& NodeTable::add_source_child(VirtualNode& directory, const ListedEnt
     changes.link_node(directory.id, entry.name, id);
     journal_.append_or_defer(changes.transaction.SerializeAsString());
     apply(changes.transaction);
+    --directory.write_count;  // A look-up must not change its size, which tar(1) compares.
     return get_node(id);
   }
   const SizesPointer sizes = source_.find_sizes(directory.object_id);
