@@ -371,3 +371,15 @@ def test_copy_by_hard_links_gets_its_own_journal(origin, workspace, git, tmp_pat
     run_weir("-C", tmp_path / "backup/game", "sync", "--force")
     run_weir("mount", workspace.path)
     check_unchanged(workspace)
+
+
+@pytest.mark.parametrize("flags", ["-qfd", "-qfdx"])
+def test_unmounted_workspace_survives_the_clean_of_an_outer_repository(origin, flags):
+    origin.commit(FILES)
+    outer = origin.clone(name="outer")
+    inner = origin.clone("--virtual", name="outer/game")
+    (inner.path / "edited").write_text("edit")
+    run_weir("unmount", inner.path)
+    outer.run("clean", flags)
+    run_weir("mount", inner.path)
+    check_unchanged(inner)

@@ -126,6 +126,19 @@ VirtualWorkspace VirtualWorkspace::create(const Path& work_tree) {
   return workspace;
 }
 
+void VirtualWorkspace::restore_marker(const Path& work_tree) {
+  std::error_code error;
+  if (!is_directory(work_tree, error) || exists(work_tree / ".git", error) || error) {
+    return;
+  }
+  const std::vector<Path> paths = list_directory(work_tree);
+  if (paths.size() == 1 && is_valid_name(paths[0].filename().native()) &&
+      hard_link_count(paths[0] / kMarkerLink, error) == 1) {
+    create_hard_link(paths[0] / kMarkerLink, work_tree / ".git");
+    sync_directory(work_tree);
+  }
+}
+
 std::optional<VirtualWorkspace> VirtualWorkspace::find(const Path& path) {
   // The daemon may be replacing the mount of a process that has crashed.
   for (std::optional<std::vector<VirtualWorkspace>> previous;;) {

@@ -30,6 +30,9 @@ struct VirtualWorkspace {
   // Turns the repository at `work_tree`, which has no other files, into an unmounted workspace, in
   // one atomic step. Its Git directory must have the state directory.
   static VirtualWorkspace create(const Path& work_tree);
+  // Writes the marker again if `work_tree` holds nothing but a Git directory whose marker has been
+  // deleted, as `git clean` of an outer repository leaves it.
+  static void restore_marker(const Path& work_tree);
   // Returns the workspace at or above the absolute `path`, mounted, dead or unmounted.
   static std::optional<VirtualWorkspace> find(const Path& path);
   // The same, but only if `work_tree` is its root.

@@ -48,6 +48,7 @@ client::VirtualWorkspace find_workspace(const std::string& directory) {
 }
 
 void run_mount(const std::string& directory, Console& console) {
+  client::VirtualWorkspace::restore_marker(make_absolute(directory));
   const client::VirtualWorkspace workspace = find_workspace(directory);
   client::mount_workspace(workspace);
   client::LocalRepository repository(client::GitDirectory::open(workspace.work_tree));
