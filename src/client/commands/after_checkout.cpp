@@ -2,6 +2,9 @@
 
 #include "client/fetch/object_fetcher.h"
 #include "client/host_store/host_store.h"
+#include "client/virtual/output_directories.h"
+#include "client/virtual/state/layout.h"
+#include "client/virtual/submodule_links.h"
 
 namespace weir::client {
 namespace {
@@ -47,6 +50,15 @@ void update_submodules(const LocalRepository& repository, const SubmoduleUpdate&
   }
 }
 
+// It also covers the submodules that the user has initialized with Git.
+void adapt_submodules_to_mount(const LocalRepository& repository) {
+  const GitDirectory& directory = repository.get_directory();
+  if (is_virtual_workspace(directory) && exists(directory.git_dir / "modules")) {
+    repair_submodule_links(directory.work_tree, directory.git_dir);
+    create_output_directories(repository);
+  }
+}
+
 bool follows_submodules(const LocalRepository& repository, std::optional<bool> option) {
   return option ? *option : repository.get_config().get_bool("submodule.recurse") == true;
 }
@@ -78,6 +90,7 @@ void finish_sync(const LocalRepository& repository, const CheckoutResult& result
                                    .is_forced = options.is_forced,
                                    .clean_mode = options.clean_mode});
   }
+  adapt_submodules_to_mount(repository);
   // On the current branch a sync is a `git pull`, and otherwise a `git checkout`.
   if (!branch || branch != result.old_head.branch) {
     if (options.revision != "HEAD") {
@@ -100,6 +113,7 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
     if (follows_submodules(repository, recurses_submodules)) {
       update_config(repository.get_directory(), {{"submodule.active", {"."}}});
       update_submodules(repository, {.initializes = true});
+      adapt_submodules_to_mount(repository);
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/mount_process.h"
+#include "client/virtual/submodule_links.h"
 #include "util/environment.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -71,6 +72,7 @@ bool mount_workspace(const VirtualWorkspace& workspace) {
   if (!response) {
     check_fuse_available();
     call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree));
+    repair_submodule_links(workspace.work_tree, workspace.get_outer_git_directory());
     WorkspaceRegistry::open_mounts().add_workspace(workspace.work_tree);
     WorkspaceRegistry::open_workspaces().add_workspace(workspace.work_tree);
   } else if (!response->empty()) {

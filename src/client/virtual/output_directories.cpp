@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "git/object_check.h"
 #include "git/tree.h"
@@ -43,12 +44,24 @@ void exclude_in_submodules(const Path& work_tree, const Path& path) {
   }
 }
 
-// It stops at a file, and at a symbolic link, which could lead out of `root`.
-void create_directories_below(Path root, const Path& path) {
+bool is_empty_submodule(const GitDirectory& directory, const Path& path) {
+  return is_empty(directory.work_tree / path) &&
+         try_run_git(directory, {{"ls-tree", "HEAD", "--", path}}).output.starts_with("160000");
+}
+
+// It stops at a file, at a symbolic link, which could lead out of the working tree, and at an empty
+// submodule, into which Git could not clone afterwards.
+void create_directories_below(const GitDirectory& directory, const Path& path) {
+  Path parent;
   for (const Path& name : path) {
-    std::error_code taken;
-    create_directory(root /= name, taken);
-    if (!is_directory(symlink_status(root))) {
+    const Path child = directory.work_tree / parent / name;
+    if (!exists(symlink_status(child)) &&
+        (parent.empty() || !is_empty_submodule(directory, parent))) {
+      std::error_code taken;
+      create_directory(child, taken);
+    }
+    parent /= name;
+    if (!is_directory(symlink_status(child))) {
       return;
     }
   }
@@ -67,7 +80,7 @@ void create_output_directories(const LocalRepository& repository) {
   for (const Path& path : list_output_directories(repository.get_config())) {
     exclude_path(repository.get_directory(), path);
     exclude_in_submodules(repository.get_directory().work_tree, path);
-    create_directories_below(repository.get_directory().work_tree, path);
+    create_directories_below(repository.get_directory(), path);
   }
 }
 
