@@ -1,7 +1,10 @@
 """`weir sync --force`, and submodules."""
 
+import os
+
 import pytest
-from support.workspaces import Origin, make_submodule
+from support.programs import run_command, run_weir
+from support.workspaces import Origin, Workspace, make_executable, make_submodule
 
 
 def test_a_forced_sync_ends_at_the_servers_value_from_any_state(origin):
@@ -147,3 +150,81 @@ def test_clean_keeps_an_output_directory_in_a_submodule(origin, library, daemon)
     (workspace.path / "lib/build/main.o").write_text("output")
     workspace.run_weir("sync", "--force", "--clean")
     assert (workspace.path / "lib/build/main.o").read_text() == "output"
+
+
+def test_clone_with_an_output_directory_in_a_submodule(origin, library, daemon):
+    workspace = origin.clone("--virtual", "--recurse-submodules", "--output-directory=lib/build")
+    assert (workspace.path / "lib/file").read_text() == "1"
+    (workspace.path / "lib/build/main.o").write_text("output")
+    assert workspace.get_git_status() == []
+
+
+def test_submodule_follows_the_rename_of_its_virtual_workspace(origin, library, daemon, git):
+    workspace = origin.clone("--virtual", "--recurse-submodules")
+    (workspace.path / "lib/file").write_text("to discard")
+    run_weir("unmount", workspace.path)
+    moved = Workspace(git, workspace.path.rename(workspace.path.with_name("moved")))
+    successor = origin.clone("--virtual", "--recurse-submodules")
+    (successor.path / "lib/file").write_text("to keep")
+    run_weir("mount", moved.path)
+    moved.run("-C", "lib", "reset", "--hard")
+    assert (successor.path / "lib/file").read_text() == "to keep"
+    assert (moved.path / "lib/file").read_text() == "1"
+
+
+def test_submodule_in_a_copy_of_a_mount_has_no_repository(origin, library, daemon, git, tmp_path):
+    workspace = origin.clone("--virtual", "--recurse-submodules")
+    (workspace.path / "lib/file").write_text("edit")
+    run_command(["cp", "-a", workspace.path, tmp_path / "copy"])
+    assert git.run("-C", tmp_path / "copy/lib", "reset", "--hard", check=False).returncode == 128
+    assert (workspace.path / "lib/file").read_text() == "edit"
+    assert workspace.get_git_status() == [" M lib"]
+
+
+def read_modes(root):
+    paths = (path.relative_to(root) for path in root.rglob("*"))
+    return {str(path): (root / path).lstat().st_mode for path in paths if path.parts[0] != ".git"}
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+def test_a_forced_sync_resets_permissions(origin, daemon, options):
+    origin.commit({"a/b/file": "1", "a/tool": make_executable("1"), "saved": "1"})
+    workspace = origin.clone(*options)
+    expected_modes = read_modes(workspace.path)
+    (workspace.path / "saved").write_text("1")
+    modes = {"a/b/file": 0o400, "a/tool": 0o4700, "saved": 0o666, "a/b": 0o555, "a": 0o700}
+    for path, mode in {**modes, ".": 0o700}.items():
+        (workspace.path / path).chmod(mode)
+    assert workspace.get_git_status() == []
+    workspace.run_weir("sync", "--force")
+    assert read_modes(workspace.path) == expected_modes
+    assert workspace.path.stat().st_mode & 0o777 == 0o700
+    origin.check_workspace(workspace, "main")
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+def test_converted_lockable_file_is_read_only(origin, daemon, options):
+    origin.commit({".gitattributes": "*.map lockable eol=crlf", "level.map": "1\n"})
+    assert (origin.clone(*options).path / "level.map").stat().st_mode & 0o222 == 0
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+def test_clean_removes_what_git_does_not_list(origin, library, daemon, options):
+    origin.commit({"a/b/file": "1", ".gitignore": "*.o\ncache/\n"})
+    workspace = origin.clone("--recurse-submodules", *options)
+    root = workspace.path
+    workspace.run("init", "-q", "cache")
+    (root / "mixed").mkdir()
+    (root / "mixed/main.o").write_text("output")
+    for path in ("cache/pipe", "a/pipe.o"):
+        os.mkfifo(root / path)
+    expected_modes = read_modes(root)
+    for path in ("pipe", "a/b/pipe", "mixed/pipe"):
+        os.mkfifo(root / path)
+    workspace.run("init", "-q", "a/b")
+    (root / "a/.git").write_text("gitdir: elsewhere\n")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert read_modes(root) == expected_modes
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
+    fresh = origin.clone("--recurse-submodules", *options, name="fresh")
+    assert read_modes(root) == read_modes(fresh.path)

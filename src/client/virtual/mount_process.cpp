@@ -189,7 +189,7 @@ class Mount {
       nodes_.run_locked([&] {
         // No output can be older than a new workspace, so Git need not wait for the next second.
         time = get_precise_time() - (generation == 1 ? kNanosecondsPerSecond : 0);
-        plan = plan_switch(nodes_, request, time);
+        plan = plan_switch(nodes_, request, time, policy);
         if (plan.response.undecided().empty()) {
           commit_switch(nodes_, request, plan, generation, time, policy);
         }

@@ -190,6 +190,12 @@ uint32_t NodeTable::to_file_mode(uint32_t git_mode) const {
   }
 }
 
+uint32_t NodeTable::get_checkout_mode(const ReadOnlyPolicy& policy, const std::string& path,
+                                      uint32_t git_mode) const {
+  const bool is_read_only = S_ISREG(git_mode) && policy && policy(path);
+  return to_file_mode(git_mode) & ~(is_read_only ? S_IWUSR | S_IWGRP | S_IWOTH : 0);
+}
+
 std::vector<NodeId> NodeTable::update_cached_modes() {
   std::vector<NodeId> ids;
   for (const auto& [id, node] : nodes_) {
@@ -322,9 +328,8 @@ VirtualNode& NodeTable::add_node(NodeId id) {
 
 uint32_t NodeTable::get_source_mode(const VirtualNode& directory, std::string_view name,
                                     uint32_t git_mode) const {
-  const bool is_read_only = S_ISREG(git_mode) && is_read_only_ &&
-                            is_read_only_(join_path(directory.get_path().value_or(""), name));
-  return to_file_mode(git_mode) & ~(is_read_only ? S_IWUSR | S_IWGRP | S_IWOTH : 0);
+  return get_checkout_mode(is_read_only_, join_path(directory.get_path().value_or(""), name),
+                           git_mode);
 }
 
 void NodeTable::set_inode_key(VirtualNode& node, uint64_t key) {

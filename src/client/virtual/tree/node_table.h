@@ -80,6 +80,9 @@ class NodeTable {
   NodeId allocate_id() { return next_id_++; }
   // The mode of a file with Git's mode `git_mode`. Thread-safe.
   uint32_t to_file_mode(uint32_t git_mode) const;
+  // The same for the file at `path`, without write permissions if `policy` says so.
+  uint32_t get_checkout_mode(const ReadOnlyPolicy& policy, const std::string& path,
+                             uint32_t git_mode) const;
   void set_read_only_policy(ReadOnlyPolicy policy) { is_read_only_ = std::move(policy); }
   // Applies the policy to the cached files too, and returns those whose mode that changes.
   std::vector<NodeId> update_cached_modes();

@@ -124,8 +124,10 @@ bool has_path_below(const absl::btree_map<std::string, Value>& paths, const std:
 
 class SwitchPlanner {
  public:
-  SwitchPlanner(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time)
+  SwitchPlanner(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time,
+                const ReadOnlyPolicy& policy)
       : nodes_(nodes),
+        policy_(policy),
         old_selection_(SelectedTree::decode(request.old_selection())),
         new_selection_(SelectedTree::decode(request.checkout().selection())),
         is_forced_(request.is_forced()),
@@ -164,7 +166,11 @@ class SwitchPlanner {
     const bool is_source_current = old_tree == new_tree && new_tree.is_full() &&
                                    source_id == new_tree.id && !has_index_changes &&
                                    !has_path_below(converted_, path);
-    if (is_source_current && directory != nullptr && directory->directory->entries.empty()) {
+    // The root keeps its mode, which may be what protects the workspace.
+    const bool has_new_mode = is_forced_ && !path.empty() && new_tree.is_checked_out() &&
+                              reset_mode(record, path, git::kModeTree);
+    if (is_source_current && !has_new_mode && directory != nullptr &&
+        directory->directory->entries.empty()) {
       return {.is_present = true};
     }
     TreeSource& trees = nodes_.get_tree_source();
@@ -204,11 +210,23 @@ class SwitchPlanner {
       record.set_change_time(time_);
       plan_.stale_directories.push_back(record.id());
     }
-    if (total.is_replaced || directory == nullptr || source_id != new_source_id) {
+    if (total.is_replaced || has_new_mode || directory == nullptr || source_id != new_source_id) {
       record.set_object_id(encode_id(new_source_id));
       *plan_.changes.transaction.add_nodes() = std::move(record);
     }
     return total;
+  }
+
+  // Gives `record` the mode of a new checkout, and returns whether that changes it.
+  bool reset_mode(proto::NodeRecord& record, const std::string& path, uint32_t git_mode) {
+    const uint32_t mode = nodes_.get_checkout_mode(policy_, path, git_mode);
+    if (mode == record.mode()) {
+      return false;
+    }
+    record.set_mode(mode);
+    record.set_change_time(time_);
+    plan_.stale_files.push_back(record.id());
+    return true;
   }
 
   std::vector<std::string_view> list_names(const VirtualNode* directory, const std::string& path,
@@ -359,6 +377,11 @@ class SwitchPlanner {
     const VirtualNode* node = nodes_.find_child(*entry.directory, entry.name);
     if (!node->is_durable) {
       plan_.changes.set_node_durably(*node);
+    } else if (is_forced_ && entry.new_file.exists() && S_ISREG(node->mode)) {
+      if (proto::NodeRecord record = node->to_record();
+          reset_mode(record, entry.path, node->get_git_mode())) {
+        *plan_.changes.transaction.add_nodes() = std::move(record);
+      }
     }
     if (uses_objects(node) && (node->directory || node->object_id != entry.new_source.id)) {
       plan_.response.set_uses_older_trees(true);
@@ -443,7 +466,7 @@ class SwitchPlanner {
     plan_.changes.link_node(entry.directory_id, entry.name, id);
     return plan_.changes.add_node(id,
                                   derive_inode_key(entry.directory_inode_key, entry.name, time_),
-                                  nodes_.to_file_mode(git_mode), time_);
+                                  nodes_.get_checkout_mode(policy_, entry.path, git_mode), time_);
   }
 
   // It replaces the paths below it, which were added last.
@@ -527,6 +550,7 @@ class SwitchPlanner {
   }
 
   NodeTable& nodes_;
+  const ReadOnlyPolicy& policy_;
   const SelectedTree old_selection_;
   const SelectedTree new_selection_;
   const bool is_forced_;
@@ -541,8 +565,9 @@ class SwitchPlanner {
 
 }  // namespace
 
-SwitchPlan plan_switch(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time) {
-  return SwitchPlanner(nodes, request, time).plan();
+SwitchPlan plan_switch(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time,
+                       const ReadOnlyPolicy& policy) {
+  return SwitchPlanner(nodes, request, time, policy).plan();
 }
 
 void commit_switch(NodeTable& nodes, const proto::SwitchRequest& request, SwitchPlan& plan,
@@ -563,7 +588,7 @@ void commit_switch(NodeTable& nodes, const proto::SwitchRequest& request, Switch
   nodes.commit(plan.changes);
   nodes.set_read_only_policy(std::move(policy));
   if (request.changes_attributes()) {
-    plan.stale_files = nodes.update_cached_modes();
+    std::ranges::copy(nodes.update_cached_modes(), std::back_inserter(plan.stale_files));
   }
 }
 

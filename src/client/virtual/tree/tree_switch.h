@@ -38,7 +38,9 @@ struct SwitchPlan {
 // A changed file gets a new node with the modification time `time`, so an open file keeps its
 // bytes. The work is proportional to the directories that have nodes, not to the difference of the
 // trees. Call it under the table's mutex. It changes nothing that a user of the mount can see.
-SwitchPlan plan_switch(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time);
+// New nodes, and the tracked ones that a forced switch keeps, get their modes from `policy`.
+SwitchPlan plan_switch(NodeTable& nodes, const proto::SwitchRequest& request, FileTime time,
+                       const ReadOnlyPolicy& policy);
 
 // Applies a `plan` without undecided paths, under the same hold of the mutex that made it.
 // The files that have their blobs then follow `policy`.

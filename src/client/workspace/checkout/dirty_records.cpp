@@ -1,16 +1,63 @@
 #include "client/workspace/checkout/dirty_records.h"
 
+#include <fcntl.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
 #include <mutex>
+#include <ranges>
 
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
+#include "client/workspace/files/lockable.h"
 
 namespace weir::client {
+namespace {
+
+// Gives `name`, which has `status`, the mode of a new entry that is created with `permissions`.
+// Returns whether that changed it. Under a default ACL, the umask does not define that mode.
+bool reset_permissions(const Directory& directory, const char* name, const struct stat& status,
+                       mode_t permissions) {
+  const mode_t inherited_bits = S_ISDIR(status.st_mode) ? status.st_mode & S_ISGID : 0;
+  const mode_t mode = apply_umask(permissions) | inherited_bits;
+  return (status.st_mode & ALLPERMS) != mode && status.st_uid == ::geteuid() &&
+         ::fgetxattr(directory.get_descriptor(), "system.posix_acl_default", nullptr, 0) <= 0 &&
+         ::fchmodat(directory.get_descriptor(), name, mode, AT_SYMLINK_NOFOLLOW) == 0;
+}
+
+// The root keeps its mode, which may be what protects the workspace.
+void reset_directory_permissions(const Directory& root, EncodedIndex& index) {
+  const std::vector<std::string_view> prefixes =
+      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  for (const std::string_view prefix : std::views::reverse(prefixes) | std::views::drop(1)) {
+    const std::optional<Directory> parent = root.open_below(get_parent_prefix(prefix));
+    const std::string name(get_base_name(prefix));
+    const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
+    if (status && S_ISDIR(status->st_mode)) {
+      reset_permissions(*parent, name.c_str(), *status, ACCESSPERMS);
+    }
+  }
+}
+
+// Another hard link may be outside the workspace, and locks define the mode of a lockable file.
+bool reset_file_permissions(const Directory& directory, const char* name, const struct stat& status,
+                            const IndexRecord& record, const Attributes& attributes) {
+  const mode_t permissions = record.get_mode() == git::kModeExecutable ? ACCESSPERMS : DEFFILEMODE;
+  return S_ISREG(record.get_mode()) && S_ISREG(status.st_mode) && status.st_nlink == 1 &&
+         (status.st_mode & ALLPERMS) != apply_umask(permissions) &&
+         !attributes.get_conversion(record.get_path()).is_lockable &&
+         reset_permissions(directory, name, status, permissions);
+}
+
+}  // namespace
 
 void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, EncodedIndex& index) {
   // An edited .gitattributes file could hide other edits, so those of the index count.
   const Attributes attributes = tree.get_checkout_attributes(index, index);
   const FileComparator comparator(tree, attributes, ContentMatch::exact);
+  if (tree.trusts_executable_bit) {
+    reset_directory_permissions(tree.root, index);
+  }
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
@@ -18,7 +65,11 @@ void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, En
     const std::optional<Directory> directory = tree.root.open_below(batch.prefix);
     for (IndexRecord* record : batch.items) {
       const char* name = batch.get_name(*record);
-      const auto status = directory ? directory->get_status(name) : std::nullopt;
+      auto status = directory ? directory->get_status(name) : std::nullopt;
+      if (status && tree.trusts_executable_bit &&
+          reset_file_permissions(*directory, name, *status, *record, attributes)) {
+        status = directory->get_status(name);
+      }
       if (!status || record->is_unmerged() || record->is_intent_to_add() ||
           !comparator.is_unmodified({*directory, record->get_path(), name, *status}, *record)) {
         const std::scoped_lock lock(mutex);

@@ -2,11 +2,13 @@
 
 #include "client/workspace/checkout/checkout.h"
 #include "client/workspace/files/untracked_files.h"
+#include "client/workspace/index/encoded_index.h"
 
 namespace weir::client {
 
 CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
                                           const CheckoutOptions& options) {
+  repository_.get_directory().check_not_moved();
   if (options.is_forced) {
     // This makes the files that it added tracked, so that the forced checkout removes them.
     try {
@@ -19,7 +21,9 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
   CheckoutResult result =
       client::check_out(repository_, fetcher_, target, options.selection, options.is_forced);
   if (options.clean_mode != CleanMode::none) {
-    remove_untracked_files(repository_.get_directory(), options.clean_mode, result.sparse.cone);
+    remove_untracked_files(
+        repository_.get_directory(), options.clean_mode, result.sparse.cone,
+        EncodedIndex::read(repository_.get_index_path(), repository_.get_algorithm()));
     fetcher_.get_progress().finish_phase("clean");
   }
   return result;

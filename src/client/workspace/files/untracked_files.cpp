@@ -2,11 +2,15 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
+#include <fnmatch.h>
 
 #include "client/location/virtual_workspace.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "client/workspace/files/batches.h"
+#include "client/workspace/files/directory.h"
+#include "client/workspace/index/encoded_index.h"
 #include "util/error.h"
 #include "util/path_text.h"
 #include "util/text.h"
@@ -112,12 +116,19 @@ void clean_scope(const GitDirectory& directory, const git::SparseProfile& cone,
 
 std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
                                             std::span<const std::string> paths) {
+  if (paths.empty()) {
+    return {};
+  }
   Bytes input;
   for (const std::string& path : paths) {
     input.append("./").append(path).push_back('\0');
   }
   const GitResult result = try_run_git(
       directory, {.arguments = {"check-ignore", "--no-index", "-z", "--stdin"}, .input = input});
+  if (result.exit_code != 0 && result.exit_code != 1) {
+    throw Error(ErrorCode::io_failure, "cannot find the ignored files: {}",
+                result.describe_errors());
+  }
   const absl::flat_hash_set<std::string> ignored = absl::StrSplit(result.output, '\0');
   std::vector<std::string> others;
   std::ranges::copy_if(paths, std::back_inserter(others),
@@ -125,15 +136,62 @@ std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
   return others;
 }
 
+bool is_in_cone(const Path& work_tree, const git::SparseProfile& cone, const std::string& path) {
+  return is_directory(fs::symlink_status(work_tree / path))
+             ? cone.get_coverage(path) == git::Coverage::full
+             : cone.includes_file(path);
+}
+
+// Adds the subdirectories of `prefix`, and the entries that Git never lists.
+void collect_special_paths(const Path& work_tree, std::string_view prefix,
+                           std::vector<std::string>& paths) {
+  std::error_code unreadable;
+  for (const fs::directory_entry& entry : fs::directory_iterator(work_tree / prefix, unreadable)) {
+    if (entry.path().native().ends_with("/.git") ||
+        !(entry.is_symlink() || entry.is_regular_file())) {
+      paths.push_back(std::string(prefix) + entry.path().filename().native());
+    }
+  }
+}
+
+// `git clean` leaves the pipes, sockets and entries named .git in each directory that stays. This
+// removes those at or below `paths`, which hold no tracked file.
+void remove_special_files(const GitDirectory& directory, const git::SparseProfile& cone,
+                          const CleanScope& scope, std::vector<std::string> paths) {
+  const Directory root = Directory::open_root(directory.work_tree);
+  const std::string git_directory_pattern = get_outer_git_directory_pattern();
+  const auto is_excluded = [&](const std::string& path) {
+    const std::string name = std::string(get_base_name(path)) + '/';
+    return std::ranges::count(scope.ignored_directories, Path(path)) > 0 ||
+           ::fnmatch(git_directory_pattern.c_str(), name.c_str(), 0) == 0;
+  };
+  while (!paths.empty()) {
+    std::erase_if(paths, [&](const std::string& path) {
+      return !root.get_status_below(path) || !is_in_cone(directory.work_tree, cone, path);
+    });
+    if (scope.mode != CleanMode::ignored_too) {
+      std::erase_if(paths, is_excluded);
+      paths = omit_ignored_paths(directory, paths);
+    }
+    for (const std::string& path : std::exchange(paths, {})) {
+      const std::string name(get_base_name(path));
+      const fs::file_status status = fs::symlink_status(directory.work_tree / path);
+      const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
+      if (parent && (name == ".git" || is_other(status))) {
+        parent->remove_recursively(name.c_str());
+      } else if (is_directory(status)) {
+        collect_special_paths(directory.work_tree, path + '/', paths);
+      }
+    }
+  }
+}
+
 // Git reads a .gitignore outside the cone from the index, and only the index tells it that a
 // directory with a .git is no nested repository. Removing a .gitignore exposes other paths.
 bool needs_whole_tree(const Path& work_tree, const git::SparseProfile& cone,
                       const std::string& path) {
   const std::string_view name = get_base_name(path);
-  const bool is_in_cone = is_directory(fs::symlink_status(work_tree / path))
-                              ? cone.get_coverage(path) == git::Coverage::full
-                              : cone.includes_file(path);
-  return name == ".git" || name == ".gitignore" || !is_in_cone;
+  return name == ".git" || name == ".gitignore" || !is_in_cone(work_tree, cone, path);
 }
 
 }  // namespace
@@ -143,8 +201,19 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory) {
 }
 
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            const git::SparseProfile& cone) {
+                            const git::SparseProfile& cone, const EncodedIndex& index) {
   clean_scope(directory, cone, {.mode = mode});
+  const std::vector<std::string_view> prefixes =
+      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  std::vector<std::string> paths;
+  for (const std::string_view prefix : prefixes) {
+    collect_special_paths(directory.work_tree, prefix, paths);
+  }
+  std::erase_if(paths, [&](const std::string& path) {
+    return path == ".git" || std::ranges::binary_search(prefixes, path + '/', std::greater<>()) ||
+           index.find(path) != nullptr;
+  });
+  remove_special_files(directory, cone, {.mode = mode}, std::move(paths));
 }
 
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
@@ -152,7 +221,7 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone,
                             std::span<const std::string> topmost_paths) {
   std::vector<std::string> paths(topmost_paths.begin(), topmost_paths.end());
-  if (mode != CleanMode::ignored_too && !paths.empty()) {
+  if (mode != CleanMode::ignored_too) {
     paths = omit_ignored_paths(directory, paths);
   }
   if (paths.empty()) {
@@ -165,6 +234,7 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
   clean_scope(
       directory, cone,
       {mode, ignored_directories, std::span(paths).first(is_scope_usable ? paths.size() : 0)});
+  remove_special_files(directory, cone, {mode, ignored_directories}, std::move(paths));
 }
 
 void make_directories_writable(const Path& root) {

@@ -10,8 +10,10 @@
 
 namespace weir::client {
 
-// What a forced checkout removes afterwards, nested repositories and read-only directories
-// included.
+struct EncodedIndex;
+
+// What a forced checkout removes afterwards, including nested repositories, pipes, sockets and
+// read-only directories.
 enum class CleanMode : uint8_t { none, untracked, ignored_too };
 
 // Returns the sorted paths that are not ignored. A directory with no tracked file is one path that
@@ -20,7 +22,7 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory);
 
 // `mode` is not `none`. Throws io_failure.
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            const git::SparseProfile& cone);
+                            const git::SparseProfile& cone, const EncodedIndex& index);
 
 // The same, for a caller that knows the topmost paths that hold no tracked file, ignored or not.
 // It then usually reads no other directory, and not the index. `ignored_directories` count as

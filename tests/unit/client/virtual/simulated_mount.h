@@ -96,7 +96,7 @@ struct SimulatedMount {
     return nodes.run_locked([&] {
       const uint64_t generation = nodes.get_checkout().generation() + 1;
       const auto time = static_cast<FileTime>(generation);
-      SwitchPlan plan = plan_switch(nodes, request, time);
+      SwitchPlan plan = plan_switch(nodes, request, time, /*policy=*/{});
       if (plan.response.undecided().empty()) {
         commit_switch(nodes, request, plan, generation, time, /*policy=*/{});
       }
