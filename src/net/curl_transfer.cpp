@@ -9,6 +9,7 @@
 
 #include "net/address.h"
 #include "net/delayed_response.h"
+#include "net/server_timing.h"
 #include "util/blocking.h"
 #include "util/text.h"
 
@@ -80,6 +81,13 @@ void CurlTransfer::receive_header() {
     const std::string_view value = field->value;
     // libcurl 7.88 leaves the line ending in an empty value.
     headers_.set(field->name, value.substr(0, value.find_first_of("\r\n")));
+  }
+  if (const std::optional<Clock::duration> server_time = find_server_time(headers_)) {
+    curl_off_t setup_microseconds = 0;
+    curl_easy_getinfo(session_.easy.get(), CURLINFO_PRETRANSFER_TIME_T, &setup_microseconds);
+    round_trip_time_ = std::max(
+        header_time_ - start_time_ - std::chrono::microseconds(setup_microseconds) - *server_time,
+        Clock::duration());
   }
   if (headers_.find("Content-Type") == kDelayedContentType) {
     DelayedHeader header = DelayedHeader::read(*this, get_deadline_after(request_.stall_timeout));
@@ -174,6 +182,9 @@ void CurlTransfer::wait_for_progress() {
     }
     // Input that arrived while this thread was not running counts before a stall does.
     if (Clock::now() < request_.deadline && perform()) {
+      if (request_.on_progress) {
+        request_.on_progress();
+      }
       return;
     }
     if (Clock::now() >= connect_deadline_) {
@@ -263,6 +274,7 @@ size_t CurlTransfer::handle_header_line(char* data, size_t, size_t size, void* s
   const bool is_end_of_header = data[0] == '\r' || data[0] == '\n';
   if (is_end_of_header && status >= 200) {
     transfer.status_ = static_cast<int>(status);
+    transfer.header_time_ = Clock::now();
   }
   return size;
 }

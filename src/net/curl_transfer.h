@@ -58,6 +58,8 @@ class CurlTransfer final : public ResponseStream {
 
   const HttpClientOptions& options_;
   const ClientRequest request_;
+  const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point header_time_;
   Deadline connect_deadline_ = get_deadline_after(request_.connect_timeout);
   // Duplicates of libcurl's descriptors, which it may close at any time.
   std::vector<FileDescriptor> connecting_sockets_;

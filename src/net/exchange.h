@@ -26,6 +26,8 @@ struct Request {
   Bytes client_key_digest;
   // Set instead if that certificate is an edge's, which grants far less.
   std::string edge_name;
+  // Since when the connection has carried requests without a pause, as it does during one sync.
+  Clock::time_point burst_start_time = Clock::now();
 
   // Set by the router: who is calling, and whether with administrator rights.
   std::string identity;

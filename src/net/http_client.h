@@ -77,6 +77,8 @@ struct ClientRequest {
   // returns false and still no byte has moved, the call fails without waiting for `stall_timeout`.
   std::function<bool()> is_server_alive;
   Milliseconds liveness_check_interval{250};
+  // Optional. Called, on the waiting thread, when bytes have moved, keepalives included.
+  std::function<void()> on_progress;
   Deadline deadline = Deadline::max();
   std::stop_token stop_token;  // A stop request cancels the call at once.
 
@@ -102,7 +104,8 @@ class ResponseStream : public Source {
   // Waits for more of the body, and appends all that has arrived, which saves read()'s copy.
   // Returns the number of bytes, which is zero at the end.
   virtual size_t read_appending(Bytes& body) = 0;
-  // The kernel's shortest round trip on the connection, if this request has opened it.
+  // The wait for the response header, less the time that the server states in Server-Timing.
+  // Without that header, it is the kernel's time if this request has opened the connection.
   virtual std::optional<Clock::duration> find_round_trip_time() const = 0;
 };
 

@@ -93,6 +93,8 @@ def test_edges_get_deltas_from_upstream(git, start_cluster, source, tmp_path):
     cluster = start_cluster(voters=1, edges=2)
     url = publish(source, cluster).replace(cluster.voters[0].url, cluster.edges[0].url)
     workspace = clone_at(git, source, url, tmp_path / "workspace", "old")
+    # Without remembered distances, a small sync stays with the edge in its URL.
+    (workspace.path / ".git" / "weir" / "nodes").unlink()
     built_count = sum(edge.get_metric(BUILT_RECORDS) for edge in cluster.edges)
     sync_to_merge(source, workspace)
     # An edge builds a record itself only after its sources have timed out.
@@ -116,6 +118,21 @@ def test_a_large_push_is_prepared_once_across_the_cluster(start_cluster, source)
     wait_until(lambda: sum_metric(cluster, BUILT_RECORDS) >= FILE_COUNT, "the records are built")
     assert sum_metric(cluster, BUILT_RECORDS) == FILE_COUNT
     assert "prepare" not in cluster.read_logs()
+
+
+def test_the_merge_of_a_large_branch_is_prepared_on_every_voter(
+    git, start_cluster, source, tmp_path
+):
+    cluster = start_cluster()
+    url = cluster.get_url(cluster.create_repository())
+    source.run("push", "-q", url, "old:refs/heads/main")
+    workspace = clone_at(git, source, url, tmp_path / "workspace", "old")
+    expected_count = sum_metric(cluster, BUILT_RECORDS) + 3 * FILE_COUNT
+    source.run("push", "-q", url, "merge:refs/heads/topic")
+    wait_until(lambda: sum_metric(cluster, BUILT_RECORDS) >= expected_count, "records are built")
+    source.run("push", "-q", url, "merge:refs/heads/main")
+    sync_to_merge(source, workspace)
+    assert sum_metric(cluster, BUILT_RECORDS) == expected_count
 
 
 def test_a_run_of_small_pushes_is_prepared(start_cluster, git, tmp_path):

@@ -41,6 +41,7 @@ class ObserverMachine(SourceMachine):
         """Times operations on every server, from the merge until the agents have synced."""
         self.blob_ids = [file.object_id for file in self.plan.target_files if file.mode == "100644"]
         self.is_finished = threading.Event()
+        self.wait_for_branch(0, self.plan.bases[0], POLL_INTERVAL_SECONDS)
         loads: dict[str, Callable[[int], list[tuple[float, float]]]] = {
             "small_push": self.time_pushes,
             "ref_read": lambda server: self.time_reads(server, self.read_ref),

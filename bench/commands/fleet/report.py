@@ -1,12 +1,22 @@
 """Turns the records of a fleet's machines into one sample for each run."""
 
 import json
+import math
 import sys
 from collections import defaultdict
 from pathlib import Path
 
 from commands.fleet.machine import Record
 from harness.results import Results, compute_percentile
+
+
+def select_durations(samples: list[list[float]], start_time: float, end_time: float) -> list[float]:
+    """Returns those of the operations that overlap the period. A failure's duration is infinite."""
+    return [
+        duration
+        for time, duration in samples
+        if start_time <= time < end_time or time < start_time < time + duration < math.inf
+    ]
 
 
 def summarize_run(records: list[Record]) -> dict[str, float]:
@@ -34,7 +44,7 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
     end_time = max(agent["start"] + agent["tree_seconds"] for agent in verified)
     for observer in (record for record in records if "samples" in record):
         for name, samples in observer["samples"].items():
-            if values := [took for at, took in samples if at < end_time and at + took > start_time]:
+            if values := select_durations(samples, start_time, end_time):
                 metrics[f"{name}_p50_seconds"] = compute_percentile(values, 50)
                 metrics[f"{name}_p99_seconds"] = compute_percentile(values, 99)
     for name in ("cpu_seconds", "written_bytes", "received_bytes", "accepted_connections"):

@@ -32,6 +32,9 @@ constexpr Milliseconds kSharedPlanStallTimeout = std::chrono::seconds(4);
 constexpr size_t kSharedBatchSize = 256;
 constexpr size_t kMinBatchSize = 64;
 constexpr size_t kMaxBatchSize = 1024;
+// Compression and deltas make this a few megabytes, and a request by id knows only the count.
+constexpr uint64_t kMaxSmallTransferContentBytes = 64 * kMebibyte;
+constexpr size_t kMaxSmallTransferBlobCount = 1024;
 constexpr size_t kMaxNamedMissingObjects = 5;
 
 bool is_absence(const Error& error) {
@@ -44,6 +47,7 @@ class BlobFetch {
   BlobFetch(Remote& remote, const ObjectStore* store, const BaseReader& read_base,
             const BlobRequest& request, BlobConsumer& consumer, TransferProgress& progress)
       : remote_(remote),
+        transfer_remote_(remote),
         store_(store),
         request_(request),
         consumer_(consumer),
@@ -142,12 +146,15 @@ class BlobFetch {
     }
     std::vector<RemoteRequest> slices;
     slices.reserve(plan.slices.size());
+    uint64_t content_bytes = 0;
     for (const wire::CheckoutSlice& slice : plan.slices) {
+      content_bytes += slice.content_bytes;
       slices.push_back(
           {.endpoint = fmt::format("{}/{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key)),
            .affinity = slice.affinity,
            .is_shared = tracker.has_value()});
     }
+    transfer_remote_ = remote_.for_transfer(content_bytes <= kMaxSmallTransferContentBytes);
     return slices;
   }
 
@@ -167,7 +174,7 @@ class BlobFetch {
   void fetch_slice(const RemoteRequest& request, Buffers& buffers) {
     bool is_receiving = false;
     try {
-      remote_.download(request, buffers.message, [&](ByteView message) {
+      transfer_remote_.download(request, buffers.message, [&](ByteView message) {
         is_receiving = true;
         receiver_.receive(message, buffers);
         is_receiving = false;
@@ -199,6 +206,7 @@ class BlobFetch {
 
   void fetch_pending_by_id() {
     const std::vector<size_t> pending = requested_.list_pending();
+    transfer_remote_ = remote_.for_transfer(pending.size() <= kMaxSmallTransferBlobCount);
     const size_t batch_size = request_.is_shared ? kSharedBatchSize
                                                  : std::clamp(pending.size() / thread_count_ + 1,
                                                               kMinBatchSize, kMaxBatchSize);
@@ -222,7 +230,7 @@ class BlobFetch {
       if (is_spread) {
         request.affinity = compute_checksum(first.id.get_bytes());
       }
-      remote_.download(request, buffers.message, [&](ByteView message) {
+      transfer_remote_.download(request, buffers.message, [&](ByteView message) {
         receiver_.receive(message, buffers);
         if (requested_.is_pending(indexes.front()) &&
             !(first.base_id && requested_.is_delta_rejected(indexes.front()))) {
@@ -248,6 +256,7 @@ class BlobFetch {
   }
 
   Remote& remote_;
+  Remote transfer_remote_;  // For the step in progress.
   const ObjectStore* const store_;
   const BlobRequest& request_;
   BlobConsumer& consumer_;

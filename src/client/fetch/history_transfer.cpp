@@ -8,6 +8,7 @@
 namespace weir::client {
 namespace {
 
+constexpr uint64_t kMaxSmallTransferBytes = 8 * kMebibyte;
 constexpr size_t kLargeBlobThreadCount = 8;
 // Above what a slice of tree deltas usually builds. Growing the buffer would fault in each page
 // twice, and unused capacity costs only address space.
@@ -32,6 +33,7 @@ HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
                                  const wire::HistoryRequest& request, const wire::HistoryPlan& plan,
                                  const IncomingPacks& incoming, TransferProgress& progress)
     : remote_(remote),
+      slice_remote_(remote.for_transfer(estimate_bytes(plan) <= kMaxSmallTransferBytes)),
       store_(store),
       request_(request),
       plan_(plan),
@@ -134,8 +136,9 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
       reread_slice(index, pack);
       return;
     }
-    download_history_slice(remote_, plan_.slices[index], end - begin > 1, estimate_bytes(plan_),
-                           buffer, [&](ByteView data) { receive_slice(index, pack, data); });
+    download_history_slice(slice_remote_, plan_.slices[index], end - begin > 1,
+                           estimate_bytes(plan_), buffer,
+                           [&](ByteView data) { receive_slice(index, pack, data); });
     if (--pack.pending_count == 0) {
       write_slice_ranges(pack.store.get_directory(), pack.ranges);
       pack.writer->commit();

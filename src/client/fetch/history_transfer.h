@@ -64,6 +64,7 @@ class HistoryTransfer {
   void check_complete();
 
   Remote& remote_;
+  Remote slice_remote_;
   ObjectStore& store_;
   const wire::HistoryRequest& request_;
   const wire::HistoryPlan& plan_;

@@ -52,6 +52,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
       return true;
     };
   }
+  request_.on_progress = [this] { last_activity_time_ = Clock::now(); };
   request_.headers.set(net::kAcceptDelayHeader, "1");
   if (request.body) {
     request_.headers.set("Content-Type",
@@ -81,7 +82,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   last_progress_time_ = Clock::now();
   remote_.last_response_time = Clock::now();
   if (const std::optional<Clock::duration> time = response_->find_round_trip_time()) {
-    remote_.round_trip_time = *time;
+    remote_.record_round_trip_time(*time);
   }
   if (response_->get_headers().find(wire::kBusyHeader)) {
     is_node_busy_ = true;
@@ -99,7 +100,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
 
 std::optional<FailureKind> Remote::Attempt::classify_failure(const Error& error) const {
   const ErrorCode code = error.get_code();
-  if (!response_ && code == ErrorCode::permission_denied) {
+  if (!is_reachable_ && code == ErrorCode::permission_denied) {
     return FailureKind::untrusted;
   }
   const bool can_pass = is_refused_
@@ -127,6 +128,7 @@ void Remote::Attempt::read_body(Bytes& buffer) {
                   request_.url, format_byte_count(wire::kMaxResponseBytes));
     }
   }
+  response_.reset();
 }
 
 size_t Remote::Attempt::record_progress(size_t received_bytes) {

@@ -20,7 +20,8 @@ class Remote::Attempt final : public Source {
   // Sends the request and waits for the response header. Throws the node's error, if any.
   void open(const RemoteRequest& request, Milliseconds stall_timeout);
   size_t read(MutableByteView buffer) override;
-  // Replaces `buffer` with the body, reusing its capacity.
+  // Replaces `buffer` with the body, reusing its capacity, and frees the connection for another
+  // request.
   void read_body(Bytes& buffer);
 
   // Makes open() and read() throw unavailable.
@@ -29,9 +30,11 @@ class Remote::Attempt final : public Source {
   NodeIndex get_node() const { return node_; }
   Clock::time_point get_start_time() const { return start_time_; }
   Clock::time_point get_last_progress_time() const { return last_progress_time_; }
+  // Unlike progress, it counts keepalives.
+  Clock::time_point get_last_activity_time() const { return last_activity_time_; }
   // False if the node did not accept the connection.
   bool is_reachable() const { return is_reachable_; }
-  // Whether the response header said that the node is busy.
+  // Whether this response or a recent one said that the node is busy.
   bool is_node_busy() const { return is_node_busy_; }
   // Whether the node refused the request. Otherwise an error arose on the way or in the client.
   bool is_refused() const { return is_refused_; }
@@ -50,12 +53,13 @@ class Remote::Attempt final : public Source {
   const Milliseconds connect_timeout_;
   const Clock::time_point start_time_ = Clock::now();
   std::atomic<Clock::time_point> last_progress_time_ = start_time_;
+  std::atomic<Clock::time_point> last_activity_time_ = start_time_;
   Milliseconds callback_delay_{0};
   std::function<void()> delay_callback_;
   std::stop_source stop_source_;
   net::ClientRequest request_;
   std::unique_ptr<net::ResponseStream> response_;
-  std::atomic<bool> is_node_busy_ = false;
+  std::atomic<bool> is_node_busy_ = remote_.nodes.is_busy(node_);
   bool is_reachable_ = false;
   bool is_refused_ = false;
   std::optional<std::string> redirect_url_;

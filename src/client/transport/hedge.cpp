@@ -8,13 +8,15 @@ namespace {
 // The first request goes on meanwhile, so a hedge loses nothing by moving to the next node early.
 constexpr Milliseconds kStallTimeout = std::chrono::seconds(2);
 constexpr Milliseconds kPollInterval{250};
-// A node that is silent for longer is taken to be dead, and even a busy node is better.
-constexpr Milliseconds kMaxBusySilence = std::chrono::seconds(10);
 
 }  // namespace
 
-Remote::Hedge::Hedge(State& remote, const RemoteRequest& request, Attempt& primary)
-    : remote_(remote), request_(request), primary_(primary), excluded_nodes_{primary.get_node()} {
+Remote::Hedge::Hedge(State& remote, const RemoteRequest& request, Attempt& primary, bool is_spread)
+    : remote_(remote),
+      request_(request),
+      primary_(primary),
+      is_spread_(is_spread),
+      excluded_nodes_{primary.get_node()} {
   if (remote.nodes.get_count() > 1) {
     // No hedge is due earlier, and a thread costs as much CPU time as a small request.
     primary.set_delay_callback(
@@ -32,7 +34,7 @@ void Remote::Hedge::run(const std::stop_token& stop_token) {
     ask_other_nodes(stop_token);
     if (answer_) {
       remote_.hedge_policy.record_hedge_win();
-      if (!primary_.is_node_busy()) {
+      if (!primary_.is_node_busy() || !request_.needs_idle_node) {
         remote_.mark_failed(primary_.get_node(), ErrorCode::unavailable);
       }
       primary_.cancel();
@@ -49,11 +51,13 @@ void Remote::Hedge::run(const std::stop_token& stop_token) {
 bool Remote::Hedge::wait_until_due(const std::stop_token& stop_token) {
   const NodeSet& nodes = remote_.nodes;
   do {
-    const Deadline due_time =
-        remote_.hedge_policy.get_due_time({.start_time = primary_.get_start_time(),
-                                           .last_progress_time = primary_.get_last_progress_time(),
-                                           .is_slice = request_.affinity.has_value(),
-                                           .is_node_busy = primary_.is_node_busy()});
+    const Deadline due_time = remote_.hedge_policy.get_due_time(
+        {.start_time = primary_.get_start_time(),
+         .last_progress_time = primary_.get_last_progress_time(),
+         .is_slice = is_spread_,
+         .is_node_busy = primary_.is_node_busy(),
+         .last_activity_time = primary_.get_last_activity_time(),
+         .is_first_contact = remote_.last_response_time.load() == Clock::time_point::min()});
     if (Clock::now() >= due_time) {
       // Leaving a node that is known to be failing adds no load to a busy cluster.
       const bool is_failing = !nodes.is_healthy(primary_.get_node()) && nodes.has_healthy_node();
@@ -69,13 +73,16 @@ bool Remote::Hedge::wait_until_due(const std::stop_token& stop_token) {
 void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
   NodeSet& nodes = remote_.nodes;
   request_.needs_idle_node =
-      request_.affinity && Clock::now() - primary_.get_last_progress_time() < kMaxBusySilence;
-  while (const std::optional<NodeIndex> node =
-             request_.needs_idle_node ? nodes.acquire_idle(*request_.affinity, excluded_nodes_)
-                                      : nodes.acquire(request_.affinity, excluded_nodes_)) {
+      (is_spread_ || primary_.is_node_busy()) &&
+      Clock::now() - primary_.get_last_activity_time() < HedgePolicy::kMaxInactivity;
+  const std::optional<uint64_t> affinity = is_spread_ ? request_.affinity : std::nullopt;
+  while (const std::optional<NodeIndex> node = request_.needs_idle_node
+                                                   ? nodes.acquire_idle(affinity, excluded_nodes_)
+                                                   : nodes.acquire(affinity, excluded_nodes_)) {
     Attempt attempt(remote_, *node, kStallTimeout);
     try {
       answer_ = download_from(attempt, stop_token);
+      nodes.move_to_front(*node);
       return;
     } catch (const Error& error) {
       // Only a current node gives these answers, so the primary would give the same.

@@ -18,8 +18,9 @@ class Remote::Hedge {
   using Answer = std::variant<Bytes, Error>;
 
   // If `primary` is slow, starts a thread that cancels it once another node has answered. The
-  // arguments must outlive the hedge, and `primary` must not be read after it.
-  Hedge(State& remote, const RemoteRequest& request, Attempt& primary);
+  // arguments must outlive the hedge, and `primary` must not be read after it. `is_spread` is set
+  // for one of many requests that go to several nodes in parallel.
+  Hedge(State& remote, const RemoteRequest& request, Attempt& primary, bool is_spread);
 
   // Stops the thread, and returns the other node's answer if there was one.
   std::optional<Answer> take_answer();
@@ -33,6 +34,7 @@ class Remote::Hedge {
   State& remote_;
   RemoteRequest request_;
   Attempt& primary_;
+  const bool is_spread_;
   std::vector<NodeIndex> excluded_nodes_;  // The primary's, and those that failed.
   std::optional<Answer> answer_;
   std::jthread thread_;

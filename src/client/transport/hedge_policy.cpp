@@ -6,6 +6,9 @@ namespace weir::client {
 namespace {
 
 constexpr Milliseconds kMaxSilence{1000};
+// In a storm the TLS handshakes queue, and a second one from each client would double that queue.
+constexpr Milliseconds kMaxFirstSilence{2000};
+constexpr Milliseconds kMaxQueuedTime{4000};
 constexpr Milliseconds kMinSlowDuration{500};
 constexpr int kSlowFactor = 6;
 constexpr int kAverageWindow = 8;
@@ -16,7 +19,12 @@ constexpr Milliseconds kRefusedHedgeInterval{250};
 
 Deadline HedgePolicy::get_due_time(const RequestState& request) const {
   const std::scoped_lock lock(mutex_);
-  const Deadline silent_time = request.last_progress_time + kMaxSilence;
+  if (request.is_node_busy && !request.is_slice) {
+    return std::min(request.last_activity_time + kMaxInactivity,
+                    request.last_progress_time + kMaxQueuedTime);
+  }
+  const Deadline silent_time =
+      request.last_progress_time + (request.is_first_contact ? kMaxFirstSilence : kMaxSilence);
   if (!request.is_slice || (!typical_duration_ && !request.is_node_busy)) {
     return silent_time;
   }

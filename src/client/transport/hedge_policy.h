@@ -13,15 +13,22 @@ namespace weir::client {
 // few seconds, unless the last one won. Thread-safe.
 class HedgePolicy {
  public:
+  // A node sends a keepalive each second, so one that is inactive for this long counts as dead.
+  static constexpr Milliseconds kMaxInactivity{2500};
+
   struct RequestState {
     Clock::time_point start_time;
     Clock::time_point last_progress_time;
     bool is_slice = false;
     bool is_node_busy = false;
+    Clock::time_point last_activity_time;  // Keepalives count.
+    bool is_first_contact = false;         // No node has answered this client yet.
   };
 
   // When a request should be hedged: after a silence, or, for a slice, once it has taken several
   // times as long as this client's recent slices. A slice on a busy node is due almost at once.
+  // Any other request keeps its position in a busy node's queue for longer, since another
+  // connection costs a TLS handshake.
   Deadline get_due_time(const RequestState& request) const;
 
   void record_slice(Clock::duration duration);

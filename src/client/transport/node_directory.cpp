@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "client/transport/node_file.h"
 #include "client/transport/proximity.h"
 #include "net/address.h"
 #include "util/error.h"
@@ -12,7 +11,7 @@
 namespace weir::client {
 namespace {
 
-constexpr Milliseconds kRefreshInterval = std::chrono::minutes(5);
+constexpr std::chrono::seconds kRefreshInterval = std::chrono::minutes(5);
 
 std::string get_entry_url(const net::Url& url) {
   return url.get_origin() + url.path.substr(0, url.path.rfind('/'));
@@ -21,7 +20,7 @@ std::string get_entry_url(const net::Url& url) {
 }  // namespace
 
 std::vector<std::string> read_remembered_nodes(const Path& node_file, std::string_view url) {
-  return read_node_file(node_file, get_entry_url(net::Url::parse(url)));
+  return read_node_file(node_file, get_entry_url(net::Url::parse(url))).urls;
 }
 
 NodeDirectory::NodeDirectory(std::string_view url, NodeDirectoryOptions options)
@@ -29,7 +28,8 @@ NodeDirectory::NodeDirectory(std::string_view url, NodeDirectoryOptions options)
   set_url(url);
   const std::string entry_url = nodes_.get_url(0);
   if (!options_.node_file.empty()) {
-    nodes_.add_nodes(select_usable_urls(read_node_file(options_.node_file, entry_url)));
+    remembered_ = read_node_file(options_.node_file, entry_url);
+    nodes_.add_nodes(select_usable_urls(remembered_.urls));
   }
   for (const std::vector<std::string>& cluster : options_.configured_clusters) {
     const std::vector<std::string> urls = select_usable_urls(cluster);
@@ -89,10 +89,38 @@ std::vector<std::string> NodeDirectory::select_usable_urls(
   return origins;
 }
 
+// A process that makes a single request, such as a lazy fetch, stays with the node in its URL.
+void NodeDirectory::apply_remembered_distances() {
+  const std::vector<std::string> urls = nodes_.get_urls();
+  std::vector<NodeIndex> near_nodes;
+  for (NodeIndex node = 0; node < urls.size(); ++node) {
+    if (std::ranges::count(remembered_.near_urls, urls[node]) > 0) {
+      near_nodes.push_back(node);
+    }
+  }
+  if (near_nodes.empty()) {
+    return;
+  }
+  nodes_.set_near_nodes(near_nodes);
+  nodes_.shuffle();
+  has_distances_ = true;
+  const int64_t age_seconds = get_unix_time() - remembered_.unix_time;
+  if (age_seconds >= 0 && age_seconds < kRefreshInterval.count()) {
+    refresh_time_ = get_deadline_after(kRefreshInterval - std::chrono::seconds(age_seconds));
+  }
+}
+
 void NodeDirectory::refresh(absl::FunctionRef<std::vector<std::string>()> download_urls) {
   {
     const std::scoped_lock lock(mutex_);
-    if (Clock::now() < refresh_time_) {
+    if (!std::exchange(has_applied_remembered_distances_, true)) {
+      apply_remembered_distances();
+      if (has_distances_) {
+        return;  // The first response will show whether the cluster is busy.
+      }
+    }
+    // The queue on a busy node's link would be taken for distance.
+    if (Clock::now() < refresh_time_ || (has_distances_ && nodes_.has_busy_node())) {
       return;
     }
     refresh_time_ = get_deadline_after(kRefreshInterval);
@@ -109,13 +137,29 @@ void NodeDirectory::refresh(absl::FunctionRef<std::vector<std::string>()> downlo
   std::move(allow_next_refresh).Cancel();
   if (!urls.empty()) {
     nodes_.add_nodes(urls);
-    remember_nodes(urls, nodes_.get_count() > known_node_count);
-    urls.push_back(nodes_.get_url(get_entry_node()));
-    nodes_.retire_other_nodes(urls);
+    std::vector<std::string> kept_urls = urls;
+    kept_urls.push_back(nodes_.get_url(get_entry_node()));
+    nodes_.retire_other_nodes(kept_urls);
   }
-  if (nodes_.get_count() > 1) {
-    nodes_.set_near_nodes(find_near_nodes(nodes_.get_urls()));
+  const RememberedNodes learned{.urls = urls,
+                                .near_urls = nodes_.get_count() > 1 ? measure_distances() : urls,
+                                .unix_time = get_unix_time()};
+  if (!urls.empty()) {
+    remember_nodes(learned, nodes_.get_count() > known_node_count);
   }
+}
+
+std::vector<std::string> NodeDirectory::measure_distances() {
+  const std::vector<NodeIndex> near_nodes = find_near_nodes(nodes_.get_urls());
+  nodes_.set_near_nodes(near_nodes);
+  // The connection to the entry node is open, so the client leaves it only for a reason.
+  if (!has_distances_.exchange(true) && !near_nodes.empty() && nodes_.has_busy_node()) {
+    nodes_.shuffle();
+  }
+  std::vector<std::string> near_urls(near_nodes.size());
+  std::ranges::transform(near_nodes, near_urls.begin(),
+                         [&](NodeIndex node) { return nodes_.get_url(node); });
+  return near_urls;
 }
 
 // A remembered address may belong to another cluster by now. So a node list counts only if it names
@@ -148,13 +192,13 @@ std::vector<std::string> NodeDirectory::ask_remembered_cluster(
 }
 
 // After a redirect the nodes belong to another URL, and may need other credentials.
-void NodeDirectory::remember_nodes(const std::vector<std::string>& urls, bool has_new_node) const {
+void NodeDirectory::remember_nodes(const RememberedNodes& nodes, bool has_new_node) const {
   if (!options_.node_file.empty() && options_.updates_node_file) {
     write_node_file(options_.node_file, nodes_.get_url(0),
-                    get_entry_node() == 0 ? urls : std::vector<std::string>());
+                    get_entry_node() == 0 ? nodes : RememberedNodes());
   }
   if (!options_.cluster_file.empty() && has_new_node) {
-    update_cluster_file(options_.cluster_file, nodes_.get_url(get_entry_node()), urls);
+    update_cluster_file(options_.cluster_file, nodes_.get_url(get_entry_node()), nodes.urls);
   }
 }
 

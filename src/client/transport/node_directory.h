@@ -4,6 +4,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
+
+#include "client/transport/node_file.h"
 #include "client/transport/node_set.h"
 #include "util/file.h"
 
@@ -35,7 +38,8 @@ class NodeDirectory {
   std::string get_repository_url(NodeIndex node) const;
 
   // Learns the current nodes, and which of them are near, unless that was done recently or is being
-  // done. `download_urls` asks any known node for the list.
+  // done. While it knows earlier distances, the first call and a busy cluster only use those.
+  // `download_urls` asks any known node for the list.
   void refresh(absl::FunctionRef<std::vector<std::string>()> download_urls);
   // Makes `url` the repository's URL, and removes the nodes of the old one. Throws invalid_input if
   // that would drop TLS.
@@ -43,17 +47,23 @@ class NodeDirectory {
 
  private:
   void set_url(std::string_view url);
+  void apply_remembered_distances();  // Requires `mutex_`.
+  // Returns the URLs of the near nodes.
+  std::vector<std::string> measure_distances();
   std::vector<std::string> select_usable_urls(const std::vector<std::string>& urls) const;
   std::vector<std::string> ask_remembered_cluster(
       absl::FunctionRef<std::vector<std::string>()> download_urls);
-  void remember_nodes(const std::vector<std::string>& urls, bool has_new_node) const;
+  void remember_nodes(const RememberedNodes& nodes, bool has_new_node) const;
 
   const NodeDirectoryOptions options_;
   NodeSet nodes_;
+  RememberedNodes remembered_;  // Constant after construction.
+  std::atomic<bool> has_distances_ = false;
 
   mutable std::mutex mutex_;
   NodeIndex entry_node_ = 0;  // Only a redirect changes it.
   std::string repository_path_;
+  bool has_applied_remembered_distances_ = false;
   Deadline refresh_time_ = Deadline::min();
 };
 

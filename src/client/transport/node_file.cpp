@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "client/store/staged_file.h"
+#include "net/address.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -19,7 +20,11 @@ using Lines = std::vector<std::string>;
 constexpr std::string_view kClusterFileHeader = "weir-clusters 2";
 constexpr size_t kMaxClusterCount = 32;
 
-// A node file is this line, then one node URL a line.
+constexpr std::string_view kNearPrefix = "near ";
+constexpr std::string_view kTimePrefix = "time ";
+
+// A node file is this line, then one node URL a line, then lines with the prefixes above. A reader
+// skips any other line.
 std::string format_node_file_header(std::string_view repository_url) {
   return fmt::format("weir-nodes 1 {}", repository_url);
 }
@@ -41,13 +46,11 @@ Lines read_lines(const Path& path, std::string_view header) {
 void write_lines(const Path& path, std::string_view header, const Lines& lines) {
   const std::string content = fmt::format("{}\n{}\n", header, fmt::join(lines, "\n"));
   try {
-    if (read_file_if_exists(path) != content) {
-      // A lost or empty file only costs a request, so it is not synced.
-      std::ranges::for_each(list_stale_staged_files(path.parent_path()), remove_file);
-      StagedFile staged(path.parent_path());
-      staged.get_file().write(content);
-      staged.rename_to(path);
-    }
+    // A lost or empty file only costs a request, so it is not synced.
+    std::ranges::for_each(list_stale_staged_files(path.parent_path()), remove_file);
+    StagedFile staged(path.parent_path());
+    staged.get_file().write(content);
+    staged.rename_to(path);
   } catch (const std::runtime_error&) {
     return;  // A read-only workspace or home directory does not prevent a fetch.
   }
@@ -55,13 +58,29 @@ void write_lines(const Path& path, std::string_view header, const Lines& lines) 
 
 }  // namespace
 
-std::vector<std::string> read_node_file(const Path& path, std::string_view repository_url) {
-  return read_lines(path, format_node_file_header(repository_url));
+RememberedNodes read_node_file(const Path& path, std::string_view repository_url) {
+  RememberedNodes nodes;
+  for (const std::string& line : read_lines(path, format_node_file_header(repository_url))) {
+    if (line.starts_with(kNearPrefix)) {
+      nodes.near_urls.push_back(line.substr(kNearPrefix.size()));
+    } else if (line.starts_with(kTimePrefix)) {
+      nodes.unix_time =
+          static_cast<int64_t>(parse_unsigned(line.substr(kTimePrefix.size())).value_or(0));
+    } else if (net::Url::try_parse(line, 0)) {
+      nodes.urls.push_back(line);
+    }
+  }
+  return nodes;
 }
 
 void write_node_file(const Path& path, std::string_view repository_url,
-                     const std::vector<std::string>& node_urls) {
-  write_lines(path, format_node_file_header(repository_url), node_urls);
+                     const RememberedNodes& nodes) {
+  Lines lines = nodes.urls;
+  for (const std::string& url : nodes.near_urls) {
+    lines.push_back(fmt::format("{}{}", kNearPrefix, url));
+  }
+  lines.push_back(fmt::format("{}{}", kTimePrefix, nodes.unix_time));
+  write_lines(path, format_node_file_header(repository_url), lines);
 }
 
 std::vector<std::string> read_cluster_file(const Path& path, std::string_view entry_url) {

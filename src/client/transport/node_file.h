@@ -9,12 +9,17 @@
 
 namespace weir::client {
 
-// A workspace's node file lists the nodes behind one URL, and is ignored for any other.
-std::vector<std::string> read_node_file(const Path& path, std::string_view repository_url);
+struct RememberedNodes {
+  std::vector<std::string> urls;
+  std::vector<std::string> near_urls;
+  int64_t unix_time = 0;  // When both were learned.
+};
 
-// Does nothing if the file already has this content.
+// A workspace's node file lists the nodes behind one URL, and is ignored for any other.
+RememberedNodes read_node_file(const Path& path, std::string_view repository_url);
+
 void write_node_file(const Path& path, std::string_view repository_url,
-                     const std::vector<std::string>& node_urls);
+                     const RememberedNodes& nodes);
 
 // A user's cluster file has the node lists of the most recently changed clusters. A list counts
 // only for the entry node that gave it: any server can claim another's node as its own, and would

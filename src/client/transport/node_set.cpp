@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <random>
 
 #include "wire/protocol.h"
 
@@ -20,6 +21,7 @@ void NodeSet::add_nodes(const std::vector<std::string>& urls) {
     if (const auto node = std::ranges::find(nodes_, url, &Node::url); node != nodes_.end()) {
       node->is_retired = false;
     } else {
+      order_.push_back(nodes_.size());
       nodes_.push_back({.url = url});
     }
   }
@@ -62,6 +64,16 @@ void NodeSet::set_near_nodes(const std::vector<NodeIndex>& near_nodes) {
   }
 }
 
+void NodeSet::shuffle() {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::shuffle(order_, std::random_device());
+}
+
+void NodeSet::move_to_front(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::stable_partition(order_, [&](NodeIndex index) { return index == node; });
+}
+
 std::optional<NodeIndex> NodeSet::acquire(std::optional<uint64_t> affinity,
                                           const std::vector<NodeIndex>& excluded) {
   const std::scoped_lock lock(mutex_);
@@ -88,7 +100,8 @@ std::optional<NodeIndex> NodeSet::acquire_owner(uint64_t affinity,
   return node;
 }
 
-std::optional<NodeIndex> NodeSet::acquire_idle(uint64_t affinity, std::vector<NodeIndex> excluded) {
+std::optional<NodeIndex> NodeSet::acquire_idle(std::optional<uint64_t> affinity,
+                                               std::vector<NodeIndex> excluded) {
   {
     const std::scoped_lock lock(mutex_);
     const auto now = Clock::now();
@@ -107,6 +120,17 @@ std::optional<NodeIndex> NodeSet::acquire_idle(uint64_t affinity, std::vector<No
 void NodeSet::mark_busy(NodeIndex node) {
   const std::scoped_lock lock(mutex_);
   nodes_[node].busy_until = get_deadline_after(kBusyPeriod);
+}
+
+bool NodeSet::is_busy(NodeIndex node) const {
+  const std::scoped_lock lock(mutex_);
+  return nodes_[node].busy_until > Clock::now();
+}
+
+bool NodeSet::has_busy_node() const {
+  const std::scoped_lock lock(mutex_);
+  const auto now = Clock::now();
+  return std::ranges::any_of(nodes_, [&](const Node& node) { return node.busy_until > now; });
 }
 
 void NodeSet::release(NodeIndex node) {
@@ -136,7 +160,7 @@ std::vector<NodeIndex> NodeSet::list_best_nodes(const std::vector<NodeIndex>& ex
   const auto now = Clock::now();
   std::vector<NodeIndex> best_nodes;
   int best_rank = std::numeric_limits<int>::max();
-  for (NodeIndex index = 0; index < nodes_.size(); ++index) {
+  for (const NodeIndex index : order_) {
     const int rank = (nodes_[index].unhealthy_until > now ? 2 : 0) + (nodes_[index].is_far ? 1 : 0);
     if (rank > best_rank || nodes_[index].is_retired ||
         std::ranges::find(excluded, index) != excluded.end()) {

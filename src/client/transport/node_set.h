@@ -14,7 +14,8 @@ namespace weir::client {
 // A position in a NodeSet. Nodes are never removed, so it stays valid.
 using NodeIndex = size_t;
 
-// Nodes rank by health, then by distance. Among the best, a request with an affinity goes to the
+// Nodes rank by health, then by distance. Among the best, a request goes to the first in this
+// client's order, so that it reuses one connection. A request with an affinity goes to the
 // node that rendezvous hashing gives it, unless that node has more than its share of this client's
 // requests in flight: a slow node collects them, so work moves to idle nodes. Thread-safe.
 class NodeSet {
@@ -30,19 +31,27 @@ class NodeSet {
   // Marks every other node as far. A far node is used only while no near one is healthy.
   void set_near_nodes(const std::vector<NodeIndex>& near_nodes);
 
+  // Replaces the order in which the nodes were added by a random one, so that many clients load the
+  // nodes evenly, also after one has failed.
+  void shuffle();
+  void move_to_front(NodeIndex node);
+
   // Returns the best node that is not in `excluded`, and counts a request in flight on it until
-  // release(). Without an affinity, it is the first of the best nodes, which reuses one connection.
+  // release().
   std::optional<NodeIndex> acquire(std::optional<uint64_t> affinity,
                                    const std::vector<NodeIndex>& excluded);
   // Like acquire(), whatever this client's load, so that clients with the same view agree.
   std::optional<NodeIndex> acquire_owner(uint64_t affinity, const std::vector<NodeIndex>& excluded);
   // Like acquire(), among the healthy nodes that are not marked busy. While a near node is so
   // marked it returns no far one: the wide-area link is no spare capacity.
-  std::optional<NodeIndex> acquire_idle(uint64_t affinity, std::vector<NodeIndex> excluded);
+  std::optional<NodeIndex> acquire_idle(std::optional<uint64_t> affinity,
+                                        std::vector<NodeIndex> excluded);
   void release(NodeIndex node);
 
-  // The mark lasts a few seconds, and only acquire_idle() checks it.
+  // The mark lasts a few seconds, and does not change a node's rank.
   void mark_busy(NodeIndex node);
+  bool is_busy(NodeIndex node) const;
+  bool has_busy_node() const;
 
   // A node that failed is unhealthy for `duration`.
   void mark_unhealthy(NodeIndex node, Clock::duration duration);
@@ -64,6 +73,7 @@ class NodeSet {
 
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
+  std::vector<NodeIndex> order_;
 };
 
 }  // namespace weir::client

@@ -17,6 +17,13 @@ constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
 constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
 constexpr Milliseconds kRecentContactPeriod = std::chrono::minutes(1);
+// A near node's kernel answers at once, so the first one of several gets little time.
+constexpr Milliseconds kFirstChoiceConnectTimeout{500};
+// At a distance, parallel connections hide round trips, slow start and lost packets. The link of a
+// busy node adds to the time.
+constexpr Milliseconds kMaxNearRoundTripTime{15};
+constexpr Milliseconds kMaxBusyNearRoundTripTime{60};
+constexpr size_t kRoundTripSampleCount = 256;
 constexpr int kMaxRedirectCount = 20;
 
 std::vector<NodeIndex> list_excluded_nodes(const NodeSet& nodes, const RemoteRequest& request) {
@@ -43,12 +50,29 @@ void Remote::State::mark_failed(NodeIndex node, ErrorCode code) {
   nodes.mark_unhealthy(node, code == ErrorCode::overloaded ? kOverloadedPenalty : kFailurePenalty);
 }
 
+void Remote::State::record_round_trip_time(Clock::duration time) {
+  const std::scoped_lock lock(round_trip_mutex);
+  round_trip_times.push_back(time);
+  if (round_trip_times.size() > kRoundTripSampleCount) {
+    round_trip_times.pop_front();
+  }
+}
+
 Remote::Remote(std::string url, RemoteOptions options)
     : state_(std::make_shared<State>(std::move(url), std::move(options))) {}
 
 Remote Remote::with_stop_token(std::stop_token stop_token) const {
   Remote copy = *this;
   copy.stop_token_ = std::move(stop_token);
+  return copy;
+}
+
+Remote Remote::for_transfer(bool is_small) const {
+  const Milliseconds max_time =
+      state_->nodes.has_busy_node() ? kMaxBusyNearRoundTripTime : kMaxNearRoundTripTime;
+  const bool is_serial = is_small && get_round_trip_time() <= max_time && !state_->options.pieces;
+  Remote copy = *this;
+  copy.connection_mutex_ = is_serial ? std::make_shared<std::mutex>() : nullptr;
   return copy;
 }
 
@@ -81,12 +105,15 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
   if (request.prefers_current_node && state_->nodes.get_count() > 1) {
     first_request.emplace(request).headers.set(wire::kIfCurrentHeader, "1");
   }
+  auto lock =
+      connection_mutex_ ? std::unique_lock(*connection_mutex_) : std::unique_lock<std::mutex>();
   run_with_retries(request, [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
     receive_hedged(conditional ? *conditional : request, attempt, buffer);
     if (request.affinity) {
       state_->hedge_policy.record_slice(Clock::now() - attempt.get_start_time());
     }
+    lock = {};
     accept(buffer);
   });
 }
@@ -175,20 +202,24 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
   RetryPolicy policy(state_->options.retry_timeout,
                      state_->last_response_time.load() > Clock::now() - kRecentContactPeriod);
   int redirect_count = 0;
+  bool has_other_choice = state_->nodes.get_count() > 1 && !request.is_for_tracker;
   while (true) {
     check_not_cancelled();
     std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
     std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
     const std::optional<NodeIndex> node =
-        request.is_for_tracker ? state_->nodes.acquire_owner(*request.affinity, excluded)
-                               : state_->nodes.acquire(request.affinity, excluded);
+        request.is_for_tracker
+            ? state_->nodes.acquire_owner(*request.affinity, excluded)
+            : state_->nodes.acquire(connection_mutex_ ? std::nullopt : request.affinity, excluded);
     if (!node) {
       sleep_unless_stopped(stop_token_, std::min<Clock::duration>(policy.finish_round(),
                                                                   request.deadline - Clock::now()));
       continue;
     }
     const bool is_entry_node = *node == state_->directory.get_entry_node();
-    Attempt attempt(*state_, *node, policy.get_connect_timeout());
+    const bool is_first_choice = std::exchange(has_other_choice, false);
+    Attempt attempt(*state_, *node,
+                    is_first_choice ? kFirstChoiceConnectTimeout : policy.get_connect_timeout());
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
       run(attempt);
@@ -205,6 +236,9 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
         throw;
       }
       state_->mark_failed(*node, error.get_code());
+      if (is_first_choice && kind == FailureKind::silent) {
+        continue;  // It gets the full time after the other nodes.
+      }
       // Behind a proxy, only the entry node need have a certificate that this client trusts.
       const bool is_other_untrusted = kind == FailureKind::untrusted && !is_entry_node;
       policy.record_failure(*node, error, is_other_untrusted ? FailureKind::unreachable : *kind);
@@ -221,7 +255,7 @@ void Remote::follow_redirect(const Attempt& attempt) {
 }
 
 void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer) {
-  Hedge hedge(*state_, request, primary);
+  Hedge hedge(*state_, request, primary, /*is_spread=*/request.affinity && !connection_mutex_);
   try {
     primary.open(request, kDownloadStallTimeout);
     primary.read_body(buffer);
@@ -238,7 +272,9 @@ void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Byte
 }
 
 Clock::duration Remote::get_round_trip_time() const {
-  return state_->round_trip_time;
+  const std::scoped_lock lock(state_->round_trip_mutex);
+  return state_->round_trip_times.empty() ? Clock::duration::max()
+                                          : std::ranges::min(state_->round_trip_times);
 }
 
 const std::string& Remote::get_url() const {

@@ -4,6 +4,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <mutex>
+
 #include "client/transport/node_directory.h"
 #include "client/transport/retry_policy.h"
 #include "net/http_client.h"
@@ -80,6 +82,10 @@ class Remote {
   Remote with_stop_token(std::stop_token stop_token) const;
   const std::stop_token& get_stop_token() const { return stop_token_; }
 
+  // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they
+  // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
+  Remote for_transfer(bool is_small) const;
+
   // Returns values that were current at some moment during the call.
   wire::RefList list_refs(const wire::RefsRequest& request);
 
@@ -121,9 +127,8 @@ class Remote {
   void run_operation(absl::FunctionRef<void(bool is_repeated)> operation,
                      absl::FunctionRef<RetryAction(const Error&)> choose_action);
 
-  // The network's round trip to the node, or the proxy, that this client has last connected to.
-  // Unlike the time of a request, it does not grow with the load at either end. It is
-  // Clock::duration::max() before the first response.
+  // The shortest wait for one of the latest responses, less the node's own time, so it
+  // includes the distance behind a proxy. It is Clock::duration::max() before the first response.
   Clock::duration get_round_trip_time() const;
   const std::string& get_url() const;
   HostStore* get_host_store() const;
@@ -143,6 +148,7 @@ class Remote {
 
   std::shared_ptr<State> state_;
   std::stop_token stop_token_;
+  std::shared_ptr<std::mutex> connection_mutex_;  // If set, a download holds it while it receives.
 };
 
 }  // namespace weir::client

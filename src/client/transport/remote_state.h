@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "client/transport/hedge_policy.h"
 #include "client/transport/remote.h"
@@ -17,6 +18,7 @@ struct Remote::State {
 
   // Routes requests away from `node` for a while.
   void mark_failed(NodeIndex node, ErrorCode code);
+  void record_round_trip_time(Clock::duration time);
 
   const std::string url;
   const RemoteOptions options;
@@ -25,7 +27,8 @@ struct Remote::State {
   NodeSet& nodes = directory.get_nodes();
   HedgePolicy hedge_policy;
   std::atomic<Clock::time_point> last_response_time = Clock::time_point::min();
-  std::atomic<Clock::duration> round_trip_time = Clock::duration::max();
+  std::mutex round_trip_mutex;
+  std::deque<Clock::duration> round_trip_times;  // The newest is last.
 
   std::atomic<uint64_t> request_count = 0;
   std::atomic<uint64_t> retry_count = 0;

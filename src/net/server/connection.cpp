@@ -11,6 +11,8 @@
 namespace weir::net {
 namespace {
 
+constexpr std::chrono::seconds kMaxBurstPause{2};
+
 class DecodedBody final : public RequestBody {
  public:
   DecodedBody(Socket& socket, RequestReader& reader) : socket_(socket), reader_(reader) {
@@ -127,16 +129,22 @@ bool Connection::serve_request(const Handler& handler, bool is_reuse_allowed) {
     response->disable_reuse();
   }
   set_response(response);
+  socket_.start_response();
   const absl::Cleanup close_response = [&] {
     response->close();
     set_response(nullptr);
     is_reusable_ = response->is_connection_reusable();
+    burst_deadline_ = get_deadline_after(kMaxBurstPause);
   };
   std::string path;
   try {
     DecodedBody body(socket_, *reader_);
     Request request = reader_->make_request(body);
     path = request.path;
+    if (Clock::now() > burst_deadline_) {
+      burst_start_time_ = Clock::now();
+    }
+    request.burst_start_time = burst_start_time_;
     if (request.headers.find(kAcceptDelayHeader)) {
       response->allow_delay();
     }

@@ -64,6 +64,8 @@ class Connection {
   Bytes input_;
   Phase phase_ = Phase::idle;
   Deadline phase_deadline_;
+  Clock::time_point burst_start_time_;
+  Deadline burst_deadline_ = Deadline::min();  // A later request starts another burst.
   bool is_reusable_ = true;
   std::unique_ptr<RequestReader> reader_;  // Null while idle.
 

@@ -3,6 +3,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "net/delayed_response.h"
+#include "net/server_timing.h"
 
 namespace weir::net {
 namespace {
@@ -231,6 +232,7 @@ Bytes ResponseWriter::make_header(int header_status, const Headers& fields,
   if (!is_reusable_) {
     header += "Connection: close\r\n";
   }
+  header += format_server_timing(Clock::now() - start_time_);
   // Error bodies quote the client's text, which a browser must not interpret.
   return header + "X-Content-Type-Options: nosniff\r\n\r\n";
 }

@@ -57,6 +57,7 @@ class ResponseWriter final : public Response, private Sink {
   Socket& socket_;
   const RequestReader& request_;
   const Milliseconds stall_timeout_;
+  const Clock::time_point start_time_ = Clock::now();
 
   mutable std::mutex mutex_;
   bool is_reusable_;

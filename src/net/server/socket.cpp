@@ -26,7 +26,12 @@ constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
 // A handshake message fits in the send buffer, unless the client has stopped reading.
 constexpr std::chrono::seconds kHandshakeWriteTimeout{1};
 constexpr size_t kDrainedBytes = 32 * kKibibyte;
-constexpr int kDrainSampleIntervalMilliseconds = 100;
+constexpr Milliseconds kDrainSampleInterval{100};
+// For this long a response that waits for the link keeps its admission slot. That bounds the bytes
+// in flight, and so the queue that small requests must pass (journal/storm-order.md). A longer wait
+// means a slow or distant client, which must not delay others.
+constexpr Milliseconds kSlotHoldTime{100};
+constexpr Milliseconds kHeldDrainSampleInterval{4};
 
 // The first step of a TLS handshake takes up to 5 ms of CPU. If thousands of them shared the cores,
 // all would end together, after their clients have given up, and requests would wait as long. So
@@ -229,11 +234,22 @@ int Socket::complete_tls_call(absl::FunctionRef<int()> call, Deadline deadline) 
   }
 }
 
-void Socket::wait_until_ready(short events, Deadline deadline) {
-  const BlockingScope blocking;
-  const auto timeout = std::chrono::ceil<Milliseconds>(deadline - Clock::now());
+bool Socket::poll_for(short events, Milliseconds timeout) const {
   pollfd request{.fd = descriptor_.get(), .events = events};
-  if (timeout.count() <= 0 || ::poll(&request, 1, static_cast<int>(timeout.count())) == 0) {
+  return timeout.count() > 0 && ::poll(&request, 1, static_cast<int>(timeout.count())) != 0;
+}
+
+Milliseconds Socket::get_remaining_hold_time() {
+  hold_deadline_ = std::min(hold_deadline_, get_deadline_after(kSlotHoldTime));
+  return std::chrono::floor<Milliseconds>(hold_deadline_ - Clock::now());
+}
+
+void Socket::wait_until_ready(short events, Deadline deadline) {
+  if (events == POLLOUT && Clock::now() < deadline && poll_for(events, get_remaining_hold_time())) {
+    return;
+  }
+  const BlockingScope blocking;
+  if (!poll_for(events, std::chrono::ceil<Milliseconds>(deadline - Clock::now()))) {
     throw Error(ErrorCode::unavailable, "the client connection timed out");
   }
 }
@@ -243,9 +259,11 @@ void Socket::wait_until_drained(Deadline deadline) {
   int queued_bytes = 0;
   while (::ioctl(descriptor_.get(), SIOCOUTQ, &queued_bytes) == 0 &&
          std::cmp_greater(queued_bytes, kDrainedBytes) && Clock::now() < deadline) {
-    const BlockingScope blocking;
-    pollfd request{.fd = descriptor_.get(), .events = POLLIN};
-    if (::poll(&request, 1, kDrainSampleIntervalMilliseconds) != 0) {
+    std::optional<BlockingScope> blocking;
+    if (get_remaining_hold_time().count() <= 0) {
+      blocking.emplace();
+    }
+    if (poll_for(POLLIN, blocking ? kDrainSampleInterval : kHeldDrainSampleInterval)) {
       return;
     }
   }

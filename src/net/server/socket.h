@@ -60,7 +60,14 @@ class Socket {
   std::string get_edge_name() const;
   int get_descriptor() const { return descriptor_.get(); }
 
+  // Call it before each response: its first waits for the link open no BlockingScope.
+  void start_response() { hold_deadline_ = Deadline::max(); }
+
  private:
+  // Returns false after `timeout`.
+  bool poll_for(short events, Milliseconds timeout) const;
+  // The first call for a response starts the time.
+  Milliseconds get_remaining_hold_time();
   // Returns null unless the client presented a certificate that was verified.
   X509* find_client_certificate() const;
   void write_plain(std::initializer_list<ByteView> parts, Milliseconds stall_timeout);
@@ -73,6 +80,7 @@ class Socket {
   FileDescriptor descriptor_;
   CPointer<SSL, SSL_free> tls_;
   TrafficCounters& counters_;
+  Deadline hold_deadline_ = Deadline::max();
   StallTimer stall_timer_;
 };
 

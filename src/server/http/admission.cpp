@@ -20,6 +20,8 @@ constexpr uint64_t kMaxStreamedBodyBytes = 4 * kMebibyte;
 constexpr uint64_t kReservationStepBytes = kMebibyte;
 // A bulk response holds a window of entries and a send buffer.
 constexpr uint64_t kMemoryPerBulkResponse = 4 * kMebibyte;
+// A long transfer counts as this old, so it cannot starve the syncs that start later.
+constexpr std::chrono::seconds kMaxSeniority{15};
 constexpr std::chrono::seconds kBudgetUpdateInterval{1};
 
 uint64_t compute_default_budget() {
@@ -49,7 +51,7 @@ AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
       // Small requests and pushes mostly wait for the log, so many of them run at once.
       {.max_running_count = 512, .max_admitted_count = 1024, .max_queued_count = 1024},
       {.max_running_count = 256, .max_admitted_count = 256, .max_queued_count = 1024},
-      {.max_running_count = 2 * core_count,
+      {.max_running_count = 8 * core_count,
        .max_admitted_count = bulk_count,
        .max_queued_count = 4096 - bulk_count},
       {.max_running_count = 6000, .max_admitted_count = 6000, .max_queued_count = 16},
@@ -65,7 +67,8 @@ AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
     : admission_(admission),
       response_(response),
       outage_wait_(admission.outage_budget_, response),
-      requester_{request.identity, &request.body, &outage_wait_},
+      requester_{request.identity, &request.body, &outage_wait_,
+                 std::max(request.burst_start_time, Clock::now() - kMaxSeniority)},
       memory_(admission.memory_, requester_) {
   {
     const std::scoped_lock lock(admission.mutex_);
@@ -157,7 +160,7 @@ bool AdmissionController::is_busy() const {
   const AdmissionQueue& queue = *queues_[static_cast<size_t>(CostClass::bulk)];
   const AdmissionStatistics statistics = queue.get_statistics();
   return statistics.admitted_count + statistics.queued_count >=
-         std::max(kMinBusyRequestCount, queue.get_limits().max_running_count);
+         std::max(kMinBusyRequestCount, queue.get_limits().max_running_count / 4);
 }
 
 AdmissionStatistics AdmissionController::get_statistics(CostClass cost_class) const {

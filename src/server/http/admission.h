@@ -74,7 +74,7 @@ class AdmissionController {
 
   // Holds a slot until it is destroyed, on the thread that acquired it.
   //
-  // While that thread is blocked on a socket the ticket does not count as running, so slow and
+  // While that thread is in a BlockingScope the ticket does not count as running, so slow and
   // stalled clients do not keep others waiting.
   class Ticket final : private BlockingListener {
    public:

@@ -156,7 +156,8 @@ void AdmissionQueue::admit_waiters() {
   while (!waiters_.empty() && has_free_slot()) {
     // A request that has arrived whole cannot stall, so it goes ahead of uploads.
     const auto position = std::ranges::min_element(waiters_, {}, [](const Waiter* waiter) {
-      return std::pair(waiter->usage.admitted_count, !waiter->is_received);
+      return std::tuple(waiter->usage.admitted_count, !waiter->is_received,
+                        waiter->requester.start_time);
     });
     Waiter& waiter = **position;
     if (is_at_share(waiter.usage)) {

@@ -36,8 +36,8 @@ struct AdmissionStatistics {
 
 // The slots and the queue of one cost class. Thread-safe.
 //
-// A free slot goes to the identity that holds the fewest, and within an identity to the oldest
-// request that has arrived whole, or else the oldest. No identity holds more than its share of the
+// A free slot goes to the identity that holds the fewest, then to a request that has arrived whole,
+// and then to the one whose sync started first. No identity holds more than its share of the
 // slots. A waiting request evicts stalled uploads. In a full queue a new request displaces one of
 // an identity that has more of them queued, or, if it has arrived whole, one that has not.
 //

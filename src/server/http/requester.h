@@ -13,6 +13,7 @@ struct Requester {
   std::string identity;
   net::RequestBody* body = nullptr;               // Null for work that the node does by itself.
   const OutageHandler* outage_handler = nullptr;  // Likewise.
+  Clock::time_point start_time = Clock::now();    // Of the sync that the request belongs to.
 
   bool is_received() const { return body == nullptr || body->is_received(); }
 };

@@ -1,10 +1,13 @@
 #include "server/native/slice_cache_warmer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "git/commit.h"
+#include "graph/history_index.h"
 #include "replication/model/refs.h"
 #include "server/native/checkout/checkout_planner.h"
 #include "server/native/checkout/slice_key.h"
@@ -17,12 +20,50 @@ namespace {
 constexpr Milliseconds kFollowInterval{50};
 constexpr std::chrono::minutes kIdleInterval{1};
 constexpr uint64_t kMinLargeMoveBlobCount = 1000;
+// Of other branches, for each repository and state.
+constexpr size_t kMaxInspectedChangeCount = 256;
 // The rest of the cores stay free for requests.
 constexpr size_t kCoresPerThread = 4;
 
 git::ObjectId read_root_tree(const storage::ObjectReader& reader, const git::ObjectId& commit) {
   return git::parse_commit(reader.get_algorithm(), *reader.read_content(reader.get_ordinal(commit)))
       .tree;
+}
+
+// Returns the merge base of the branch and `default_tip`, if `change` has added many files to the
+// branch.
+std::optional<git::ObjectId> find_base_of_large_push(Repository& repository,
+                                                     const replication::RefChangeRecord& change,
+                                                     const git::ObjectId& default_tip) {
+  const std::array ids = {change.new_value, default_tip,
+                          change.old_value.is_zero() ? default_tip : change.old_value};
+  const storage::ObjectReader reader = repository.open_reader(ids);
+  std::array<storage::Ordinal, ids.size()> ordinals{};
+  std::ranges::transform(ids, ordinals.begin(),
+                         [&](const auto& id) { return reader.get_ordinal(id); });
+  const graph::CommitList tips = repository.get_history().get_positions(reader, ordinals);
+  const graph::CommitGraph& graph = repository.get_history().get_graph();
+
+  uint64_t change_count = 0;
+  for (const graph::CommitPosition position :
+       graph::list_commits(graph, {.included = {tips[0]}, .excluded = {tips[1], tips[2]}})) {
+    const graph::CommitRecord& commit = graph.get_record(position);
+    change_count += commit.has_changes ? commit.changes.size() : kMinLargeMoveBlobCount;
+  }
+  if (change_count < kMinLargeMoveBlobCount) {
+    return std::nullopt;
+  }
+  std::set<graph::CommitPosition> boundary;
+  for (const graph::CommitPosition position :
+       graph::list_commits(graph, {.included = {tips[0]}, .excluded = {tips[1]}})) {
+    boundary.erase(position);
+    const auto parents = graph.get_record(position).parents;
+    boundary.insert(parents.begin(), parents.end());
+  }
+  if (boundary.empty()) {
+    return std::nullopt;
+  }
+  return reader.get_id(graph.get_record(*boundary.rbegin()).commit);
 }
 
 }  // namespace
@@ -42,28 +83,49 @@ void SliceCacheWarmer::follow_branches(const std::stop_token& stop_token) {
       log_.wait_for_change(followed_sequence_, get_deadline_after(kIdleInterval), stop_token);
   followed_sequence_ = state->get_position().sequence;
   for (const replication::RepositoryRecord& record : replication::list_repositories(*state)) {
-    const std::optional<replication::RefRecord> tip =
-        replication::find_ref(*state, record.id, replication::get_head_branch(*state, record));
-    if (!tip) {
-      continue;
-    }
-    const git::ObjectId old_tip = std::exchange(tips_[record.id], tip->value);
-    if (old_tip == tip->value) {
-      continue;
-    }
     try {
-      if (!old_tip.is_zero()) {
-        warm_move(*repositories_.get_repository(record.id), old_tip, tip->value, stop_token);
-      }
+      follow_repository(*state, record, stop_token);
     } catch (const Error& error) {
       spdlog::warn("cannot prepare the slices of {}: {}", record.name, error.what());
     }
-    move_count_.Increment();
   }
+  followed_change_id_ = state->get_last_id();
+}
+
+void SliceCacheWarmer::follow_repository(const replication::State& state,
+                                         const replication::RepositoryRecord& record,
+                                         const std::stop_token& stop_token) {
+  const std::string default_branch = replication::get_head_branch(state, record);
+  const auto tip = replication::find_ref(state, record.id, default_branch);
+  if (!tip) {
+    return;
+  }
+  if (const auto old_tip = std::exchange(tips_[record.id], tip->value); old_tip != tip->value) {
+    const absl::Cleanup count_move = [&] { move_count_.Increment(); };
+    if (!old_tip.is_zero()) {
+      warm_move(*repositories_.get_repository(record.id), old_tip, tip->value, Share::own,
+                stop_token);
+    }
+  }
+  if (log_.get_options().self.role == replication::Role::edge ||
+      followed_change_id_ >= state.get_last_id()) {
+    return;
+  }
+  size_t change_count = 0;
+  replication::visit_ref_changes(state, record.id, followed_change_id_, [&](const auto& change) {
+    if (change.name.starts_with("refs/heads/") && change.name != default_branch &&
+        !change.new_value.is_zero()) {
+      const auto repository = repositories_.get_repository(record.id);
+      if (const auto base = find_base_of_large_push(*repository, change, tip->value)) {
+        warm_move(*repository, *base, change.new_value, Share::all, stop_token);
+      }
+    }
+    return ++change_count < kMaxInspectedChangeCount && !stop_token.stop_requested();
+  });
 }
 
 void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& old_commit,
-                                 const git::ObjectId& new_commit,
+                                 const git::ObjectId& new_commit, Share share,
                                  const std::stop_token& stop_token) {
   const storage::ObjectReader reader = repository.open_reader({&new_commit, 1});
   if (!reader.find(old_commit)) {
@@ -78,7 +140,8 @@ void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& ol
       plan.count_blobs() < kMinLargeMoveBlobCount) {
     return;
   }
-  const std::vector<wire::CheckoutSlice> slices = list_own_slices(plan);
+  const std::vector<wire::CheckoutSlice> slices =
+      share == Share::all ? plan.slices : list_own_slices(plan);
   std::atomic<uint64_t> byte_count = 0;
   run_on_threads(slices.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
     if (!stop_token.stop_requested() && byte_count < caches_.capacity_bytes / 2) {

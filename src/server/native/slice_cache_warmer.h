@@ -6,19 +6,28 @@
 
 namespace weir::server {
 
-// Builds the records from the old tip of a default branch to the new one before the fleet asks for
-// them. Each node builds the slices that clients' affinity sends to it, so the cluster does the
-// work once. A voter follows every move, so any run of commits is covered, and an edge only large
-// ones. It only warms caches, so a failure costs only time. Thread-safe.
+// Builds records before the fleet asks for them. It only warms caches, so a failure costs only
+// time. Thread-safe.
+//
+// For a move of a default branch, each node builds the slices that clients' affinity sends to it. A
+// voter follows every move, so any run of commits is covered, and an edge only large ones.
+//
+// After a large push to another branch, a voter builds all records of that branch's merge, since a
+// small sync gets all of its slices from one node.
 class SliceCacheWarmer {
  public:
   // The arguments must outlive the warmer.
   SliceCacheWarmer(RepositoryRegistry& repositories, SliceCaches& caches, Metrics& metrics);
 
  private:
+  enum class Share { own, all };
+
   void follow_branches(const std::stop_token& stop_token);
+  void follow_repository(const replication::State& state,
+                         const replication::RepositoryRecord& record,
+                         const std::stop_token& stop_token);
   void warm_move(Repository& repository, const git::ObjectId& old_commit,
-                 const git::ObjectId& new_commit, const std::stop_token& stop_token);
+                 const git::ObjectId& new_commit, Share share, const std::stop_token& stop_token);
   std::vector<wire::CheckoutSlice> list_own_slices(const wire::CheckoutPlan& plan) const;
 
   RepositoryRegistry& repositories_;
@@ -28,6 +37,7 @@ class SliceCacheWarmer {
 
   // Used by `branch_task_` only.
   replication::Sequence followed_sequence_ = 0;
+  uint64_t followed_change_id_ = UINT64_MAX;
   std::map<replication::RepositoryId, git::ObjectId> tips_;
 
   PeriodicTask branch_task_;

@@ -29,6 +29,7 @@ class FakeNode {
   int get_request_count() const { return request_count_; }
   // Makes the node refuse the requests that need an idle node, and counts them.
   void set_busy(bool is_busy) { is_busy_ = is_busy; }
+  uint64_t get_connection_count() const { return server_.get_statistics().connection_count; }
   int get_refusal_count() const { return refusal_count_; }
 
  private:

@@ -7,6 +7,7 @@
 #include "client/transfer/fake_node.h"
 #include "client/transport/retry_policy.h"
 #include "support/error_matchers.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -114,6 +115,41 @@ TEST(RemoteTest, ASliceIsHedgedOnlyOnceAnotherNodeIsIdle) {
   remote.download({.endpoint = "slice", .affinity = affinity}, slice, [](ByteView) {});
   EXPECT_EQ(slice, "slice");
   EXPECT_GE(other.get_refusal_count(), 1);
+}
+
+TEST(RemoteTest, ASmallTransferUsesOneConnectionToOneNode) {
+  const FakeNode other(answer_refs);
+  const FakeNode entry(answer_refs, {other.get_origin()});
+  Remote remote(entry.get_url(), make_direct_options());
+  while (remote.get_round_trip_time() > Milliseconds(10)) {
+    remote.list_refs({});
+  }
+  Remote transfer = remote.for_transfer(/*is_small=*/true);
+  run_on_threads(32, 8, [&](size_t index) {
+    Bytes buffer;
+    transfer.download({.endpoint = "slice", .affinity = index}, buffer, [](ByteView) {});
+  });
+  EXPECT_EQ(entry.get_connection_count(), 1);
+  EXPECT_EQ(other.get_request_count(), 0);
+}
+
+TEST(RemoteTest, CommandsWithRememberedDistancesSpreadOverTheNearNodes) {
+  const TemporaryDirectory directory;
+  RemoteOptions options = make_direct_options();
+  options.nodes.node_file = directory.get_path() / "nodes";
+  const FakeNode entry(answer_refs);
+  const FakeNode near(answer_refs);
+  const FakeNode far(answer_refs);
+  write_node_file(options.nodes.node_file, entry.get_origin(),
+                  {.urls = {entry.get_origin(), near.get_origin(), far.get_origin()},
+                   .near_urls = {entry.get_origin(), near.get_origin()},
+                   .unix_time = get_unix_time()});
+  for (int command = 0; command < 40; ++command) {
+    Remote(entry.get_url(), options).list_refs({});
+  }
+  EXPECT_GT(entry.get_request_count(), 0);
+  EXPECT_GT(near.get_request_count(), 0);
+  EXPECT_EQ(far.get_request_count(), 0);
 }
 
 TEST(RemoteTest, RememberedNodesOutliveTheNodeInTheUrl) {
