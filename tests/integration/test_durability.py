@@ -271,7 +271,7 @@ def test_a_clone_from_a_known_cluster_survives_the_node_in_its_url(start_cluster
     name = cluster.create_repository()
     push_change(cluster.get_url(name), "refs/heads/main", b"content")
     environment = {"XDG_CACHE_HOME": str(tmp_path / "cache")}
-    run_weir("clone", cluster.get_url(name, 0), tmp_path / "first", env=environment)
+    run_weir("clone", cluster.get_url(name, 1), tmp_path / "first", env=environment)
     getattr(cluster.nodes[1], fault)()
     run_weir("clone", cluster.get_url(name, 1), tmp_path / "second", env=environment)
     assert (tmp_path / "second" / "file").read_bytes() == b"content"
