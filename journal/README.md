@@ -52,6 +52,8 @@ later one supersedes says so at its top.
 - [Hosts serve each other](swarm.md)
 - [Who gives way under overload](overload.md)
 - [Small reads beside bulk transfers](small-reads.md)
+- [One connection for a small sync](one-connection.md)
+- [Who is served first in a storm](storm-order.md)
 
 ## Real files
 
