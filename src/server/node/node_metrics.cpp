@@ -5,6 +5,7 @@
 
 #include "replication/model/backups.h"
 #include "server/auth/expiring_tokens.h"
+#include "server/metrics/work_counters.h"
 #include "server/repository/segment_repair.h"
 #include "util/memory_limit.h"
 #include "util/text.h"
@@ -121,6 +122,13 @@ void observe_process(Metrics& metrics, const replication::Member& self) {
                           get_cpu_seconds);
   metrics.observe_gauge("weir_peak_resident_bytes", "Largest resident size of this process so far",
                         get_peak_resident_bytes);
+  const WorkCounters& work = get_work_counters();
+  metrics.observe_counter("weir_checked_objects_total", "Stored objects that checks have read",
+                          [&work] { return work.checked_object_count.load(); });
+  metrics.observe_counter("weir_scanned_refs_total", "Refs that were read to decide reachability",
+                          [&work] { return work.scanned_ref_count.load(); });
+  metrics.observe_counter("weir_watcher_wakeups_total", "Wake-ups for ref changes and heartbeats",
+                          [&work] { return work.watcher_wakeup_count.load(); });
   record_allocation_failures();
   metrics.observe_counter("weir_allocation_failures_total", "Memory allocations that failed",
                           [] { return get_allocation_failures().count; });

@@ -1,6 +1,13 @@
 #include "server/watch/change_notifier.h"
 
-#include "replication/model/repositories.h"
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+#include "replication/model/protection.h"
+#include "replication/model/refs.h"
+#include "server/metrics/work_counters.h"
 
 namespace weir::server {
 namespace {
@@ -10,73 +17,152 @@ constexpr Milliseconds kSignalInterval{50};
 constexpr Milliseconds kHeartbeatInterval{1'000};
 // Longer than an election.
 constexpr Milliseconds kBarrierTimeout{2'000};
+// Watchers that become runnable all at once would delay every thread of a push. At this rate they
+// use less than half of the cores (journal/request-cost.md).
+constexpr Milliseconds kWakeupPause{1};
+constexpr size_t kWakeupsPerCoreAndPause = 8;
+// Bounds the matching in one pass. With more changes, each watcher reads them itself.
+constexpr size_t kMaxMatchedChangeCount = 1'000;
+
+// The changes of one repository in `state` after `start_position`.
+class RecentChanges {
+ public:
+  RecentChanges(const replication::State& state, replication::RepositoryId repository_id,
+                uint64_t start_position)
+      : repository_(find_repository(state, repository_id)),
+        is_complete_(repository_ &&
+                     get_ref_history_start_id(state, repository_id) <= start_position &&
+                     get_last_expired_change_id(state, repository_id) <= start_position) {
+    visit_ref_changes(state, repository_id, start_position, [&](const auto& change) {
+      ref_names_.push_back(change.name);
+      is_complete_ = is_complete_ && ref_names_.size() <= kMaxMatchedChangeCount;
+      return is_complete_;
+    });
+  }
+
+  // `patterns` must outlive this object.
+  bool may_match(const std::vector<std::string>& patterns) {
+    if (!is_complete_ || ref_names_.empty()) {
+      return !is_complete_;
+    }
+    return patterns.empty() ||
+           std::ranges::any_of(patterns, std::bind_front(&RecentChanges::has_match, this));
+  }
+
+ private:
+  bool has_match(std::string_view pattern) {
+    const auto [entry, is_new] = results_by_pattern_.try_emplace(pattern);
+    if (is_new) {
+      entry->second = std::ranges::any_of(ref_names_, [&](const std::string& name) {
+        return match_ref_pattern(*repository_, pattern, name);
+      });
+    }
+    return entry->second;
+  }
+
+  const std::optional<replication::RepositoryRecord> repository_;
+  bool is_complete_;  // Whether `ref_names_` has every ref that differs.
+  std::vector<std::string> ref_names_;
+  absl::flat_hash_map<std::string_view, bool> results_by_pattern_;
+};
 
 }  // namespace
 
-void ChangeNotifier::Channel::wait_for_signal(uint32_t signal_count) const {
-  signal_count_.wait(signal_count);
-  if (!is_current_) {
+ChangeNotifier::WatchSignal ChangeNotifier::Subscription::wait_for_signal(uint64_t position) {
+  std::unique_lock lock(mutex_);
+  signal_.position = position;
+  heartbeat_deadline_ = get_deadline_after(kHeartbeatInterval);
+  is_waiting_ = true;
+  signalled_.wait(lock, [&] { return !is_waiting_; });
+  if (!signal_.state) {
     throw Error(ErrorCode::unavailable, "the node cannot reach a quorum");
   }
+  return std::exchange(signal_, {});
 }
 
 ChangeNotifier::ChangeNotifier(replication::Replica& replica, std::stop_token drain_token)
     : replica_(replica),
       drain_token_(std::move(drain_token)),
+      wakeups_per_pause_(kWakeupsPerCoreAndPause * get_core_count()),
       task_("watch notification", kSignalInterval,
-            std::bind_front(&ChangeNotifier::signal_channels, this)) {}
+            std::bind_front(&ChangeNotifier::signal_watchers, this)) {}
 
-std::shared_ptr<const ChangeNotifier::Channel> ChangeNotifier::open_channel(
-    replication::RepositoryId repository_id) {
+std::shared_ptr<ChangeNotifier::Subscription> ChangeNotifier::add_subscription(
+    replication::RepositoryId repository_id, std::vector<std::string> patterns) {
+  auto subscription = std::make_shared<Subscription>(repository_id, std::move(patterns));
   const std::scoped_lock lock(mutex_);
-  std::shared_ptr<Channel> channel = channels_[repository_id].lock();
-  if (!channel) {
-    channel = std::make_shared<Channel>();
-    channels_[repository_id] = channel;
-    channel_opened_.notify_one();
-  }
-  return channel;
+  added_subscriptions_.push_back(subscription);
+  subscription_added_.notify_one();
+  return subscription;
 }
 
-bool ChangeNotifier::try_pass_barrier() {
+std::vector<std::shared_ptr<ChangeNotifier::Subscription>> ChangeNotifier::list_subscriptions(
+    const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  subscription_added_.wait(
+      lock, stop_token, [&] { return !subscriptions_.empty() || !added_subscriptions_.empty(); });
+  std::ranges::move(std::exchange(added_subscriptions_, {}), std::back_inserter(subscriptions_));
+  lock.unlock();
+  std::vector<std::shared_ptr<Subscription>> held;
+  std::erase_if(subscriptions_, [&](const std::weak_ptr<Subscription>& entry) {
+    std::shared_ptr<Subscription> subscription = entry.lock();
+    if (!subscription) {
+      return true;
+    }
+    held.push_back(std::move(subscription));
+    return false;
+  });
+  return held;
+}
+
+bool ChangeNotifier::check_is_current() {
+  if (Clock::now() < barrier_deadline_) {
+    return true;
+  }
   try {
     replica_.read_current_state(kBarrierTimeout);
-    return true;
   } catch (const Error&) {
     return false;
   }
+  barrier_deadline_ = get_deadline_after(kHeartbeatInterval);
+  return true;
 }
 
-void ChangeNotifier::signal_channels(const std::stop_token& stop_token) {
-  std::vector<std::pair<replication::RepositoryId, std::shared_ptr<Channel>>> channels;
-  {
-    std::unique_lock lock(mutex_);
-    channel_opened_.wait(lock, stop_token, [&] { return !channels_.empty(); });
-    std::erase_if(channels_, [&](const auto& entry) {
-      std::shared_ptr<Channel> channel = entry.second.lock();
-      if (channel) {
-        channels.emplace_back(entry.first, channel);
-      }
-      return !channel;
-    });
-  }
-  const bool is_heartbeat = !channels.empty() && !is_draining() && Clock::now() >= next_heartbeat_;
-  const bool is_current = !is_heartbeat || try_pass_barrier();
-  if (is_heartbeat && is_current) {
-    next_heartbeat_ = get_deadline_after(kHeartbeatInterval);
-  }
+// A watcher that is not waiting is skipped. If it thereby misses a change, its position is below
+// `scanned_position_` in a later pass, which wakes it.
+void ChangeNotifier::signal_watchers(const std::stop_token& stop_token) {
+  const auto subscriptions = list_subscriptions(stop_token);
+  const bool is_current = subscriptions.empty() || is_draining() || check_is_current();
+  const bool wakes_all = !is_current || is_draining();
   const replication::StatePtr state = replica_.get_state();
-  for (const auto& [id, channel] : channels) {
-    const std::optional<replication::RepositoryRecord> repository = find_repository(*state, id);
-    const uint64_t refs_version = repository ? repository->refs_version : 0;
-    if (std::exchange(channel->refs_version_, refs_version) != refs_version || is_heartbeat ||
-        is_draining()) {
-      channel->state_ = state;
-      channel->is_current_ = is_current;
-      ++channel->signal_count_;
-      channel->signal_count_.notify_all();
+  const Clock::time_point start_time = Clock::now();
+  std::map<replication::RepositoryId, RecentChanges> changes_by_repository;
+  size_t wakeup_count = 0;
+  for (const std::shared_ptr<Subscription>& subscription : subscriptions) {
+    const replication::RepositoryId id = subscription->repository_id_;
+    const bool may_match = changes_by_repository.try_emplace(id, *state, id, scanned_position_)
+                               .first->second.may_match(subscription->patterns_);
+    std::unique_lock lock(subscription->mutex_);
+    if (!subscription->is_waiting_) {
+      continue;
+    }
+    WatchSignal& signal = subscription->signal_;
+    if (!may_match && signal.position >= scanned_position_) {
+      signal.position = std::max(signal.position, state->get_last_id());
+      if (!wakes_all && start_time < subscription->heartbeat_deadline_) {
+        continue;
+      }
+    }
+    signal.state = is_current ? state : nullptr;
+    subscription->is_waiting_ = false;
+    lock.unlock();
+    subscription->signalled_.notify_one();
+    if (++wakeup_count % wakeups_per_pause_ == 0) {
+      sleep_unless_stopped(stop_token, kWakeupPause);
     }
   }
+  scanned_position_ = state->get_last_id();
+  get_work_counters().watcher_wakeup_count += wakeup_count;
 }
 
 }  // namespace weir::server

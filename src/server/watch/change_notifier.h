@@ -1,56 +1,74 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
-#include <map>
+#include <vector>
 
 #include "replication/replica.h"
 #include "util/threads.h"
 
 namespace weir::server {
 
-// Wakes the watchers of a repository when its refs change. One thread follows the replica for all
-// of them, so that thousands of watchers take no lock that a push needs. Thread-safe.
+// Wakes a watcher when a ref that it selects changes. One thread follows the replica and reads each
+// change for all of them, so thousands of watchers share no lock with a push or with each other.
+// Thread-safe.
 class ChangeNotifier {
  public:
-  // The watchers of one repository share it.
-  class Channel {
+  struct WatchSignal {
+    replication::StatePtr state;  // It may be older than the replica's.
+    uint64_t position = 0;        // The watcher has seen every selected change up to it.
+  };
+
+  // Of one watcher.
+  class Subscription {
    public:
-    // Returns a number to pass to wait_for_signal(). Read it before the state.
-    uint32_t get_signal_count() const { return signal_count_; }
-    // Returns after the refs have changed, and about once a second while the node is current.
-    // Throws unavailable if the node cannot show that it is.
-    void wait_for_signal(uint32_t signal_count) const;
-    // Null before the first signal. It may be older than the replica's.
-    replication::StatePtr get_state() const { return state_.load(); }
+    Subscription(replication::RepositoryId repository_id, std::vector<std::string> patterns)
+        : repository_id_(repository_id), patterns_(std::move(patterns)) {}
+
+    // Returns when a selected ref may have changed after `position`, and about once a second while
+    // the node is current. Throws unavailable if the node cannot show that it is.
+    WatchSignal wait_for_signal(uint64_t position);
 
    private:
     friend class ChangeNotifier;
 
-    std::atomic<uint32_t> signal_count_ = 0;
-    std::atomic<bool> is_current_ = true;
-    std::atomic<replication::StatePtr> state_;
-    uint64_t refs_version_ = 0;  // Of `state_`. Used by the notifier's thread only.
+    const replication::RepositoryId repository_id_;
+    const std::vector<std::string> patterns_;
+    std::condition_variable signalled_;
+    std::mutex mutex_;  // Guards the fields below.
+    bool is_waiting_ = false;
+    Deadline heartbeat_deadline_;
+    WatchSignal signal_;  // Its state is null if the node is not current.
   };
 
-  // `replica` must outlive it. Every channel is signalled after a stop request on `drain_token`.
+  // `replica` must outlive it. Every watcher is signalled after a stop request on `drain_token`.
   ChangeNotifier(replication::Replica& replica, std::stop_token drain_token);
 
   bool is_draining() const { return drain_token_.stop_requested(); }
 
-  // The notifier serves the channel for as long as it is held.
-  std::shared_ptr<const Channel> open_channel(replication::RepositoryId repository_id);
+  // The notifier serves the subscription for as long as it is held. Empty `patterns` select every
+  // ref.
+  std::shared_ptr<Subscription> add_subscription(replication::RepositoryId repository_id,
+                                                 std::vector<std::string> patterns);
 
  private:
-  void signal_channels(const std::stop_token& stop_token);
-  bool try_pass_barrier();
+  // Waits until there is one.
+  std::vector<std::shared_ptr<Subscription>> list_subscriptions(const std::stop_token& stop_token);
+  void signal_watchers(const std::stop_token& stop_token);
+  // Passes a read barrier, unless the last one is recent.
+  bool check_is_current();
 
   replication::Replica& replica_;
   const std::stop_token drain_token_;
-  std::mutex mutex_;  // Guards `channels_`.
-  std::condition_variable_any channel_opened_;
-  std::map<replication::RepositoryId, std::weak_ptr<Channel>> channels_;
-  Deadline next_heartbeat_;  // Used by `task_` only.
+  const size_t wakeups_per_pause_;
+  std::mutex mutex_;  // Guards `added_subscriptions_`.
+  std::condition_variable_any subscription_added_;
+  std::vector<std::weak_ptr<Subscription>> added_subscriptions_;
+
+  // Used by `task_` only.
+  std::vector<std::weak_ptr<Subscription>> subscriptions_;
+  uint64_t scanned_position_ = 0;  // The last id of the previous pass's state.
+  Deadline barrier_deadline_;
+
   PeriodicTask task_;
 };
 

@@ -44,6 +44,9 @@ class ChangeCursor {
     return frame;
   }
 
+  // No selected change may lie between the current position and `position`.
+  void skip_to_position(uint64_t position) { position_ = position; }
+
   bool is_at_end() const { return is_at_end_; }
 
  private:
@@ -136,8 +139,8 @@ void serve_watch(replication::Replica& replica, AdmissionController& admission,
     write_frame(response.start_stream(wire::kContentType), frame);
     return;
   }
-  const auto channel = notifier.open_channel(id);
-  uint32_t signal_count = channel->get_signal_count();
+  const auto subscription =
+      notifier.add_subscription(id, {query.patterns().begin(), query.patterns().end()});
   ChangeCursor cursor(id, query);
   proto::WatchFrame frame = cursor.read_frame(*replica.get_state());
   state.reset();
@@ -152,9 +155,9 @@ void serve_watch(replication::Replica& replica, AdmissionController& admission,
       write_time = Clock::now();
     }
     if (cursor.is_at_end()) {
-      channel->wait_for_signal(signal_count);
-      signal_count = channel->get_signal_count();
-      frame = cursor.read_frame(*channel->get_state());
+      const ChangeNotifier::WatchSignal signal = subscription->wait_for_signal(frame.position());
+      cursor.skip_to_position(signal.position);
+      frame = cursor.read_frame(*signal.state);
     } else {
       frame = cursor.read_frame(*replica.get_state());
     }
