@@ -6,11 +6,10 @@
 
 #include "git/object_walk.h"
 #include "git/tree.h"
+#include "graph/query/blob_origins.h"
 
 namespace weir::graph {
 namespace {
-
-using Origin = BlobOrigins::Origin;
 
 // Bounds the tree entries that one prediction examines.
 constexpr size_t kMaxStepCount = 4 * kMaxPredictedBlobCount;
@@ -45,16 +44,16 @@ class Prediction {
         trees_(reader),
         graph_(history.get_graph()),
         paths_(history.get_paths()),
-        origins_(history.get_blob_origins()),
         request_(request),
         seen_(request.missed_blobs.begin(), request.missed_blobs.end()) {
     seen_.insert(request.previous_blob);
+    origins_ = find_blob_origins(graph_, std::vector(seen_.begin(), seen_.end()));
   }
 
   std::vector<Ordinal> run() {
     const Ordinal blob = request_.missed_blobs.front();
-    const std::optional<Origin> origin = origins_.find_origin(blob);
-    const std::optional<Origin> previous = origins_.find_origin(request_.previous_blob);
+    const std::optional<BlobOrigin> origin = find_origin(blob);
+    const std::optional<BlobOrigin> previous = find_origin(request_.previous_blob);
     if (!origin || !previous) {
       return {};
     }
@@ -102,34 +101,29 @@ class Prediction {
     }
   }
 
-  void add_versions(const Origin& origin) {
-    for (const auto list : {&BlobOrigins::list_older_versions, &BlobOrigins::list_newer_versions}) {
-      for (const BlobVersion& version :
-           (origins_.*list)(origin.path, origin.commit, kMaxPredictedBlobCount)) {
-        add_blob(version.blob);
-      }
-    }
+  std::optional<BlobOrigin> find_origin(Ordinal blob) const {
+    const auto entry = origins_.find(blob);
+    return entry == origins_.end() ? std::nullopt : std::optional(entry->second);
   }
 
-  std::optional<CommitPosition> find_replacing_commit(const Origin& origin) const {
-    const std::vector<BlobVersion> next =
-        origins_.list_newer_versions(origin.path, origin.commit, 1);
-    return next.empty() ? std::nullopt : std::optional(next.front().commit);
+  void add_versions(const BlobOrigin& origin) {
+    for (const Ordinal blob : list_other_versions(graph_, origin, 2 * kMaxPredictedBlobCount)) {
+      add_blob(blob);
+    }
   }
 
   // A log shows a commit's new blobs and those that they replace. So the commit being shown is the
   // newest that adds a missed blob or, if that is later, the oldest that replaces one.
   CommitPosition find_shown_commit() const {
     CommitPosition adding = 0;
-    std::optional<CommitPosition> replacing;
+    std::vector<BlobOrigin> origins;
     for (const Ordinal blob : request_.missed_blobs) {
-      const std::optional<Origin> origin = origins_.find_origin(blob);
-      adding = std::max(adding, origin ? origin->commit : 0);
-      if (const auto commit = origin ? find_replacing_commit(*origin) : std::nullopt) {
-        replacing = std::min(replacing.value_or(*commit), *commit);
+      if (const std::optional<BlobOrigin> origin = find_origin(blob)) {
+        adding = std::max(adding, origin->commit);
+        origins.push_back(*origin);
       }
     }
-    return std::max(adding, replacing.value_or(0));
+    return std::max(adding, find_replacing_commit(graph_, origins).value_or(0));
   }
 
   // The commits near `shown` that are not newer and are no merges, in the order of a log.
@@ -177,11 +171,12 @@ class Prediction {
   }
 
   // Returns the tree of a commit that has both missed blobs, as new as possible.
-  std::optional<Ordinal> find_root_tree(const Origin& origin, const Origin& previous) const {
+  std::optional<Ordinal> find_root_tree(const BlobOrigin& origin,
+                                        const BlobOrigin& previous) const {
     const CommitPosition begin = std::max(origin.commit, previous.commit);
     const CommitPosition end =
-        std::min(find_replacing_commit(origin).value_or(graph_.get_count()),
-                 find_replacing_commit(previous).value_or(graph_.get_count()));
+        std::min(find_replacing_commit(graph_, {&origin, 1}).value_or(graph_.get_count()),
+                 find_replacing_commit(graph_, {&previous, 1}).value_or(graph_.get_count()));
     for (CommitPosition index = 0; index <= kMaxCandidateCommits; ++index) {
       const bool is_last = index == kMaxCandidateCommits || begin + index + 1 >= end;
       const Ordinal tree = graph_.get_record(is_last ? begin : end - 1 - index).tree;
@@ -198,7 +193,7 @@ class Prediction {
 
   // Commands visit a tree in its order, so this goes outwards from the missed path: the entries
   // after it in its directory, then those after that directory, up to the common directory.
-  void add_rest_of_directory(const Origin& origin, const Origin& previous) {
+  void add_rest_of_directory(const BlobOrigin& origin, const BlobOrigin& previous) {
     const std::optional<Ordinal> root_tree = find_root_tree(origin, previous);
     if (!root_tree) {
       return;
@@ -253,9 +248,9 @@ class Prediction {
   const StoredTreeSource trees_;
   const CommitGraph& graph_;
   const PathTable& paths_;
-  const BlobOrigins& origins_;
   const PredictionRequest& request_;
 
+  BlobOrigins origins_;  // Of the blobs in `request_`.
   absl::flat_hash_set<Ordinal> seen_;
   std::vector<Ordinal> blobs_;
   uint64_t byte_count_ = 0;  // The cost of `blobs_`.

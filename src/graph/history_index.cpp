@@ -92,6 +92,18 @@ CommitList HistoryIndex::get_positions(const storage::ObjectReader& reader,
   return positions;
 }
 
+CommitList HistoryIndex::find_positions(const storage::ObjectReader& reader,
+                                        std::span<const git::ObjectId> ids) {
+  std::vector<Ordinal> commits;
+  for (const git::ObjectId& id : ids) {
+    const std::optional<Ordinal> object = reader.find(id);
+    if (object && reader.get_type(*object) == git::ObjectType::commit) {
+      commits.push_back(*object);
+    }
+  }
+  return get_positions(reader, commits);
+}
+
 bool HistoryIndex::is_ancestor(const storage::ObjectReader& reader, Ordinal ancestor,
                                Ordinal descendant) {
   const CommitList positions = get_positions(reader, std::array{ancestor, descendant});

@@ -2,7 +2,6 @@
 
 #include <stop_token>
 
-#include "graph/index/blob_origins.h"
 #include "graph/index/index_file.h"
 #include "graph/index/sparse_matcher.h"
 #include "graph/index/tag_index.h"
@@ -37,6 +36,10 @@ class HistoryIndex {
   // Throws invalid_input if one is not a commit.
   CommitList get_positions(const storage::ObjectReader& reader, std::span<const Ordinal> commits);
 
+  // The same for those of `ids` that are stored commits.
+  CommitList find_positions(const storage::ObjectReader& reader,
+                            std::span<const git::ObjectId> ids);
+
   // Both must be commits. A commit is its own ancestor.
   bool is_ancestor(const storage::ObjectReader& reader, Ordinal ancestor, Ordinal descendant);
 
@@ -45,12 +48,6 @@ class HistoryIndex {
   // kMaxSparsePatternBytes.
   std::shared_ptr<const SparseMatcher> get_sparse_matcher(const storage::ObjectReader& reader,
                                                           Ordinal blob);
-
-  // Covers the commits that are indexed at the time of the call.
-  const BlobOrigins& get_blob_origins() {
-    blob_origins_.update(graph_);
-    return blob_origins_;
-  }
 
   SelectionCheckpoints& get_checkpoints() { return checkpoints_; }
   TagIndex& get_tags() { return tags_; }
@@ -63,7 +60,6 @@ class HistoryIndex {
   PathTable paths_;
   CommitGraph graph_;
   TagIndex tags_;
-  BlobOrigins blob_origins_;
   LruCache<Ordinal, SparseMatcher> sparse_matchers_;
   SelectionCheckpoints checkpoints_;
 
