@@ -57,3 +57,37 @@ def test_push_wakes_only_the_watchers_of_its_ref(cluster, url):
         wakeup_count = cluster.nodes[0].get_metric("weir_watcher_wakeups_total")
     heartbeat_count = int(time.monotonic() - start_time)
     assert 0 < wakeup_count <= watcher_count * (heartbeat_count + 1)
+
+
+def send_lock_request(url, owner, suffix, body):
+    credentials = base64.b64encode(f"{owner}:x".encode()).decode()
+    headers = {"Authorization": f"Basic {credentials}"}
+    path = f"{url}/info/lfs/locks{suffix}"
+    return send_request("POST", path, json.dumps(body).encode(), headers).parse_json()["lock"]["id"]
+
+
+def test_lock_check_reads_the_same_objects_for_any_owner_count(cluster, url):
+    names = [f"file{index}" for index in range(40)]
+    files, objects, commits = {}, [], []
+    for name in ["first", *names]:
+        files[name] = GitObject("blob", name.encode())
+        tree = make_tree(files)
+        commits.append(make_commit(tree, commits[-1].id if commits else None))
+        objects += [commits[-1], tree, files[name]]
+    push_objects(url, [(ZERO_ID, commits[-1].id, MAIN)], objects)
+
+    def count_checked_objects(owner_count):
+        branch = f"refs/heads/topic{owner_count}"
+        push_objects(url, [(ZERO_ID, commits[0].id, branch)], [])
+        owners = [f"artist{index % owner_count}" for index in range(len(names))]
+        lock_ids = [
+            send_lock_request(url, owner, "", {"path": name}) for owner, name in zip(owners, names)
+        ]
+        initial_count = cluster.nodes[0].get_metric("weir_checked_objects_total")
+        push_objects(url, [(commits[0].id, commits[-1].id, branch)], [])
+        count = cluster.nodes[0].get_metric("weir_checked_objects_total") - initial_count
+        for owner, lock_id in zip(owners, lock_ids):
+            send_lock_request(url, owner, f"/{lock_id}/unlock", {})
+        return count
+
+    assert count_checked_objects(owner_count=1) == count_checked_objects(owner_count=40) > 0

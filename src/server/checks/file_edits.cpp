@@ -4,6 +4,7 @@
 
 #include "git/commit.h"
 #include "git/tree_diff.h"
+#include "server/metrics/work_counters.h"
 
 namespace weir::server {
 namespace {
@@ -63,6 +64,7 @@ std::optional<git::Object> StoredHistory::try_read(const git::ObjectId& id) cons
   if (!ordinal) {
     return std::nullopt;
   }
+  ++get_work_counters().checked_object_count;
   return git::Object{reader_.get_type(*ordinal), *reader_.read_content(*ordinal)};
 }
 
@@ -71,13 +73,7 @@ bool StoredHistory::has_commit(const git::ObjectId& id) const {
 }
 
 graph::CommitList StoredHistory::get_positions(std::span<const git::ObjectId> ids) const {
-  std::vector<storage::Ordinal> ordinals;
-  for (const git::ObjectId& id : ids) {
-    if (has_commit(id)) {
-      ordinals.push_back(reader_.get_ordinal(id));
-    }
-  }
-  return history_.get_positions(reader_, ordinals);
+  return history_.find_positions(reader_, ids);
 }
 
 std::vector<StoredHistory::DatedCommit> StoredHistory::list_commits(

@@ -99,30 +99,32 @@ std::string LockCheck::check_net_change(const CheckedUpdate& checked,
   if (!context_.stored.has_commit(old_value)) {
     return "";
   }
-  std::map<std::string, VersionMap> versions_by_owner;
+  VersionMap versions;
   visit_edits(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
               {{git::peel_to_tree(context_.objects, old_value)}},
               std::bind_front(&LockCheck::select_path, this),
               [&](std::string_view path, const FileVersion& version) {
-                if (const std::optional<LockRecord> lock = record_edit(path)) {
-                  versions_by_owner[lock->owner].emplace(path, version);
+                if (record_edit(path)) {
+                  versions.emplace(path, version);
                 }
               });
-  if (versions_by_owner.empty()) {
+  if (versions.empty()) {
     return "";
   }
-  const std::vector<git::ObjectId> stored_tips = new_commits.list_stored_tips(checked.get_tip());
-  for (auto& [owner, versions] : versions_by_owner) {
-    const VersionOrigins origins =
-        find_version_origins(context_.stored, versions, stored_tips, old_value,
-                             is_scope_branch ? old_value : context_.find_tip(scope_branch));
-    std::erase_if(versions,
-                  [&](const auto& entry) { return origins.merged.contains(entry.first); });
-    const VersionMap latest = find_latest_versions(context_, scope_, owner, origins.unmerged);
-    for (const auto& [path, version] : versions) {
-      if (const auto match = latest.find(path); match == latest.end() || match->second != version) {
-        return describe_violation(*record_edit(path));
-      }
+  const VersionOrigins origins = find_version_origins(
+      context_.stored, versions, new_commits.list_stored_tips(checked.get_tip()), old_value,
+      is_scope_branch ? old_value : context_.find_tip(scope_branch));
+  std::erase_if(versions, [&](const auto& entry) { return origins.merged.contains(entry.first); });
+  PathsByOwner unmerged_paths;
+  for (const std::string& path : origins.unmerged) {
+    if (versions.contains(path)) {
+      unmerged_paths[record_edit(path)->owner].insert(path);
+    }
+  }
+  const VersionMap latest = find_latest_versions(context_, scope_, unmerged_paths);
+  for (const auto& [path, version] : versions) {
+    if (const auto match = latest.find(path); match == latest.end() || match->second != version) {
+      return describe_violation(*record_edit(path));
     }
   }
   return "";

@@ -4,6 +4,7 @@
 
 #include "git/commit.h"
 #include "replication/model/refs.h"
+#include "server/metrics/work_counters.h"
 
 namespace weir::server {
 namespace {
@@ -39,6 +40,7 @@ void NewCommits::erase_published() {
              [&](std::string_view /*name*/, const replication::RefRecord& ref) {
                published_tips_.push_back(ref.peeled_value.value_or(ref.value));
              });
+  get_work_counters().scanned_ref_count += published_tips_.size();
   for (const git::ObjectId& id : std::exchange(stored_members_, {})) {
     parents_.erase(id);
   }

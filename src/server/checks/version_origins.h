@@ -9,6 +9,7 @@
 namespace weir::server {
 
 using VersionMap = std::map<std::string, FileVersion, std::less<>>;  // By path.
+using PathsByOwner = std::map<std::string, PathSet>;
 
 // The paths whose versions were made by a commit that the branch gains.
 struct VersionOrigins {
@@ -21,10 +22,10 @@ VersionOrigins find_version_origins(const StoredHistory& history, const VersionM
                                     std::span<const git::ObjectId> tips,
                                     const git::ObjectId& old_value, const git::ObjectId& scope_tip);
 
-// The version of each of `paths` that `owner` last pushed to a branch of `scope`. It reads the
+// The version of each of `paths` that its owner last pushed to a branch of `scope`. It reads the
 // audit log, so a path is absent if that push is older than the retention period or the owner's
 // last 256.
 VersionMap find_latest_versions(const PushContext& context, const std::string& scope,
-                                std::string_view owner, PathSet paths);
+                                const PathsByOwner& paths);
 
 }  // namespace weir::server
