@@ -91,3 +91,32 @@ def test_lock_check_reads_the_same_objects_for_any_owner_count(cluster, url):
         return count
 
     assert count_checked_objects(owner_count=1) == count_checked_objects(owner_count=40) > 0
+
+
+def push_branches(url, parent_id, branch_count):
+    changes = [make_change(b"topic %d" % index, parent_id) for index in range(branch_count)]
+    updates = [
+        (ZERO_ID, change[0].id, f"refs/heads/topic/{index}") for index, change in enumerate(changes)
+    ]
+    push_objects(url, updates, [item for change in changes for item in change])
+
+
+@pytest.mark.parametrize("branch", ["main", "release"])
+def test_sync_that_replaces_a_large_file_scans_no_refs(cluster, url, tmp_path, branch):
+    generator = random.Random(1)
+    ref = f"refs/heads/{branch}"
+    tip = push_change(url, MAIN, b"first")[0].id
+    push_objects(url, [(ZERO_ID, tip, "refs/heads/release")], [])
+    tip = push_change(url, ref, generator.randbytes(9 << 20), tip)[0].id
+    run_weir("clone", url, tmp_path / "agent", "--depth=1", "--branch", branch)
+    push_branches(url, tip, 300)
+    push_change(url, ref, generator.randbytes(9 << 20), tip)
+    count_scanned_refs = functools.partial(cluster.nodes[0].get_metric, "weir_scanned_refs_total")
+    wait_until(lambda: count_scanned_refs() >= 300, "the branch index has the branches")
+    initial_count = count_scanned_refs()
+
+    run_weir("sync", cwd=tmp_path / "agent")
+
+    assert count_scanned_refs() - initial_count <= 1
+    packs = (tmp_path / "agent/.git/objects/pack").glob("*.pack")
+    assert sum(pack.stat().st_size for pack in packs) < 10 << 20, "the old version is evicted"

@@ -2,9 +2,9 @@
 
 #include "graph/object_selection.h"
 #include "replication/model/pins.h"
-#include "replication/model/refs.h"
 #include "server/http/native_pattern.h"
 #include "server/promises/blob_sizes.h"
+#include "server/promises/reachability.h"
 #include "util/schema.h"
 #include "wire/promised_objects.h"
 #include "wire/promised_objects.pb.h"
@@ -59,24 +59,17 @@ Bytes serve_reachability(const PromiseRouteParts& parts, Repository& repository,
   const Snapshot snapshot = repository.read_snapshot();
   const storage::ObjectReader& reader = snapshot.objects;
   const auto ordinals = reader.find_all(ids);
-  const bool has_only_commits = std::ranges::all_of(ordinals, [&](const auto& ordinal) {
-    return !ordinal || reader.get_type(*ordinal) == git::ObjectType::commit;
-  });
-  const auto ticket = parts.admission.admit(CostClass::bulk);
-
-  graph::SelectionRequest selection;
-  if (has_only_commits) {
-    selection.filter = git::ObjectFilter::parse("object:type=commit");
+  std::vector<storage::Ordinal> stored;
+  for (const std::optional<storage::Ordinal>& ordinal : ordinals) {
+    if (ordinal) {
+      stored.push_back(*ordinal);
+    }
   }
-  replication::visit_refs(*snapshot.state, repository.get_id(), "",
-                          [&](std::string_view, const replication::RefRecord& ref) {
-                            selection.wants.push_back(reader.get_ordinal(ref.value));
-                          });
-  const storage::ObjectSet reachable =
-      graph::select_objects(reader, repository.get_history(), selection);
+  const auto ticket = parts.admission.admit(CostClass::bulk);
+  const storage::ObjectSet unreachable = find_unreachable_objects(repository, snapshot, stored);
   wire::proto::ReachabilityResponse response;
   for (size_t index = 0; index < ids.size(); ++index) {
-    if (!ordinals[index] || !reachable.contains(*ordinals[index])) {
+    if (!ordinals[index] || unreachable.contains(*ordinals[index])) {
       response.mutable_unreachable_ids()->append(ids[index].get_bytes());
     }
   }

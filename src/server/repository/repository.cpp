@@ -4,6 +4,7 @@
 
 #include "graph/history_index.h"
 #include "replication/model/offloaded_segments.h"
+#include "server/repository/branch_index.h"
 
 namespace weir::server {
 namespace {
@@ -25,7 +26,8 @@ Repository::Repository(const replication::RepositoryRecord& record, const Path& 
              supplier.make_range_reader(record.id)),
       missing_segments_(store_, std::bind_front(&Repository::is_evictable, this)),
       objects_(record.hash_algorithm, {directory / "chunk-index", caches->chunk_keys}),
-      history_(std::make_unique<graph::HistoryIndex>(directory / "history-index")) {}
+      history_(std::make_unique<graph::HistoryIndex>(directory / "history-index")),
+      branches_(std::make_unique<BranchIndex>(*history_)) {}
 
 Repository::~Repository() = default;
 
@@ -78,12 +80,18 @@ bool Repository::has_catalog(const replication::RepositoryRecord& record) const 
 }
 
 void Repository::update_history(const std::stop_token& stop_token) {
-  const bool has_catalog = get_applied_catalog().get_segment_count() > 0;
+  const bool has_segments = get_applied_catalog().get_segment_count() > 0;
+  const replication::StatePtr state = replica_.get_state();
+  const replication::RepositoryRecord record = replication::get_repository(*state, id_);
+  const bool has_objects_of_refs = has_catalog(record);
   // The index drops the commits that it does not find at its first use.
   if (const storage::ObjectReader reader = objects_.open_reader(); reader.get_ordinal_limit() > 0) {
     history_->update(reader, stop_token);
+    if (has_objects_of_refs && !stop_token.stop_requested()) {
+      branches_->read_ref_changes({{state, record}, reader});
+    }
   }
-  is_warm_ = is_warm_ || has_catalog;
+  is_warm_ = is_warm_ || has_segments;
 }
 
 SegmentTotals Repository::count_segments(const replication::State& state) const {

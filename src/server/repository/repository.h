@@ -25,6 +25,8 @@ class HistoryIndex;
 
 namespace weir::server {
 
+class BranchIndex;
+
 // The replicated state of a repository at one log position. Query it with replication/model.
 struct RefSnapshot {
   replication::StatePtr state;
@@ -69,6 +71,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   // These may lag behind the catalog by any amount.
   storage::ObjectDatabase& get_objects() { return objects_; }
   graph::HistoryIndex& get_history() { return *history_; }
+  BranchIndex& get_branches() { return *branches_; }
 
   storage::SegmentStore& get_segment_store() { return store_; }
   SegmentLedger& get_ledger() { return ledger_; }
@@ -100,7 +103,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
     return storage::CopyChecker(std::bind_front(&Repository::is_segment_damaged, this));
   }
 
-  // Extends the history index to the object database.
+  // Extends the history index to the object database, and the branch index to the refs.
   void update_history(const std::stop_token& stop_token);
   // Whether the repository has segments, and this process has not yet loaded and indexed them.
   bool is_cold() const { return !is_warm_ && get_latest_record().last_segment_index != 0; }
@@ -178,6 +181,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   storage::ObjectDatabase objects_;
   storage::PendingSegments pending_segments_{objects_};
   const std::unique_ptr<graph::HistoryIndex> history_;
+  const std::unique_ptr<BranchIndex> branches_;
   SingleFlight<int, void> catalog_updates_;
   std::atomic<bool> is_warm_ = false;
   std::atomic<uint64_t> loaded_tail_bytes_ = 0;

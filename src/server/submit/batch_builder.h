@@ -2,8 +2,8 @@
 
 #include "replication/model/submits.h"
 #include "server/checks/push_context.h"
+#include "server/repository/branch_index.h"
 #include "server/repository/repository.h"
-#include "server/submit/branch_index.h"
 #include "server/submit/object_overlay.h"
 #include "wire/submit.pb.h"
 

@@ -90,7 +90,7 @@ size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
 
 size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch) {
   const Snapshot snapshot = read_snapshot_outside_sweep(repository);
-  BatchBuilder builder(snapshot, repository.get_history(), get_branch_index(repository),
+  BatchBuilder builder(snapshot, repository.get_history(), repository.get_branches(),
                        batch.front()->request.branch());
   size_t count = 0;
   for (; count < batch.size() && builder.get_objects().get_size_bytes() < kMaxBatchBytes; ++count) {
@@ -119,13 +119,6 @@ size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch) {
   }
   batch_count_.Increment();
   return count;
-}
-
-BranchIndex& SubmitQueue::get_branch_index(Repository& repository) {
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(branch_indexes_, [](const auto& entry) { return entry.first.expired(); });
-  return branch_indexes_.try_emplace(repository.weak_from_this(), repository.get_history())
-      .first->second;
 }
 
 }  // namespace weir::server

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "server/durability/segment_replicator.h"
-#include "server/submit/branch_index.h"
+#include "server/repository/repository.h"
 #include "wire/submit.pb.h"
 
 namespace weir::server {
@@ -29,8 +29,6 @@ class SubmitQueue {
   size_t land_batch(Repository& repository, const Batch& batch);
   // Returns 0 if the branch, a lock or a rule changed meanwhile.
   size_t try_land_batch(Repository& repository, const Batch& batch);
-  // The result is valid for as long as `repository`.
-  BranchIndex& get_branch_index(Repository& repository);
 
   const SegmentReplicator& replicator_;
   prometheus::Counter& batch_count_;
@@ -39,7 +37,6 @@ class SubmitQueue {
   std::mutex mutex_;  // Guards the fields below and Entry::is_done.
   // The first entry of a queue is landing a batch. No queue is empty.
   std::map<std::pair<replication::RepositoryId, std::string>, std::deque<Entry*>> queues_;
-  std::map<std::weak_ptr<Repository>, BranchIndex, std::owner_less<>> branch_indexes_;
 };
 
 }  // namespace weir::server

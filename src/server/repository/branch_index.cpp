@@ -1,10 +1,10 @@
-#include "server/submit/branch_index.h"
+#include "server/repository/branch_index.h"
 
 #include <ranges>
 
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
-#include "server/checks/file_edits.h"
+#include "server/metrics/work_counters.h"
 
 namespace weir::server {
 namespace {
@@ -12,6 +12,11 @@ namespace {
 constexpr std::string_view kBranchPrefix = "refs/heads/";
 
 }  // namespace
+
+void BranchIndex::read_ref_changes(const Snapshot& snapshot) {
+  const std::scoped_lock lock(mutex_);
+  update_index(snapshot);
+}
 
 std::optional<BranchIndex::Match> BranchIndex::find_protected_commit(
     const Snapshot& snapshot, const std::string& target, std::span<const git::ObjectId> commits) {
@@ -32,33 +37,54 @@ std::optional<BranchIndex::Match> BranchIndex::find_dropped_commit(
 
 bool BranchIndex::is_on_any_branch(const Snapshot& snapshot, const git::ObjectId& commit) {
   const graph::CommitList positions = get_positions(snapshot, {&commit, 1});
-  const std::scoped_lock lock(mutex_);
-  needs_all_tips_ = true;
-  update_index(snapshot);
-  // A merged commit is usually a tip, and then the newer tips need not be listed.
-  const auto next = all_tips_.by_position.lower_bound({positions.front(), ""});
-  return (next != all_tips_.by_position.end() && next->first == positions.front()) ||
-         find_reached_commit(snapshot, all_tips_.list_tips(positions.front(), ""), positions);
+  graph::CommitSet commits = {positions.front()};
+  erase_reached_commits(snapshot, commits);
+  return commits.empty();
+}
+
+// Most commits are tips or on a protected branch, and then the other tips need not be listed.
+void BranchIndex::erase_reached_commits(const Snapshot& snapshot, graph::CommitSet& commits) {
+  for (const BranchTips* branches : {&protected_tips_, &all_tips_}) {
+    std::unique_lock lock(mutex_);
+    update_index(snapshot);
+    absl::erase_if(commits, [&](graph::CommitPosition commit) {
+      const auto tip = all_tips_.by_position.lower_bound({commit, ""});
+      return tip != all_tips_.by_position.end() && tip->first == commit;
+    });
+    if (commits.empty()) {
+      return;
+    }
+    graph::CommitRange range{.min_position = std::ranges::min(commits)};
+    for (auto tip = branches->by_position.lower_bound({range.min_position, ""});
+         tip != branches->by_position.end(); ++tip) {
+      range.included.push_back(tip->first);
+    }
+    lock.unlock();
+    for (const graph::CommitPosition commit : graph::list_commits(history_.get_graph(), range)) {
+      commits.erase(commit);
+    }
+  }
 }
 
 void BranchIndex::update_index(const Snapshot& snapshot) {
   const replication::State& state = *snapshot.state;
   const replication::RepositoryId id = snapshot.record.id;
   const Basis basis{get_ref_history_start_id(state, id), snapshot.record.default_branch,
-                    list_protection_patterns(state, id), needs_all_tips_};
+                    list_protection_patterns(state, id)};
   const auto is_protected = [&](std::string_view branch) {
     return branch == basis.default_branch ||
            std::ranges::any_of(basis.protection_patterns, [&](const std::string& pattern) {
              return match_ref_pattern(snapshot.record, pattern, branch);
            });
   };
+  uint64_t read_count = 0;
   const auto set_tip = [&](std::string_view branch, const git::ObjectId& value) {
+    ++read_count;
+    const graph::CommitList positions = get_positions(snapshot, {&value, 1});
     if (is_protected(branch)) {
-      protected_tips_.set_tip(std::string(branch), get_positions(snapshot, {&value, 1}));
+      protected_tips_.set_tip(std::string(branch), positions);
     }
-    if (needs_all_tips_) {
-      all_tips_.set_tip(std::string(branch), get_positions(snapshot, {&value, 1}));
-    }
+    all_tips_.set_tip(std::string(branch), positions);
   };
   const uint64_t last_expired_id = get_last_expired_change_id(state, id);
   // An exception leaves no basis, so the next query starts again.
@@ -86,6 +112,7 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
     pruned_rewind_count_ = possible_rewinds_.size();
   }
   basis_ = basis;
+  get_work_counters().scanned_ref_count += read_count;
 }
 
 void BranchIndex::BranchTips::set_tip(const std::string& branch,
@@ -135,7 +162,7 @@ BranchIndex::Tips BranchIndex::list_rewound_tips(const Snapshot& snapshot,
 // It leaves out an id that is no stored commit, such as the zero of a deletion.
 graph::CommitList BranchIndex::get_positions(const Snapshot& snapshot,
                                              std::span<const git::ObjectId> commits) const {
-  return StoredHistory(snapshot.objects, history_).get_positions(commits);
+  return history_.find_positions(snapshot.objects, commits);
 }
 
 std::optional<BranchIndex::Match> BranchIndex::find_reached_commit(

@@ -10,8 +10,8 @@ namespace weir::server {
 
 // Finds the branches that reach a commit, or that have dropped it. It is derived from the ref
 // changes of one Repository object, and each query first reads the new ones. Every branch and every
-// retained change is read only by the first query, by the first is_on_any_branch(), and after the
-// protected patterns have changed. Thread-safe.
+// retained change is read only by the first call, and after the protected patterns have changed.
+// An answer may reflect changes after its `snapshot`. Thread-safe.
 //
 // A query takes stored commits, and walks only the history that was indexed after the oldest. Where
 // it takes a list, that is not empty and starts with the newest, and the first match is returned.
@@ -19,6 +19,9 @@ class BranchIndex {
  public:
   // `history` must outlive the index.
   explicit BranchIndex(graph::HistoryIndex& history) : history_(history) {}
+
+  // Does ahead of time what the next query would do first.
+  void read_ref_changes(const Snapshot& snapshot);
 
   struct Match {
     git::ObjectId commit;
@@ -34,6 +37,9 @@ class BranchIndex {
                                            std::span<const git::ObjectId> commits);
 
   bool is_on_any_branch(const Snapshot& snapshot, const git::ObjectId& commit);
+
+  // Erases those of `commits` that a branch reaches.
+  void erase_reached_commits(const Snapshot& snapshot, graph::CommitSet& commits);
 
  private:
   using Tips = absl::flat_hash_map<graph::CommitPosition, std::string_view>;  // To a branch.
@@ -53,7 +59,6 @@ class BranchIndex {
     uint64_t ref_history_start_id = 0;
     std::string default_branch;
     std::vector<std::string> protection_patterns;
-    bool has_all_tips = false;
 
     bool operator==(const Basis&) const = default;
   };
@@ -73,8 +78,7 @@ class BranchIndex {
   std::optional<Basis> basis_;
   uint64_t last_change_id_ = 0;  // The changes up to it have been read.
   BranchTips protected_tips_;    // The default branch is one of them.
-  BranchTips all_tips_;          // Empty unless `needs_all_tips_`.
-  bool needs_all_tips_ = false;
+  BranchTips all_tips_;
   // The branch and id of each change that is not yet known to be a fast-forward.
   absl::btree_set<std::pair<std::string, uint64_t>> possible_rewinds_;
   size_t pruned_rewind_count_ = 0;  // Its size when the expired changes were last erased.
