@@ -120,3 +120,16 @@ def test_sync_that_replaces_a_large_file_scans_no_refs(cluster, url, tmp_path, b
     assert count_scanned_refs() - initial_count <= 1
     packs = (tmp_path / "agent/.git/objects/pack").glob("*.pack")
     assert sum(pack.stat().st_size for pack in packs) < 10 << 20, "the old version is evicted"
+
+
+def test_voter_has_built_its_indexes_when_it_is_ready(cluster, url):
+    node = cluster.nodes[0]
+    push_branches(url, push_change(url, MAIN, b"first")[0].id, 20_000)
+    node.kill()
+    for path in node.data_dir.glob("repositories/*/history-index"):
+        path.unlink()
+
+    node.start()
+
+    # The branch index is built last, and counts the refs when it is complete.
+    assert node.get_metric("weir_scanned_refs_total") >= 20_000

@@ -34,7 +34,7 @@ std::optional<std::string> ReadinessCheck::find_problem() const {
     return "the node has not finished joining the cluster, or has been removed from it";
   }
   // An edge reads through a voter meanwhile.
-  if (replica.get_options().self.role == replication::Role::voter && !repositories.is_loaded()) {
+  if (replica.get_options().self.role == replication::Role::voter && !repositories.is_indexed()) {
     return "the node is loading its repositories";
   }
   if (disk.get_available_bytes() < kMinAvailableBytes) {

@@ -7,7 +7,8 @@
 
 namespace weir::server {
 
-// A node is ready when it has loaded its repositories and can pass a read barrier.
+// A node is ready when it has loaded its repositories and their indexes, and can pass a read
+// barrier.
 struct ReadinessCheck {
   // Returns why the node is not ready. It blocks for at most a few seconds. Thread-safe.
   std::optional<std::string> find_problem() const;

@@ -108,6 +108,7 @@ void RepositoryRegistry::follow_catalogs(const std::stop_token& stop_token) {
     return;
   }
   if (!is_loaded_.exchange(true)) {
+    history_task_.wake();
     remove_erased_directories();
   }
   remove_deleted_repositories();
@@ -191,6 +192,7 @@ void RepositoryRegistry::maintain_chunk_indexes(const std::stop_token& stop_toke
 }
 
 void RepositoryRegistry::update_history_indexes(const std::stop_token& stop_token) {
+  const bool was_loaded = is_loaded_;
   for (const RepositoryPointer& repository : list_repositories()) {
     if (stop_token.stop_requested()) {
       return;
@@ -202,6 +204,7 @@ void RepositoryRegistry::update_history_indexes(const std::stop_token& stop_toke
                    error.what());
     }
   }
+  is_indexed_ = was_loaded;
 }
 
 }  // namespace weir::server

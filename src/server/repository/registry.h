@@ -33,6 +33,8 @@ class RepositoryRegistry {
 
   // Whether every repository has been loaded, or has failed to load, since the first read barrier.
   bool is_loaded() const { return is_loaded_; }
+  // Whether their history and branch indexes have been built since then, or have failed to be.
+  bool is_indexed() const { return is_indexed_; }
 
   replication::Replica& get_replica() { return replica_; }
 
@@ -54,6 +56,7 @@ class RepositoryRegistry {
   SegmentSupplier& supplier_;
   const std::shared_ptr<storage::StorageCaches> caches_;
   std::atomic<bool> is_loaded_ = false;
+  std::atomic<bool> is_indexed_ = false;
 
   std::mutex mutex_;  // Guards `repositories_`.
   std::map<replication::RepositoryId, RepositoryPointer> repositories_;
