@@ -92,6 +92,22 @@ def test_prefetch_stays_within_its_limit(origin):
     assert len(workspace.list_objects() - before) == 4 + 10
 
 
+def test_command_that_reads_the_predicted_blobs_gets_batches_past_the_limit(origin):
+    push_commits(origin, [{"file": b"%04d" % index * 250} for index in range(400)])
+    workspace = origin.clone()
+    workspace.run("config", "weir.prefetchLimit", str(50 * 125))
+    count, output = count_lazy_fetches(workspace, "log", "-p", "--format=%H", "--full-index")
+    assert output == origin.source.run("log", "-p", "--format=%H", "--full-index", "main").stdout
+    assert count <= 2 * 400 // 50 + 2
+
+
+def test_many_unbatched_fetches_cause_one_warning(origin):
+    generator = random.Random(1)
+    push_commits(origin, [{f"art/{index}": generator.randbytes(140_000) for index in range(60)}])
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file())
+    assert workspace.run("ls-tree", "-l", "main:art").stderr.count("'weir hydrate'") == 1
+
+
 def test_pack_count_stays_bounded(origin):
     push_commits(origin, [{f"art/{index}": b"%d" % index for index in range(240)}])
     workspace = origin.clone("--sparse-file", origin.write_sparse_file())

@@ -21,6 +21,8 @@ constexpr int64_t kDefaultPrefetchLimitBytes = 128 * kMebibyte;
 constexpr size_t kMaxWantsForPrefetch = 256;
 // Keeps a request far below wire::kMaxRequestBytes.
 constexpr size_t kMaxWantsPerPlan = 1'000'000;
+// This many take a second or more.
+constexpr uint64_t kWarnedUnbatchedFetchCount = 50;
 
 uint64_t get_prefetch_limit(const LocalRepository& repository) {
   return std::max<int64_t>(0, repository.get_config()
@@ -45,13 +47,20 @@ wire::PrefetchPlan request_plan(LocalRepository& repository, ObjectFetcher& fetc
   return plan;
 }
 
-// Returns the cost of the blobs that it stored.
+// Returns the cost of the blobs that it stored. Appends those past `allowed_bytes` to
+// `withheld_ids`.
 uint64_t prefetch_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
-                        const std::vector<wire::PredictedBlob>& blobs) {
+                        const std::vector<wire::PredictedBlob>& blobs, uint64_t allowed_bytes,
+                        Bytes& withheld_ids) {
   std::vector<RequestedBlob> absent;
   uint64_t cost_bytes = 0;
   for (const wire::PredictedBlob& blob : blobs) {
-    if (!repository.get_objects().contains(blob.id)) {
+    if (repository.get_objects().contains(blob.id)) {
+      continue;
+    }
+    if (cost_bytes + blob.cost_bytes > allowed_bytes) {
+      withheld_ids += blob.id.get_bytes();
+    } else {
       absent.push_back({.id = blob.id});
       cost_bytes += blob.cost_bytes;
     }
@@ -60,6 +69,28 @@ uint64_t prefetch_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
     return fetcher.fetch_blob_versions(absent).empty() ? 0 : cost_bytes;
   } catch (const Error&) {
     return 0;  // Git did not ask for these. It asks again for any that it needs.
+  }
+}
+
+// Prefetches after the miss of `wants`, and counts that fetch in `run`.
+void extend_run(LocalRepository& repository, ObjectFetcher& fetcher,
+                std::span<const git::ObjectId> wants, const wire::PrefetchPlan& plan,
+                MissRun& run) {
+  ++run.fetch_count;
+  const uint64_t limit_bytes = get_prefetch_limit(repository);
+  if (limit_bytes == 0 || wants.size() > kMaxWantsForPrefetch) {
+    return;
+  }
+  const uint64_t allowed_bytes = run.get_allowed_bytes(limit_bytes, wants);
+  run.withheld_ids.clear();
+  const uint64_t cost_bytes =
+      prefetch_blobs(repository, fetcher, plan.predicted_blobs, allowed_bytes, run.withheld_ids);
+  run.prefetched_bytes += cost_bytes;
+  if (cost_bytes == 0 && ++run.unbatched_fetch_count == kWarnedUnbatchedFetchCount) {
+    fetcher.get_progress().warn(
+        fmt::format("Git has fetched file contents in {} separate requests; 'weir hydrate' fetches "
+                    "those of a revision or of a history in one",
+                    run.unbatched_fetch_count));
   }
 }
 
@@ -158,8 +189,7 @@ std::vector<git::ObjectId> fetch_missed_objects(LocalRepository& repository, Obj
   if (!request.blobs.empty()) {
     run.previous_id = request.blobs.front().id;
     fetch_requested_blobs(repository, fetcher, std::move(request));
-    run.prefetched_bytes += prefetch_blobs(repository, fetcher, plan.predicted_blobs);
-    ++run.fetch_count;
+    extend_run(repository, fetcher, wants, plan, run);
     write_miss_run(repository.get_directory(), run);
   }
   return commits_and_tags;

@@ -7,7 +7,7 @@
 namespace weir::client {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr std::chrono::seconds kMaxGap{5};
 // The first miss adds nothing: most commands that miss once do not miss again.
 constexpr uint64_t kSecondFetchBudgetBytes = 4 * kMebibyte;
@@ -20,11 +20,18 @@ Path get_path(const GitDirectory& directory) {
 }  // namespace
 
 uint64_t MissRun::get_budget_bytes(uint64_t limit_bytes) const {
-  if (fetch_count == 0 || prefetched_bytes >= limit_bytes) {
+  if (fetch_count == 0) {
     return 0;
   }
-  return std::min(fetch_count == 1 ? kSecondFetchBudgetBytes : kLaterFetchBudgetBytes,
-                  limit_bytes - prefetched_bytes);
+  return std::min(fetch_count == 1 ? kSecondFetchBudgetBytes : kLaterFetchBudgetBytes, limit_bytes);
+}
+
+uint64_t MissRun::get_allowed_bytes(uint64_t limit_bytes,
+                                    std::span<const git::ObjectId> missed_ids) const {
+  const bool was_predicted = std::ranges::any_of(missed_ids, [&](const git::ObjectId& id) {
+    return withheld_ids.find(id.get_bytes()) != Bytes::npos;
+  });
+  return was_predicted ? limit_bytes : limit_bytes - std::min(limit_bytes, prefetched_bytes);
 }
 
 MissRun read_miss_run(const GitDirectory& directory) {
@@ -39,7 +46,8 @@ MissRun read_miss_run(const GitDirectory& directory) {
     Decoder decoder(content, "miss run");
     decoder.expect_version(kFormatVersion);
     return {decoder.read_varint(), decoder.read_varint(),
-            git::ObjectId::parse_hex(directory.algorithm, decoder.read_string())};
+            git::ObjectId::parse_hex(directory.algorithm, decoder.read_string()),
+            decoder.read_varint(), Bytes(decoder.read_string())};
   } catch (const Error&) {
     return {};
   }
@@ -52,6 +60,8 @@ void write_miss_run(const GitDirectory& directory, const MissRun& run) {
   encoder.write_varint(run.fetch_count);
   encoder.write_varint(run.prefetched_bytes);
   encoder.write_string(run.previous_id->to_hex());
+  encoder.write_varint(run.unbatched_fetch_count);
+  encoder.write_string(run.withheld_ids);
   try {
     write_file(get_path(directory), content);
   } catch (const Error&) {
