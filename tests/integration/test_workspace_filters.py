@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from support.fault_points import list_temporary_files, try_fault_points
+from support.mounts import get_git_directory
 from support.workspaces import Workspace, make_executable, read_working_tree
 
 CONFIG = {"smudge": "tr a-z A-Z", "clean": "tr A-Z a-z", "required": "true"}
@@ -175,3 +176,25 @@ def test_git_lfs_with_an_outside_store(origin, git, tmp_path):
 
     pointers = origin.clone(name="pointers", env=env | {"GIT_LFS_SKIP_SMUDGE": "1"})
     assert (pointers.path / "0.psd").read_text().startswith("version https://git-lfs")
+
+
+@pytest.mark.parametrize(
+    ("attributes", "options"),
+    [("filter=copy", []), ("text eol=crlf", ["--virtual"])],
+    ids=["driver", "mount"],
+)
+def test_damaged_blob_of_a_converted_file_is_fetched_again(origin, daemon, attributes, options):
+    content = os.urandom(20_000).hex()
+    old_commit = origin.commit({".gitattributes": f"file {attributes}\n", "file": content})
+    workspace = origin.clone(*options)
+    workspace.run("config", "filter.copy.smudge", "cat")
+    origin.commit({"file": "replaced"})
+    workspace.run_weir("sync")
+    packs = get_git_directory(workspace).glob("objects/pack/*.pack")
+    [pack] = [path for path in packs if path.stat().st_size > 20_000]
+    pack.chmod(0o644)
+    with pack.open("r+b") as file:
+        file.seek(10_000)
+        file.write(b"DAMAGE")
+    assert "fetching it again" in workspace.run_weir("sync", old_commit).stderr
+    assert (workspace.path / "file").read_text() == content

@@ -7,6 +7,9 @@
 namespace weir::client {
 namespace {
 
+// Each repair replaces one damaged pack.
+constexpr int kMaxRepairCount = 128;
+
 bool is_object_intact(const ObjectStore& store, const git::ObjectId& id) {
   try {
     const git::ObjectHeader header = store.try_read_header(id).value_or(git::ObjectHeader());
@@ -18,8 +21,7 @@ bool is_object_intact(const ObjectStore& store, const git::ObjectId& id) {
   }
 }
 
-}  // namespace
-
+// Returns the number of dropped objects. If it is zero, nothing has changed.
 size_t drop_damaged_objects(const ObjectStore& store, const git::ObjectId& id) {
   const File merge_lock = exclude_pack_merges(store);
   store.refresh();
@@ -44,6 +46,23 @@ size_t drop_damaged_objects(const ObjectStore& store, const git::ObjectId& id) {
     store.refresh();
   }
   return dropped_count;
+}
+
+}  // namespace
+
+void run_with_pack_repair(const ObjectStore& store, absl::FunctionRef<void(std::string_view)> warn,
+                          absl::FunctionRef<void(bool is_repeated)> step) {
+  for (int repair_count = 0;; ++repair_count) {
+    try {
+      step(repair_count > 0);
+      return;
+    } catch (const DamagedObjectError& error) {
+      if (repair_count == kMaxRepairCount || drop_damaged_objects(store, error.get_id()) == 0) {
+        throw;
+      }
+      warn(fmt::format("{}; fetching it again", error.what()));
+    }
+  }
 }
 
 }  // namespace weir::client

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/store/pack_repair.h"
 #include "util/text.h"
 #include "util/threads.h"
 
@@ -72,15 +73,19 @@ void ConvertedFiles::write_files(const Path& incoming_directory, proto::SwitchRe
   if (files_.empty()) {
     return;
   }
-  fetch_all(fetcher_, files_ | std::views::values);
   create_directories_durably(incoming_directory);
   const std::vector<std::pair<std::string, git::ObjectId>> files(files_.begin(), files_.end());
-  run_on_threads(files.size(), kWriterThreadCount, [&](size_t index) {
+  const auto write_file = [&](size_t index) {
     const auto& [path, id] = files[index];
     File file = File::open(incoming_directory / std::to_string(written_files_.size() + index),
                            O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
     write_converted_blob(directory_.objects, id, attributes_.get_conversion(path), file);
     file.sync();
+  };
+  const auto warn = [this](std::string_view message) { fetcher_.get_progress().warn(message); };
+  run_with_pack_repair(directory_.objects, warn, [&](bool /*is_repeated*/) {
+    fetch_all(fetcher_, files_ | std::views::values);
+    run_on_threads(files.size(), kWriterThreadCount, write_file);
   });
   for (const auto& [path, id] : files) {
     request.add_converted_paths(path);

@@ -28,8 +28,6 @@ namespace {
 
 // Each attempt fetches at least one more level of trees with all that lies below it.
 constexpr int kMaxPlanAttempts = 64;
-// Each repair replaces one damaged pack.
-constexpr int kMaxRepairCount = 128;
 // A larger index is hashed while the checkout goes on.
 constexpr size_t kMaxSerialChecksumBytes = 2 * kMebibyte;
 // A first checkout of more files writes them during the download.
@@ -164,24 +162,14 @@ class Checkout {
     index_lock_.emplace(directory_).acquire(repository_.get_index_path());
   }
 
-  // A promisor pack is a cache, and the host store may share its inode. So if `step` finds one
-  // damaged, the damaged objects are dropped, the plan's blobs are fetched, and `step` runs again.
   void run_with_repair(absl::FunctionRef<void()> step) {
-    for (int repair_count = 0;; ++repair_count) {
-      try {
-        if (repair_count > 0) {
-          blobs_.fetch_all(plan_.changes);
-        }
-        step();
-        return;
-      } catch (const DamagedObjectError& error) {
-        if (repair_count == kMaxRepairCount ||
-            drop_damaged_objects(repository_.get_objects(), error.get_id()) == 0) {
-          throw;
-        }
-        progress_.warn(fmt::format("{}; fetching it again", error.what()));
+    const auto warn = [this](std::string_view message) { progress_.warn(message); };
+    run_with_pack_repair(repository_.get_objects(), warn, [&](bool is_repeated) {
+      if (is_repeated) {
+        blobs_.fetch_all(plan_.changes);
       }
-    }
+      step();
+    });
   }
 
   void prepare() {

@@ -203,6 +203,11 @@ bool FileWriter::try_create_entry(const Directory& directory, FileChange& change
     return directory.create_below(std::string(name) + '/').has_value();
   }
   if (change.is_filtered) {
+    if (!blob) {
+      // Only this read can throw DamagedObjectError. Git's would look like a failure of the driver.
+      CallbackSink discard([](ByteView) {});
+      context_.tree.objects.read_to_sink(id, discard);
+    }
     const std::scoped_lock lock(mutex_);
     filtered_changes_.push_back(&change);
     return true;
