@@ -46,6 +46,23 @@ which a copy does not get: it has an empty directory there, and Git got `ENOENT`
 tmpfs refuse with `ENAMETOOLONG`. So the error needs no file. A link that long takes a disk block, so it is created once, and the
 index links to it.
 
+The link first had a fixed name, which hid a tracked file of that name. Refusing such a commit would have let one push stop every mount, so
+the name now has the Git directory's random id in it.
+
+## A rename while Git starts
+Git turns the path in a `.git` file into an absolute one, and then works in its current directory. Paused between that and its
+`open` of the index, with the parent renamed meanwhile, `git clean -fd` deleted every tracked file. Any submodule or linked worktree
+has this window under stock Git, but a workspace of real files does not, because its path `.git` stays relative.
+
+| Option | Verdict |
+|---|---|
+| `.git` as a symbolic link, which Git keeps relative | Each access to the repository would walk the mount, and in a copy Git would pass the dangling link and use an outer repository |
+| Fail in the fsmonitor hook | Git starts the hook at the old path, and ignores its failure |
+| Refuse the removals of processes that started before the move | Start times have a resolution of 10 ms, and the move is noticed late, so `mv` followed by `git clean` would fail |
+| **Record the mount's path when a process looks up the parent link, and refuse a Git's removals if it differs** | Chosen. That entry is no longer cached |
+
+It misses a parent that is renamed and renamed back within that one Git command, and a Git that gets the path from `GIT_DIR`.
+
 ## Pins
 | Option | Verdict |
 |---|---|

@@ -18,6 +18,7 @@ pytestmark = pytest.mark.usefixtures("daemon")
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it creates a mount namespace")
 
 FILES = {"edited": "base", "version": "1", "unread": "content"}
+FIFO_WAIT_CHANNELS = ("wait_for_partner", "fifo_open", "pipe_wait")
 
 
 @pytest.fixture
@@ -373,13 +374,55 @@ def test_copy_by_hard_links_gets_its_own_journal(origin, workspace, git, tmp_pat
     check_unchanged(workspace)
 
 
-@pytest.mark.parametrize("flags", ["-qfd", "-qfdx"])
-def test_unmounted_workspace_survives_the_clean_of_an_outer_repository(origin, flags):
-    origin.commit(FILES)
+@pytest.mark.parametrize("cleaner", ["-qfd", "-qfdx", "weir"])
+@pytest.mark.parametrize("command", ["mount", "status"])
+def test_unmounted_workspace_survives_the_clean_of_an_outer_repository(
+    origin, workspace, git, cleaner, command
+):
     outer = origin.clone(name="outer")
-    inner = origin.clone("--virtual", name="outer/game")
-    (inner.path / "edited").write_text("edit")
-    run_weir("unmount", inner.path)
-    outer.run("clean", flags)
-    run_weir("mount", inner.path)
+    run_weir("unmount", workspace.path)
+    inner = Workspace(git, workspace.path.rename(outer.path / "game"))
+    if cleaner == "weir":
+        outer.run_weir("sync", "--force", "--clean")
+    else:
+        outer.run("clean", cleaner)
+    inner.run_weir(command)
     check_unchanged(inner)
+
+
+def test_weir_refuses_a_linked_worktree_in_a_copy_of_a_mount(workspace, git, tmp_path):
+    workspace.run("worktree", "add", "-q", "linked")
+    linked = Workspace(git, workspace.path / "linked")
+    commit = linked.commit_files({"version": "2"})
+    run_command(["cp", "-a", workspace.path, tmp_path / "copy"])
+    assert "copy it again" in get_weir_error(tmp_path / "copy/linked", "sync", "--force", "HEAD~")
+    assert linked.resolve_revision() == commit
+    linked.run_weir("status")
+
+
+def test_parent_link_of_a_mount_hides_no_tracked_file(origin, workspace):
+    link_name = (workspace.path / ".git").read_text().removeprefix("gitdir: ").partition("/")[0]
+    origin.commit({link_name: "tracked"})
+    other = origin.clone("--virtual", name="other")
+    assert (other.path / link_name).read_text() == "tracked"
+    origin.check_workspace(other, "main")
+
+
+def test_git_that_starts_during_a_rename_of_the_parent_removes_nothing(workspace, git, tmp_path):
+    # Git opens its trace file after it has found the repository, and before it reads the index.
+    os.mkfifo(trace := tmp_path / "trace")
+    environment = make_environment({"GIT_TRACE": str(trace)})
+    command = ["git", "clean", "-qfd"]
+    with subprocess.Popen(command, cwd=workspace.path, env=environment) as process:
+        try:
+            wait_channel = Path(f"/proc/{process.pid}/wchan")
+            wait_until(lambda: wait_channel.read_text() in FIFO_WAIT_CHANNELS, "the trace's open")
+            (tmp_path / "job").rename(tmp_path / "renamed")
+        finally:
+            trace.read_bytes()
+    moved = Workspace(git, tmp_path / "renamed/game")
+    check_unchanged(moved)
+    assert process.returncode != 0
+    (moved.path / "untracked").write_text("log")
+    moved.run("clean", "-qfd")
+    check_unchanged(moved)

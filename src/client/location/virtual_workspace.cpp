@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "client/location/pinned_directory.h"
@@ -51,8 +52,16 @@ std::string format_git_file_prefix(std::string_view parent) {
 
 // Release 0.2.0 named the parent directly.
 bool is_git_file_of_mount(ByteView content) {
-  return parse_name(content, format_git_file_prefix(kParentLinkName)) ||
-         parse_name(content, format_git_file_prefix(".."));
+  const std::optional<std::string> name = parse_name(content.substr(content.rfind('/') + 1), "");
+  return name &&
+         (content.starts_with(format_git_file_prefix(get_parent_link_name(*name)) + *name) ||
+          content.starts_with(format_git_file_prefix("..") + *name));
+}
+
+// Whether the .git file `content` is that of a submodule or a linked worktree of a mount.
+bool is_nested_git_file(ByteView content) {
+  return std::ranges::any_of(Path(content).parent_path(),
+                             [](const Path& name) { return is_valid_name(name.native()); });
 }
 
 std::optional<VirtualWorkspace> find_workspace(const Path& path,
@@ -128,13 +137,14 @@ VirtualWorkspace VirtualWorkspace::create(const Path& work_tree) {
 
 void VirtualWorkspace::restore_marker(const Path& work_tree) {
   std::error_code error;
-  if (!is_directory(work_tree, error) || exists(work_tree / ".git", error) || error) {
+  if (exists(work_tree / ".git", error) || error || is_in_fuse_mount(work_tree)) {
     return;
   }
-  const std::vector<Path> paths = list_directory(work_tree);
-  if (paths.size() == 1 && is_valid_name(paths[0].filename().native()) &&
-      hard_link_count(paths[0] / kMarkerLink, error) == 1) {
-    create_hard_link(paths[0] / kMarkerLink, work_tree / ".git");
+  std::filesystem::directory_iterator entries(work_tree, error);
+  const Path git_dir = entries != end(entries) ? entries->path() : Path();
+  if (is_valid_name(git_dir.filename().native()) && entries.increment(error) == end(entries) &&
+      hard_link_count(git_dir / kMarkerLink, error) == 1) {
+    create_hard_link(git_dir / kMarkerLink, work_tree / ".git");
     sync_directory(work_tree);
   }
 }
@@ -183,7 +193,11 @@ Path VirtualWorkspace::find_git_directory() const {
 }
 
 std::string VirtualWorkspace::format_git_file() const {
-  return format_git_file_prefix(kParentLinkName) + name + '\n';
+  return format_git_file_prefix(get_parent_link_name(name)) + name + '\n';
+}
+
+std::string get_parent_link_name(std::string_view git_directory_name) {
+  return fmt::format("{}-parent", git_directory_name);
 }
 
 std::string get_outer_git_directory_pattern() {
@@ -197,7 +211,8 @@ std::string get_outer_git_directory_pattern() {
 void check_not_copy_of_mount(const Path& path) {
   Path directory = path;
   std::error_code error;
-  while (directory.has_relative_path() && !exists(symlink_status(directory / ".git", error))) {
+  while (directory.has_relative_path() && (!exists(symlink_status(directory / ".git", error)) ||
+                                           is_nested_git_file(read_git_file(directory)))) {
     directory = directory.parent_path();
   }
   if (is_git_file_of_mount(read_git_file(directory)) && !VirtualWorkspace::find(directory)) {

@@ -18,9 +18,10 @@ namespace weir::client {
 inline constexpr std::string_view kVirtualStateDirectory = "weir-virtual";
 inline constexpr std::string_view kMarkerLink = "weir-virtual/marker";
 
-// A symbolic link to ".." in the root of a mount, which no listing shows. The mount's .git file
-// names the Git directory through it, so a copy of the files leads Git to no repository.
-inline constexpr std::string_view kParentLinkName = ".weir-parent-of-mount";
+// Returns the name of a symbolic link to ".." in the root of a mount, which no listing shows. The
+// mount's .git file names the Git directory through it, so a copy of the files leads Git to no
+// repository. It has the random `git_directory_name` in it, so it hides no tracked file.
+std::string get_parent_link_name(std::string_view git_directory_name);
 
 // A virtual workspace as one command sees it. It is valid until something is renamed.
 struct VirtualWorkspace {
@@ -56,6 +57,7 @@ struct VirtualWorkspace {
 std::string get_outer_git_directory_pattern();
 
 // Throws invalid_input, with the remedy, if the absolute `path` is in a copy of a mount's files.
+// That includes a submodule or a linked worktree in it, whose .git file may lead to the original.
 void check_not_copy_of_mount(const Path& path);
 
 }  // namespace weir::client

@@ -98,6 +98,7 @@ void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced) {
 }
 
 bool recover_workspace(const Path& path) {
+  VirtualWorkspace::restore_marker(path);
   check_not_copy_of_mount(path);
   const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find(path);
   return workspace && mount_workspace(*workspace);

@@ -82,7 +82,8 @@ class Mount {
     nodes_.run_locked([&] { nodes_.set_read_only_policy(std::move(policy)); });
     workspace_.open_mount_point();
     const VirtualWorkspace location = workspace_.locate();
-    tree_file_system_.emplace(files_, location.work_tree, location.name);
+    tree_file_system_.emplace(
+        files_, [this] { return workspace_.locate().work_tree; }, location.name);
     control_file_system_.mount(location.name);
     rescue_hidden_files();
     if (checkout.generation() > 0) {

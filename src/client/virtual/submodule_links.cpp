@@ -24,7 +24,7 @@ std::string format_git_file(const Path& repository, const Path& submodule) {
   return fmt::format("gitdir: {}\n", repository.lexically_relative(submodule).native());
 }
 
-void repair_links(const Path& work_tree, const Path& repository) {
+void repair_links(const Path& work_tree, const Path& parent_link, const Path& repository) {
   GitCommand command{{"config", "--null", "--file", repository / "config", "core.worktree"}};
   const Bytes output = try_run_git(Path("/"), command).output;
   const Path old_value = output.substr(0, output.find('\0'));
@@ -39,7 +39,7 @@ void repair_links(const Path& work_tree, const Path& repository) {
     run_git(Path("/"), command);
   }
   const Path git_file = submodule / ".git";
-  const Path parent_link = work_tree / kParentLinkName;  // A mount of release 0.2.0 has none.
+  // A mount of release 0.2.0 has no parent link.
   if (is_symlink(parent_link) && is_regular_file(git_file) &&
       read_file(git_file) == format_git_file(repository, submodule)) {
     write_file_atomically(
@@ -54,7 +54,8 @@ void repair_submodule_links(const Path& work_tree, const Path& git_dir) {
     std::vector<Path> repositories;
     collect_repositories(git_dir / "modules", repositories);
     for (const Path& repository : repositories) {
-      repair_links(work_tree, repository);
+      repair_links(work_tree, work_tree / get_parent_link_name(git_dir.filename().native()),
+                   repository);
     }
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "weir: warning: cannot update the paths of the submodules: {}\n",

@@ -9,8 +9,8 @@
 
 namespace weir::client {
 
-// Makes each core.worktree name the mount `work_tree`, and each .git file pass through
-// kParentLinkName. `git_dir` is beside `work_tree`. A failure, as on a full disk, is a warning.
+// Makes each core.worktree name the mount `work_tree`, and each .git file pass through its
+// parent link. `git_dir` is beside `work_tree`. A failure, as on a full disk, is a warning.
 void repair_submodule_links(const Path& work_tree, const Path& git_dir);
 
 }  // namespace weir::client

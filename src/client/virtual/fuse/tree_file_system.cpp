@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "client/virtual/fuse/fuse_support.h"
+#include "client/virtual/fuse/move_guard.h"
 #include "client/virtual/fuse/watcher_notifier.h"
 #include "client/virtual/state/layout.h"
 
@@ -10,6 +11,8 @@ namespace weir::client {
 
 struct TreeSessionState {
   FileTree& tree;
+  const std::string parent_link_name;
+  MoveGuard move_guard;
   WatcherNotifier notifier;
 };
 
@@ -19,7 +22,7 @@ constexpr double kCacheSeconds = 1e9;
 // Reads ahead are background requests, and each may wait for the network.
 constexpr unsigned kMaxBackgroundRequests = 128;
 constexpr size_t kStaleEntriesPerThread = 2000;
-// The link kParentLinkName is no part of the tree, whose ids count up from the root's.
+// The parent link is no part of the tree, whose ids count up from the root's.
 constexpr NodeId kParentLinkId = INT64_MAX;
 constexpr char kParentLinkTarget[] = "..";
 
@@ -72,10 +75,11 @@ fuse_entry_param to_entry(const NodeStatus& node) {
 void serve_entry(fuse_req_t request, absl::FunctionRef<NodeStatus(FileTree&)> operation) {
   serve(request, [&](FileTree& tree) {
     fuse_entry_param entry = to_entry(operation(tree));
-    if (entry.ino == 0 && get_state(request).notifier.is_sending()) {
+    if (entry.ino == kParentLinkId ||
+        (entry.ino == 0 && get_state(request).notifier.is_sending())) {
       entry.entry_timeout = 0;
     }
-    if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0) {
+    if (fuse_reply_entry(request, &entry) != 0 && entry.ino != 0 && entry.ino != kParentLinkId) {
       tree.forget_node(entry.ino, 1);
     }
   });
@@ -98,9 +102,12 @@ void look_up(fuse_req_t request, fuse_ino_t directory, const char* name) {
     return;
   }
   serve_entry(request, [&](FileTree& tree) {
-    return directory == kRootNodeId && name == kParentLinkName
-               ? get_parent_link()
-               : tree.look_up(directory, name).value_or(NodeStatus());
+    TreeSessionState& state = get_state(request);
+    if (directory == kRootNodeId && name == state.parent_link_name) {
+      state.move_guard.record_lookup(fuse_req_ctx(request)->pid);
+      return get_parent_link();
+    }
+    return tree.look_up(directory, name).value_or(NodeStatus());
   });
 }
 
@@ -186,7 +193,10 @@ void remove_node(fuse_req_t request, fuse_ino_t directory, const char* name) {
     notifier->answer_removal(request, directory, name);
     return;
   }
-  serve_and_confirm(request, [&](FileTree& tree) { tree.remove_node(directory, name); });
+  serve_and_confirm(request, [&](FileTree& tree) {
+    get_state(request).move_guard.check_removal(fuse_req_ctx(request)->pid);
+    tree.remove_node(directory, name);
+  });
 }
 
 void rename_node(fuse_req_t request, fuse_ino_t old_directory, const char* old_name,
@@ -300,8 +310,10 @@ constexpr fuse_lowlevel_ops kOperations = {
 
 }  // namespace
 
-TreeFileSystem::TreeFileSystem(FileTree& tree, const Path& mount_point, std::string_view source)
-    : state_(*new TreeSessionState{tree}) {
+TreeFileSystem::TreeFileSystem(FileTree& tree, const std::function<Path()>& locate,
+                               std::string_view source)
+    : state_(*new TreeSessionState{tree, get_parent_link_name(source), MoveGuard(locate)}) {
+  const Path mount_point = locate();
   FuseArguments arguments(source, kTreeFileSystemType, "default_permissions");
   session_ = fuse_session_new(arguments.get(), &kOperations, sizeof(kOperations), &state_);
   if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {

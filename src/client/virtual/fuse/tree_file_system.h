@@ -18,8 +18,9 @@ struct TreeSessionState;
 // The process must never use its own mount: it could not be killed while waiting for itself.
 class TreeFileSystem {
  public:
-  // `tree` must live until the process exits. Throws invalid_input if FUSE is unavailable.
-  TreeFileSystem(FileTree& tree, const Path& mount_point, std::string_view source);
+  // `tree` must live until the process exits. `locate` returns the present path of the mount point,
+  // and `source` is the name of the Git directory. Throws invalid_input if FUSE is unavailable.
+  TreeFileSystem(FileTree& tree, const std::function<Path()>& locate, std::string_view source);
 
   // The caller holds no lock that a request may wait for. Thread-safe.
   void invalidate_caches(const SwitchPlan& plan) const;

@@ -37,24 +37,25 @@ bool is_below_working_tree(const Path& path) {
   return false;
 }
 
-// At `outer`, the working tree's mode and .git file do not cover the Git directory. So it gets a
-// mode of its own, and a repository around it must neither stage nor clean it. `git clean -x`
-// spares only a directory whose .git names a repository.
-void protect_git_directory(const Path& git_dir, const Path& outer) {
-  std::filesystem::permissions(git_dir, std::filesystem::perms::owner_all);
+// The working tree's mode and .git file do not cover the Git directory at `destination`. So it gets
+// a mode of its own, and a repository around it must neither stage nor clean it. `git clean -x`
+// spares only a directory whose .git names a repository. An unmounted workspace may be moved into
+// a repository, so an inner Git directory, which is below the marker, always has that.
+void protect_git_directory(const Path& git_dir, const Path& destination) {
   const auto create_file = [&](const char* name, ByteView content) {
     if (!exists(git_dir / name)) {
       write_file_atomically(git_dir / name, content);
     }
   };
   try {
+    std::filesystem::permissions(git_dir, std::filesystem::perms::owner_all);
     create_file(".gitignore", "*\n");
-    if (is_below_working_tree(outer)) {
+    if (is_below_working_tree(destination)) {
       create_file(".git", "gitdir: .\n");
     } else {
       remove_file(git_dir / ".git");
     }
-  } catch (const Error& error) {
+  } catch (const std::runtime_error& error) {
     // A full disk must not prevent the mount, through which the user frees space.
     spdlog::warn("{}", error.what());
   }
@@ -123,6 +124,7 @@ void LockedWorkspace::move_git_directory_in() const {
   remove_mounts();
   const Path inner = locate().get_inner_git_directory();
   if (const Path location = git_directory_.read_location(); location != inner) {
+    protect_git_directory(git_directory_.get_path(), inner);
     move_durably(location, inner);
   }
 }
