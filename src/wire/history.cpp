@@ -50,7 +50,7 @@ BoundaryChange decode_boundary_change(ByteView bytes, git::HashAlgorithm algorit
 
 static void read_field(MessageDecoder& decoder, SliceKind& kind) {
   kind = static_cast<SliceKind>(decoder.read_fixed<uint8_t>());
-  if (kind > SliceKind::tree_deltas) {
+  if (kind > SliceKind::tree_edits) {
     decoder.fail(fmt::format("slice kind {} is unknown", static_cast<int>(kind)));
   }
 }

@@ -55,14 +55,20 @@ enum class SliceKind : uint8_t {
   // Trees, from kTreeDeltasEndpoint. A delta is a REF_DELTA on a tree that the client holds or that
   // is in a slice of another kind. These slices come last.
   tree_deltas = 3,
+  // The same as edits (tree_edits.h). A plan has them only if its request had kTreeEditsHeader.
+  tree_edits = 4,
 };
 
-// A run of Git pack entries. Except in tree_deltas, a delta is an OFS_DELTA on an earlier entry.
+// Unless it is thin, it is a run of Git pack entries, and a delta is an OFS_DELTA on an earlier
+// one.
 struct HistorySlice {
   Bytes key;  // Opaque to clients. Any node rebuilds the slice from it.
   uint64_t object_count = 0;
   uint64_t estimated_bytes = 0;
   SliceKind kind = SliceKind::history;
+
+  // Whether it has trees whose bases are outside of it.
+  bool is_thin() const { return kind == SliceKind::tree_deltas || kind == SliceKind::tree_edits; }
 
   static auto get_fields(auto& self) {
     return std::tie(self.key, self.object_count, self.estimated_bytes, self.kind);
@@ -78,7 +84,7 @@ struct LargeBlob {
   bool operator==(const LargeBlob&) const = default;
 };
 
-// Each selected object is in exactly one slice, or in `large_blobs`. Only tree deltas add others.
+// Each selected object is in exactly one slice, or in `large_blobs`. Only thin slices add others.
 struct HistoryPlan {
   git::HashAlgorithm algorithm = git::HashAlgorithm::sha1;
   std::vector<HistorySlice> slices;

@@ -47,6 +47,9 @@ inline constexpr std::string_view kRefsVersionHeader = "Weir-Refs-Version";
 // Present in each copy of a request after the first.
 inline constexpr std::string_view kRepeatedHeader = "Weir-Repeated";
 
+// In a request for a history plan that allows tree deltas: the client reads SliceKind::tree_edits.
+inline constexpr std::string_view kTreeEditsHeader = "Weir-Accept-Tree-Edits";
+
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.
 inline constexpr std::string_view kAffinityHeader = "Weir-Affinity";

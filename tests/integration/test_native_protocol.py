@@ -173,6 +173,34 @@ def test_the_trees_of_a_large_commit_travel_as_deltas(git, cluster, tmp_path, ob
     workspace.run("fsck")
 
 
+def test_tree_edits_cost_one_id_for_each_file_and_older_clients_get_deltas(git, cluster, tmp_path):
+    file_count, id_size, tree_deltas_kind = 9000, 20, 3
+    source = git.init(tmp_path / "source")
+    name = cluster.create_repository()
+    commits = []
+    for version in range(2):
+        paths = (f"a{index // 100}/b{index % 100}/file" for index in range(file_count))
+        source.commit_files({path: f"{path} {version}" for path in paths})
+        source.run("push", "-q", cluster.get_url(name), "main")
+        commits.append(bytes.fromhex(source.resolve_revision()))
+        if version == 0:
+            (tmp_path / "sparse").write_text("a0\n")
+            options = ["--sparse-file", tmp_path / "sparse"]
+            run_weir("clone", cluster.get_url(name), tmp_path / "workspace", *options)
+
+    workspace = git.open(tmp_path / "workspace")
+    result = json.loads(run_weir("fetch", "--json", cwd=workspace.path).stdout)
+    assert result["transfer"]["received_bytes"] < file_count * (id_size + 4)
+    listing = ["rev-list", "--objects", "--no-object-names", "--filter=blob:none", "main"]
+    assert set(source.get_output(*listing).split()) <= workspace.list_objects()
+    workspace.run("fsck")
+
+    body = b"\1\1\1" + commits[1] + b"\1" + commits[0] + b"\x09blob:none\1"
+    plan = cluster.nodes[0].send_request("POST", f"/{name}.git/weir/v1/history-plan", body=body)
+    # An empty list of large blobs and the checksum follow the kind of the last slice.
+    assert plan.body[-10] == tree_deltas_kind
+
+
 def test_a_cache_smaller_than_a_checkout_gives_the_same_files(git, start_cluster, source, tmp_path):
     cluster = start_cluster(voters=1, settings=["cache.slices=64k"])
     sync_to_merge(source, clone_at(git, source, publish(source, cluster), tmp_path / "w", "old"))

@@ -26,9 +26,9 @@ void download_history_slice(Remote& remote, const wire::HistorySlice& slice, boo
 
 using TreeReader = std::function<std::optional<git::Object>(const git::ObjectId&)>;
 
-// Builds and hashes each object of `data`. `read_tree` supplies the bases of tree deltas. Throws
+// Builds and hashes each object of `data`. `read_tree` supplies the bases of a thin slice. Throws
 // corruption unless `data` is a valid run with the count and the kind of objects that `slice`
-// declares, or if `visit` throws invalid_input.
+// declares, or if `visit` throws invalid_input. An object from tree edits has no `entry`.
 void resolve_history_slice(git::HashAlgorithm algorithm, const wire::HistorySlice& slice,
                            ByteView data, const TreeReader& read_tree,
                            git::ResolvedObjectVisitor visit);

@@ -65,8 +65,7 @@ HistoryFetchResult HistoryTransfer::run(size_t thread_count) {
   const std::unique_ptr<Prefetch> prefetch = prefetch_history_slices(remote_, list_absent_slices());
   // The bases of tree deltas must be readable, so the other packs are finished first.
   const size_t first_tree_delta =
-      std::ranges::find(plan_.slices, wire::SliceKind::tree_deltas, &wire::HistorySlice::kind) -
-      plan_.slices.begin();
+      std::ranges::find_if(plan_.slices, &wire::HistorySlice::is_thin) - plan_.slices.begin();
   process_slices(0, first_tree_delta, thread_count);
   process_slices(first_tree_delta, plan_.slices.size(), thread_count);
   fetch_large_blobs();
@@ -151,7 +150,7 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
   const wire::HistorySlice& slice = plan_.slices[index];
   // A pack on disk must hold the bases of its deltas, so these trees are stored whole. Trees are
   // mostly ids, and compressing them would save an eighth.
-  const bool is_encoded_again = slice.kind == wire::SliceKind::tree_deltas;
+  const bool is_encoded_again = slice.is_thin();
   Summary summary;
   EntryRun& run = summary.run;
   run.entries.reserve(std::min<uint64_t>(slice.object_count, data.size() / kMinEntryBytes));
@@ -181,10 +180,14 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
 void HistoryTransfer::reread_slice(size_t index, const IncomingPack& pack) {
   const Pack& file = *pack.store.get_packs().front();
   const SliceRange range = pack.ranges[index - pack.slices.begin];
+  wire::HistorySlice slice = plan_.slices[index];
+  if (slice.is_thin()) {
+    slice.kind = wire::SliceKind::history;  // Its trees were stored whole.
+  }
   Summary summary;
   resolve_history_slice(
-      store_.get_algorithm(), plan_.slices[index], file.get_data().substr(range.offset, range.size),
-      {}, [&](const git::ResolvedObject& object) {
+      store_.get_algorithm(), slice, file.get_data().substr(range.offset, range.size), {},
+      [&](const git::ResolvedObject& object) {
         if (!file.get_index().find_position(object.id)) {
           throw Error(ErrorCode::corruption, "{} is damaged", file.get_path().string());
         }

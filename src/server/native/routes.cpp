@@ -137,7 +137,10 @@ class NativeService {
     // The bases of tree deltas are in a commit's parent.
     const bool has_parents = !boundary_change || *boundary_change == wire::BoundaryChange();
     if (query.allows_tree_deltas && !selection.haves.empty() && has_parents) {
-      tree_deltas = caches_.tree_deltas.extract_slices(repository, reader, objects);
+      const wire::SliceKind kind = request.headers.find(wire::kTreeEditsHeader)
+                                       ? wire::SliceKind::tree_edits
+                                       : wire::SliceKind::tree_deltas;
+      tree_deltas = caches_.tree_deltas.extract_slices(repository, reader, objects, kind);
     }
     wire::HistoryPlan plan = history_planner_.plan(repository.get_id(), reader, std::move(objects));
     lease_planned_segments(repository, plan);

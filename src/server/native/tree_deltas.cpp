@@ -7,6 +7,7 @@
 #include "git/tree.h"
 #include "graph/history_index.h"
 #include "wire/fields.h"
+#include "wire/tree_edits.h"
 
 namespace weir::server {
 namespace {
@@ -16,6 +17,7 @@ constexpr uint64_t kMinTreeCount = 256;
 // A larger fetch is mostly other history.
 constexpr uint64_t kMaxObjectCount = 200'000;
 constexpr uint64_t kTreesPerSlice = 2048;
+constexpr uint64_t kEditedTreesPerSlice = 8192;
 
 // Returns pairs of root trees whose difference may be most of `objects`, the widest first: across
 // all large commits, which every client from before them shares; across the whole run of commits,
@@ -92,16 +94,26 @@ void append_tree_entry(Bytes& output, const storage::ObjectReader& reader, stora
 }  // namespace
 
 Bytes TreeDeltaKey::encode() const {
-  return wire::encode_fields(*this);
+  return kind == wire::SliceKind::tree_edits
+             ? wire::encode_fields(*this, static_cast<uint64_t>(kind))
+             : wire::encode_fields(*this);
 }
 
 TreeDeltaKey TreeDeltaKey::decode(git::HashAlgorithm algorithm, ByteView key) {
-  return wire::MessageDecoder(key, "tree delta key", algorithm).read_to_end<TreeDeltaKey>();
+  wire::MessageDecoder decoder(key, "tree delta key", algorithm);
+  auto result = decoder.read<TreeDeltaKey>();
+  if (!decoder.is_at_end()) {
+    result.kind = wire::SliceKind::tree_edits;
+    decoder.expect_version(static_cast<uint64_t>(result.kind));
+  }
+  decoder.expect_end();
+  return result;
 }
 
 std::vector<wire::HistorySlice> TreeDeltaCache::extract_slices(Repository& repository,
                                                                const storage::ObjectReader& reader,
-                                                               storage::ObjectSet& objects) {
+                                                               storage::ObjectSet& objects,
+                                                               wire::SliceKind kind) {
   const uint64_t object_count = objects.cardinality();
   if (object_count < kMinTreeCount || object_count > kMaxObjectCount) {
     return {};
@@ -113,7 +125,8 @@ std::vector<wire::HistorySlice> TreeDeltaCache::extract_slices(Repository& repos
     if (!has_changed_trees(repository.get_id(), reader, trees, min_count)) {
       continue;
     }
-    const std::shared_ptr<const Deltas> deltas = get_deltas({repository.get_id(), trees}, reader);
+    const std::shared_ptr<const Deltas> deltas =
+        get_deltas({{repository.get_id(), trees}, kind}, reader);
     const uint64_t shared_count = objects.and_cardinality(deltas->trees);
     if (shared_count >= min_count && 2 * shared_count >= deltas->trees.cardinality()) {
       objects -= deltas->trees;
@@ -140,7 +153,8 @@ bool TreeDeltaCache::has_changed_trees(replication::RepositoryId repository,
 std::shared_ptr<const Bytes> TreeDeltaCache::get_slice(replication::RepositoryId repository,
                                                        const storage::ObjectReader& reader,
                                                        const TreeDeltaKey& key) {
-  const std::shared_ptr<const Deltas> deltas = get_deltas({repository, key.trees}, reader);
+  const std::shared_ptr<const Deltas> deltas =
+      get_deltas({{repository, key.trees}, key.kind}, reader);
   if (key.slice_index >= deltas->bodies.size()) {
     throw Error(ErrorCode::invalid_input, "the key names slice {} of {} slices of tree deltas",
                 key.slice_index, deltas->bodies.size());
@@ -149,7 +163,7 @@ std::shared_ptr<const Bytes> TreeDeltaCache::get_slice(replication::RepositoryId
 }
 
 std::shared_ptr<const TreeDeltaCache::Deltas> TreeDeltaCache::get_deltas(
-    const DiffCache::Key& key, const storage::ObjectReader& reader) {
+    const Key& key, const storage::ObjectReader& reader) {
   if (std::shared_ptr<const Deltas> deltas = deltas_.find(key)) {
     return deltas;
   }
@@ -164,23 +178,65 @@ std::shared_ptr<const TreeDeltaCache::Deltas> TreeDeltaCache::get_deltas(
   });
 }
 
-TreeDeltaCache::Deltas TreeDeltaCache::build_deltas(const DiffCache::Key& key,
+TreeDeltaCache::Deltas TreeDeltaCache::build_deltas(const Key& key,
                                                     const storage::ObjectReader& reader) const {
-  TreeDiffer differ(key.repository, reader, diffs_);
+  const auto& [root, kind] = key;
+  TreeDiffer differ(root.repository, reader, diffs_);
+  const std::vector<TreePair> pairs = list_changed_trees(differ, root.trees);
   Deltas deltas;
-  for (const TreePair& pair : list_changed_trees(differ, key.trees)) {
-    if (deltas.slices.empty() || deltas.slices.back().object_count == kTreesPerSlice) {
-      deltas.slices.push_back({.key = TreeDeltaKey{key.trees, deltas.bodies.size()}.encode(),
-                               .kind = wire::SliceKind::tree_deltas});
-      deltas.bodies.emplace_back();
-    }
-    const storage::Ordinal tree = reader.get_ordinal(pair.target);
-    append_tree_entry(deltas.bodies.back(), reader, tree, pair.base);
-    deltas.trees.add(tree);
-    ++deltas.slices.back().object_count;
-    deltas.slices.back().estimated_bytes = deltas.bodies.back().size();
+  if (kind == wire::SliceKind::tree_edits) {
+    deltas.add_edits(reader, pairs);
+  } else {
+    deltas.add_entries(reader, pairs);
+  }
+  for (const TreePair& pair : pairs) {
+    deltas.trees.add(reader.get_ordinal(pair.target));
+  }
+  for (size_t index = 0; index < deltas.slices.size(); ++index) {
+    deltas.slices[index].key = TreeDeltaKey{root.trees, index, kind}.encode();
+    deltas.slices[index].estimated_bytes = deltas.bodies[index].size();
   }
   return deltas;
+}
+
+void TreeDeltaCache::Deltas::add_entries(const storage::ObjectReader& reader,
+                                         std::span<const TreePair> pairs) {
+  for (const TreePair& pair : pairs) {
+    if (slices.empty() || slices.back().object_count == kTreesPerSlice) {
+      slices.push_back({.kind = wire::SliceKind::tree_deltas});
+      bodies.emplace_back();
+    }
+    append_tree_entry(bodies.back(), reader, reader.get_ordinal(pair.target), pair.base);
+    ++slices.back().object_count;
+  }
+}
+
+// A tree is nested in its parent's edits while the slice has room, and otherwise follows later.
+void TreeDeltaCache::Deltas::add_edits(const storage::ObjectReader& reader,
+                                       std::span<const TreePair> pairs) {
+  absl::flat_hash_set<std::pair<git::ObjectId, git::ObjectId>> pending;
+  for (const TreePair& pair : pairs) {
+    pending.emplace(pair.base, pair.target);
+  }
+  const auto read_tree = [&](const git::ObjectId& id) {
+    return reader.read_content(reader.get_ordinal(id));
+  };
+  const auto try_claim = [&](const git::ObjectId& base_id, const git::ObjectId& id) {
+    const bool is_claimed =
+        slices.back().object_count < kEditedTreesPerSlice && pending.erase({base_id, id}) > 0;
+    slices.back().object_count += is_claimed ? 1 : 0;
+    return is_claimed;
+  };
+  for (const TreePair& pair : pairs) {
+    if (!pending.empty() &&
+        (slices.empty() || slices.back().object_count == kEditedTreesPerSlice)) {
+      slices.push_back({.kind = wire::SliceKind::tree_edits});
+      bodies.push_back(wire::encode_tree_edits_header(reader.get_algorithm()));
+    }
+    if (try_claim(pair.base, pair.target)) {
+      wire::append_tree_edits(bodies.back(), pair.base, pair.target, read_tree, try_claim);
+    }
+  }
 }
 
 }  // namespace weir::server

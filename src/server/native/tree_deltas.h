@@ -16,6 +16,7 @@ namespace weir::server {
 struct TreeDeltaKey {
   TreePair trees;
   uint64_t slice_index = 0;
+  wire::SliceKind kind = wire::SliceKind::tree_deltas;  // Or tree_edits, which appends a byte.
 
   static auto get_fields(auto& self) { return std::tie(self.trees, self.slice_index); }
   Bytes encode() const;
@@ -31,10 +32,10 @@ class TreeDeltaCache {
       : diffs_(diffs), deltas_(capacity_bytes, 1) {}
 
   // If the trees of one run make up most of `objects`, removes them from `objects` and returns
-  // the slices that carry them. Otherwise it returns none.
+  // the slices of `kind` that carry them. Otherwise it returns none.
   std::vector<wire::HistorySlice> extract_slices(Repository& repository,
                                                  const storage::ObjectReader& reader,
-                                                 storage::ObjectSet& objects);
+                                                 storage::ObjectSet& objects, wire::SliceKind kind);
 
   // The trees of `key` must be present in `reader`. Throws invalid_input if there is no such slice.
   std::shared_ptr<const Bytes> get_slice(replication::RepositoryId repository,
@@ -42,21 +43,25 @@ class TreeDeltaCache {
                                          const TreeDeltaKey& key);
 
  private:
+  using Key = std::pair<DiffCache::Key, wire::SliceKind>;
+
   struct Deltas {
     storage::ObjectSet trees;
     std::vector<wire::HistorySlice> slices;
     std::vector<Bytes> bodies;  // Parallel to `slices`.
+
+    void add_entries(const storage::ObjectReader& reader, std::span<const TreePair> pairs);
+    void add_edits(const storage::ObjectReader& reader, std::span<const TreePair> pairs);
   };
 
   bool has_changed_trees(replication::RepositoryId repository, const storage::ObjectReader& reader,
                          const TreePair& trees, uint64_t min_count) const;
-  std::shared_ptr<const Deltas> get_deltas(const DiffCache::Key& key,
-                                           const storage::ObjectReader& reader);
-  Deltas build_deltas(const DiffCache::Key& key, const storage::ObjectReader& reader) const;
+  std::shared_ptr<const Deltas> get_deltas(const Key& key, const storage::ObjectReader& reader);
+  Deltas build_deltas(const Key& key, const storage::ObjectReader& reader) const;
 
   DiffCache& diffs_;
-  LruCache<DiffCache::Key, Deltas> deltas_;
-  SingleFlight<DiffCache::Key, std::shared_ptr<const Deltas>> builds_;
+  LruCache<Key, Deltas> deltas_;
+  SingleFlight<Key, std::shared_ptr<const Deltas>> builds_;
 };
 
 }  // namespace weir::server

@@ -1,6 +1,8 @@
 // The messages of the native protocol, and the backup stream.
 
 #include "fuzz_target.h"
+#include "git/hasher.h"
+#include "git/tree.h"
 #include "wire/backup_stream.h"
 #include "wire/checkout.h"
 #include "wire/large_files.h"
@@ -9,6 +11,7 @@
 #include "wire/promises.h"
 #include "wire/records.h"
 #include "wire/refs.h"
+#include "wire/tree_edits.h"
 
 namespace weir::fuzz {
 namespace {
@@ -19,6 +22,30 @@ void run_records(ByteView input) {
   RecordReader reader(input);
   while (reader.read_next()) {
   }
+}
+
+// Every id names a tree of one file and one directory.
+std::shared_ptr<const Bytes> read_sample_tree(const git::ObjectId& id) {
+  const uint32_t mode = id == get_sample_id() ? git::kModeExecutable : git::kModeFile;
+  return std::make_shared<const Bytes>(
+      git::build_tree({{mode, "file", id}, {git::kModeTree, "directory", id}}));
+}
+
+void run_tree_edits(ByteView input) {
+  apply_tree_edits(input, kAlgorithm, read_sample_tree, [](const EditedTree& tree) {
+    check_property(git::hash_object(kAlgorithm, git::ObjectType::tree, tree.content) == tree.id);
+  });
+}
+
+Bytes make_tree_edits() {
+  const auto content = read_sample_tree(get_sample_id());
+  const git::ObjectId id = git::hash_object(kAlgorithm, git::ObjectType::tree, *content);
+  Bytes message = encode_tree_edits_header(kAlgorithm);
+  append_tree_edits(
+      message, git::hash_object(kAlgorithm, git::ObjectType::tree, "base"), id,
+      [&](const git::ObjectId& tree) { return tree == id ? content : read_sample_tree(tree); },
+      [](const git::ObjectId&, const git::ObjectId&) { return false; });
+  return message;
 }
 
 void run_chunk_stream(ByteView input) {
@@ -80,6 +107,7 @@ std::vector<FuzzTarget> list_wire_targets() {
       make_codec_target("pin-request", PinRequest{.ids = {id}}),
       make_codec_target("pin-response", PinResponse{.expired_ids = {id}}),
       {"blob-prefix", decode_blob_prefix, {encode_blob_prefix({id, 100, {{id, 100}}})}},
+      {"tree-edits", run_tree_edits, {make_tree_edits()}},
       {"records", run_records, {make_records()}},
       {"chunk-stream",
        run_chunk_stream,
