@@ -14,6 +14,7 @@ struct CloneOptions {
   std::optional<std::string> revision;
   // If not zero, only this many commits of the one branch, tag or commit are fetched.
   uint32_t depth = 0;
+  std::vector<std::string> follow_patterns;  // For weir.follow.
   bool is_virtual = false;
   std::vector<std::string> output_directories;  // Of a virtual workspace.
   std::optional<bool> recurses_submodules;      // Unset follows submodule.recurse.

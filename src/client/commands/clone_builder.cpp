@@ -5,6 +5,8 @@
 #include "client/commands/sync.h"
 #include "client/commands/workspace_lock.h"
 #include "client/fetch/checked_fetch.h"
+#include "client/following/follower.h"
+#include "client/host_store/host_store.h"
 #include "client/promises/pins.h"
 #include "client/remote_helper/setup.h"
 #include "client/store/promisor_objects.h"
@@ -47,6 +49,10 @@ CloneBuilder::CloneBuilder(const CloneOptions& options, const Config& user_confi
       !git::ObjectFilter::parse(options_.filter).keeps_type(git::ObjectType::commit)) {
     throw Error(ErrorCode::invalid_input, "filter {} leaves out commits, which a workspace needs",
                 quote_text(options_.filter));
+  }
+  if (!options_.follow_patterns.empty()) {
+    check_follow_settings(options_.follow_patterns, options_.filter,
+                          HostStore::open(user_config_, options_.url).get());
   }
 }
 
@@ -121,6 +127,9 @@ CheckoutResult CloneBuilder::fetch_and_check_out(LocalRepository& repository,
   std::vector<ConfigChange> settings;
   if (branch_) {
     settings = get_upstream_settings(repository.get_config(), remote_name, *branch_);
+  }
+  if (!options_.follow_patterns.empty()) {
+    settings.push_back({std::string(kFollowKey), options_.follow_patterns});
   }
   if (options_.depth != 0) {
     std::ranges::move(get_shallow_settings(remote_name), std::back_inserter(settings));

@@ -119,6 +119,12 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
         "the profile in HEAD lists other directories than are checked out; run 'weir sync HEAD'");
   }
   status.expiring_bases = find_expiring_bases(repository, list_local_work(repository, true), tips);
+  status.following = get_follow_status(
+      repository, fetcher,
+      status.locks ? std::optional(get_deadline_after(kServerTimeout)) : std::nullopt);
+  if (status.following && options.asks_server) {
+    request_following(repository, fetcher.get_progress(), status.following->pending_count > 0);
+  }
   return status;
 }
 

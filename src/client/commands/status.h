@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/commands/locks.h"
+#include "client/following/follow_client.h"
 #include "client/promises/expiring_bases.h"
 #include "client/workspace/files/local_changes.h"
 #include "client/workspace/history/divergence.h"
@@ -36,6 +37,7 @@ struct WorkspaceStatus {
   std::optional<std::vector<HeldLock>> locks;
   std::optional<ObjectTotals> totals;
   std::vector<ExpiringBase> expiring_bases;
+  std::optional<FollowStatus> following;  // Unset unless weir.follow is set.
 };
 
 // It fetches no ref. The caller holds the WorkspaceLock.

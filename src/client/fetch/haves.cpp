@@ -6,22 +6,22 @@
 #include "util/algorithm.h"
 
 namespace weir::client {
+namespace {
 
-std::vector<git::ObjectId> prepare_haves(LocalRepository& repository,
-                                         std::vector<git::ObjectId> remote_tips,
-                                         std::span<const git::ObjectId> local_tips) {
+void add_remote_tips(const LocalRepository& repository, std::vector<git::ObjectId>& tips) {
   const RefStore& refs = repository.get_refs();
   const std::string prefix = fmt::format("refs/remotes/{}/", repository.get_remote_name());
-  std::vector<git::ObjectId> haves = std::move(remote_tips);
   if (const std::optional<git::ObjectId> default_branch = refs.resolve(prefix + "HEAD")) {
-    haves.push_back(*default_branch);
+    tips.push_back(*default_branch);
   } else {
-    std::ranges::transform(refs.list(prefix), std::back_inserter(haves), &LocalRef::id);
+    std::ranges::transform(refs.list(prefix), std::back_inserter(tips), &LocalRef::id);
   }
-  copy_pushed_objects(repository.get_objects(), haves);
+}
 
-  haves.insert(haves.end(), local_tips.begin(), local_tips.end());
-  if (const std::optional<git::ObjectId> head = refs.resolve("HEAD")) {
+// Adds HEAD, and keeps the candidates that are in promisor packs.
+std::vector<git::ObjectId> select_haves(LocalRepository& repository,
+                                        std::vector<git::ObjectId> haves) {
+  if (const std::optional<git::ObjectId> head = repository.get_refs().resolve("HEAD")) {
     haves.push_back(*head);
   }
   sort_and_deduplicate(haves);
@@ -29,6 +29,24 @@ std::vector<git::ObjectId> prepare_haves(LocalRepository& repository,
   const PromisorObjects promisor_objects(repository.get_objects());
   std::erase_if(haves, [&](const git::ObjectId& id) { return !promisor_objects.contains(id); });
   return haves;
+}
+
+}  // namespace
+
+std::vector<git::ObjectId> prepare_haves(LocalRepository& repository,
+                                         std::vector<git::ObjectId> remote_tips,
+                                         std::span<const git::ObjectId> local_tips) {
+  std::vector<git::ObjectId> candidates = std::move(remote_tips);
+  add_remote_tips(repository, candidates);
+  copy_pushed_objects(repository.get_objects(), candidates);
+  candidates.insert(candidates.end(), local_tips.begin(), local_tips.end());
+  return select_haves(repository, std::move(candidates));
+}
+
+std::vector<git::ObjectId> list_haves(LocalRepository& repository) {
+  std::vector<git::ObjectId> candidates;
+  add_remote_tips(repository, candidates);
+  return select_haves(repository, std::move(candidates));
 }
 
 }  // namespace weir::client

@@ -14,4 +14,7 @@ std::vector<git::ObjectId> prepare_haves(LocalRepository& repository,
                                          std::vector<git::ObjectId> remote_tips,
                                          std::span<const git::ObjectId> local_tips);
 
+// The same without further candidates. It copies nothing, and so changes nothing.
+std::vector<git::ObjectId> list_haves(LocalRepository& repository);
+
 }  // namespace weir::client

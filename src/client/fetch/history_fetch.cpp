@@ -17,9 +17,10 @@ size_t get_thread_count() {
 
 }  // namespace
 
-HistoryFetchResult download_reachable_objects(
-    Remote& remote, ObjectStore& store, wire::HistoryRequest request, TransferProgress& progress,
-    const std::function<void(const wire::HistoryPlan&)>& accept_plan) {
+HistoryFetchResult download_reachable_objects(Remote& remote, ObjectStore& store,
+                                              wire::HistoryRequest request,
+                                              TransferProgress& progress,
+                                              const HistoryFetchHooks& hooks) {
   if (request.wants.empty()) {
     return {};
   }
@@ -30,12 +31,12 @@ HistoryFetchResult download_reachable_objects(
   const auto transfer = [&](bool is_repeated) {
     has_plan = false;
     const wire::HistoryPlan plan = request_history_plan(remote, request, is_repeated);
-    if (accept_plan) {
-      accept_plan(plan);
+    if (hooks.accept_plan) {
+      hooks.accept_plan(plan);
     }
     has_plan = true;
-    result =
-        HistoryTransfer(remote, store, request, plan, incoming, progress).run(get_thread_count());
+    result = HistoryTransfer(remote, store, request, plan, incoming, progress)
+                 .run(get_thread_count(), hooks);
   };
   remote.run_operation(transfer, [&](const Error& error) {
     const ErrorCode code = error.get_code();

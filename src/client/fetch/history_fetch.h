@@ -18,15 +18,24 @@ struct HistoryFetchResult {
   uint64_t byte_count = 0;
 };
 
+// Each may be empty.
+struct HistoryFetchHooks {
+  // Sees each plan before any of its objects is stored.
+  std::function<void(const wire::HistoryPlan&)> accept_plan;
+  // For haves that the store lacks. It gets the wants and what the received objects refer to, and
+  // stores those that it has, each with all that it reaches.
+  std::function<void(std::span<const git::ObjectId>)> import_objects;
+};
+
 // Stores everything that is reachable from `request.wants`, is not reachable from `request.haves`
 // and passes `request.filter`. The haves must be complete in `store`: pass the remote-tracking
 // refs. Nothing becomes visible in `store` until every object is verified and every commit and tree
 // that the new objects refer to, and that the filter keeps, is present. It changes no ref.
 // It sets `request.allows_tree_deltas` itself. Throws
 // expired or not_found if the cluster lacks a want.
-// `accept_plan` sees each plan before any of its objects is stored.
-HistoryFetchResult download_reachable_objects(
-    Remote& remote, ObjectStore& store, wire::HistoryRequest request, TransferProgress& progress,
-    const std::function<void(const wire::HistoryPlan&)>& accept_plan = {});
+HistoryFetchResult download_reachable_objects(Remote& remote, ObjectStore& store,
+                                              wire::HistoryRequest request,
+                                              TransferProgress& progress,
+                                              const HistoryFetchHooks& hooks = {});
 
 }  // namespace weir::client

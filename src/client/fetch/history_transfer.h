@@ -27,7 +27,7 @@ class HistoryTransfer {
 
   // Call it once. Throws not_found if the cluster no longer has a slice, and corruption or
   // invalid_input if the history is incomplete or a resumed pack is damaged.
-  HistoryFetchResult run(size_t thread_count);
+  HistoryFetchResult run(size_t thread_count, const HistoryFetchHooks& hooks);
 
  private:
   struct IncomingPack {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/auth/token_variable.h"
+#include "client/fetch/followed_history.h"
 #include "client/fetch/haves.h"
 #include "client/fetch/history_fetch.h"
 #include "client/host_store/host_store.h"
@@ -31,6 +32,33 @@ Path get_node_file_path(const LocalRepository& repository) {
   return repository.get_directory().get_weir_directory() / "nodes";
 }
 
+// Returns nullopt if no followed history is usable, or if the fetch has to be made without it.
+std::optional<HistoryFetchResult> try_download_beyond_followed_history(
+    Remote& remote, LocalRepository& repository, const wire::HistoryRequest& request,
+    TransferProgress& progress, HistoryFetchHooks hooks) {
+  HostStore* host_store = remote.get_host_store();
+  if (host_store == nullptr) {
+    return std::nullopt;
+  }
+  const FollowedHistory followed(get_followed_directory(*host_store, repository), repository,
+                                 request.haves);
+  if (followed.get_increments().empty()) {
+    return std::nullopt;
+  }
+  hooks.import_objects = std::bind_front(&FollowedHistory::import_objects, &followed);
+  try {
+    return download_reachable_objects(remote, repository.get_objects(),
+                                      followed.extend_request(request), progress, hooks);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::io_failure && error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
 std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& repository,
                                                          const CommitRequest& request) {
   wire::ShallowRequest shallow{read_shallow_boundary(repository.get_directory()), request.depth,
@@ -46,8 +74,6 @@ std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& 
   return shallow;
 }
 
-}  // namespace
-
 ObjectFetcher::ObjectFetcher(LocalRepository& repository, Progress& progress)
     : repository_(repository),
       progress_(progress),
@@ -56,21 +82,13 @@ ObjectFetcher::ObjectFetcher(LocalRepository& repository, Progress& progress)
 Remote& ObjectFetcher::get_remote() {
   const std::scoped_lock lock(remote_mutex_);
   if (!remote_) {
-    const GitDirectory& directory = repository_.get_directory();
-    const std::string url = repository_.get_remote_url();
+    RemoteOptions options = load_workspace_remote_options(repository_, progress_);
     if (updates_node_file_) {
-      create_directories_durably(directory.get_weir_directory());
+      create_directories_durably(repository_.get_directory().get_weir_directory());
     }
-    const Path node_file = get_node_file_path(repository_);
-    RemoteOptions options = load_remote_options(url, repository_.get_config(),
-                                                {directory.git_dir, repository_.get_remote_name(),
-                                                 !read_remembered_nodes(node_file, url).empty()});
-    options.nodes.node_file = node_file;
     options.nodes.updates_node_file = updates_node_file_;
     options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
-    options.pieces = create_swarm(SwarmSettings::load(repository_.get_config()), url,
-                                  std::bind_front(&Progress::warn, &progress_));
-    remote_.emplace(url, std::move(options));
+    remote_.emplace(repository_.get_remote_url(), std::move(options));
   }
   return *remote_;
 }
@@ -199,10 +217,16 @@ uint64_t ObjectFetcher::fetch_commits(const CommitRequest& request,
     }
   };
   Remote remote = get_remote().with_stop_token(stop_token);
-  const HistoryFetchResult result =
-      download_reachable_objects(remote, objects, history, progress_, record_boundary);
+  const HistoryFetchHooks hooks{.accept_plan = record_boundary};
+  std::optional<HistoryFetchResult> result;
+  if (!history.haves.empty() && request.depth == 0) {
+    result = try_download_beyond_followed_history(remote, repository_, history, progress_, hooks);
+  }
+  if (!result) {
+    result = download_reachable_objects(remote, objects, history, progress_, hooks);
+  }
   update_shallow_boundary(directory, {}, change.removed);
-  return result.object_count;
+  return result->object_count;
 }
 
 void ObjectFetcher::fetch_trees(std::vector<git::ObjectId> trees,
@@ -266,6 +290,19 @@ RemoteOptions load_remote_options(std::string_view url, const Config& config,
       throw Error(error.get_code(), "weir.retryTimeout: {}", error.what());
     }
   }
+  return options;
+}
+
+RemoteOptions load_workspace_remote_options(const LocalRepository& repository, Progress& progress) {
+  const std::string url = repository.get_remote_url();
+  const Path node_file = get_node_file_path(repository);
+  RemoteOptions options =
+      load_remote_options(url, repository.get_config(),
+                          {repository.get_directory().git_dir, repository.get_remote_name(),
+                           !read_remembered_nodes(node_file, url).empty()});
+  options.nodes.node_file = node_file;
+  options.pieces = create_swarm(SwarmSettings::load(repository.get_config()), url,
+                                std::bind_front(&Progress::warn, &progress));
   return options;
 }
 

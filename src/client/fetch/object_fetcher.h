@@ -95,6 +95,14 @@ GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand c
 RemoteOptions load_remote_options(std::string_view url, const Config& config,
                                   const UrlOwner& owner = {});
 
+// The same for the remote of `repository`, with its node file and transfer between hosts.
+// `progress` must outlive the result.
+RemoteOptions load_workspace_remote_options(const LocalRepository& repository, Progress& progress);
+
+// Returns nullopt unless the repository is shallow or `request` has a depth.
+std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& repository,
+                                                         const CommitRequest& request);
+
 // Reads from a repository and fetches each absent object by itself, so it suits a few objects only.
 class FetchingReader final : public git::ObjectSource {
  public:

@@ -126,6 +126,14 @@ std::optional<git::ObjectId> ReferenceCheck::find_absent(const ObjectStore& stor
   return absent_id;
 }
 
+std::vector<git::ObjectId> ReferenceCheck::list_unmatched() const {
+  std::vector<git::ObjectId> ids;
+  for (const Bytes& references : unmatched_) {
+    visit_unmatched(references, [&](ByteView id) { ids.emplace_back(algorithm_, id.data()); });
+  }
+  return ids;
+}
+
 size_t ReferenceCheck::get_first_slot(uint64_t fingerprint) const {
   return absl::Uint128High64(absl::uint128(fingerprint) * slot_count_);
 }

@@ -40,6 +40,8 @@ class ReferenceCheck {
   // Returns a referenced id that was not added and is not in `store`. Call it after every
   // add_objects() has returned.
   std::optional<git::ObjectId> find_absent(const ObjectStore& store) const;
+  // The same for every referenced id that was not added. An id may repeat.
+  std::vector<git::ObjectId> list_unmatched() const;
 
  private:
   // Calls visit(index, fingerprint of get_id(index)) for each index, with its slot prefetched.

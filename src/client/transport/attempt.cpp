@@ -66,7 +66,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   if (request.affinity) {
     request_.headers.set(wire::kAffinityHeader, std::to_string(*request.affinity));
   }
-  if (request.needs_idle_node) {
+  if (request.needs_idle_node || remote_.options.needs_idle_node) {
     request_.headers.set(wire::kIfIdleHeader, "1");
   }
   ++remote_.request_count;

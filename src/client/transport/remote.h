@@ -25,6 +25,7 @@ struct RemoteOptions {
   net::HttpClientOptions http = {.proxy = std::nullopt};
   std::shared_ptr<HostStore> host_store;  // If set, the fetchers look in it first.
   std::shared_ptr<PieceSource> pieces;    // If set, shared requests go to other hosts first.
+  bool needs_idle_node = false;           // If set, a busy node refuses every request.
 };
 
 // A smaller response is cheaper for a node to send than for other hosts to find.

@@ -3,6 +3,7 @@
 #include "cli/weir/reports.h"
 #include "cli/weir/selection_options.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/following/follow_client.h"
 #include "client/store/paths.h"
 
 namespace weir::cli {
@@ -31,6 +32,12 @@ void run_clone(Arguments& arguments, Console& console) {
   }
   const client::CloneResult result = client::clone(options, console.get_progress());
   client::WorkspaceRegistry::open_workspaces().add_workspace(canonical(options.destination));
+  if (!options.follow_patterns.empty() ||
+      !client::Config::load_global().list("weir.follow").empty()) {
+    client::request_following(
+        client::LocalRepository(client::GitDirectory::open(options.destination)),
+        console.get_progress());
+  }
   print_checkout(console, result.checkout, result.statistics);
 }
 
@@ -55,6 +62,12 @@ void add_clone_command(CLI::App& app, Console& console) {
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));
   arguments->selection.add_to(*command);
+  command
+      ->add_option("--follow", arguments->clone.follow_patterns,
+                   "Fetch this ref, or a pattern such as 'topic/*', ahead in the background; "
+                   "repeatable")
+      ->type_name("REF")
+      ->allow_extra_args(false);
   CLI::Option* is_virtual =
       command->add_flag("--virtual", arguments->clone.is_virtual,
                         "Mount the files, and download each when it is first read");

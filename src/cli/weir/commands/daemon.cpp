@@ -8,6 +8,8 @@
 #include "client/auth/git_authenticator.h"
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/following/follow_service.h"
+#include "client/following/follower_process.h"
 #include "client/location/pinned_directory.h"
 #include "client/promises/pins.h"
 #include "client/store/paths.h"
@@ -33,6 +35,7 @@ client::DaemonServices create_services(client::LocalServer& server) {
   auto pins = std::make_unique<client::PinRenewalService>(server);
   services.push_back(std::make_unique<client::MountService>(server, *pins));
   services.push_back(std::move(pins));
+  services.push_back(std::make_unique<client::FollowService>(server));
   services.push_back(client::create_piece_server(server));
   return services;
 }
@@ -148,6 +151,22 @@ void add_serve_mount_command(CLI::App& command) {
   mount->callback([=] { serve_mount(*work_tree, *umask); });
 }
 
+// The daemon runs it itself.
+void add_follow_command(CLI::App& command) {
+  const auto work_tree = std::make_shared<std::string>();
+  const auto workspace_id = std::make_shared<std::string>();
+  const auto umask = std::make_shared<mode_t>();
+  CLI::App* follow = command.add_subcommand("follow")->group("");
+  follow->add_option("directory", *work_tree)->required();
+  follow->add_option("id", *workspace_id)->required();
+  follow->add_option("umask", *umask)->required();
+  follow->callback([=] {
+    ::umask(*umask);
+    limit_allocator_retention();
+    client::run_follower_process(*work_tree, *workspace_id);
+  });
+}
+
 void print_status(Console& console) {
   const std::optional<Bytes> response = client::call_daemon_if_running(client::kDaemonStatusMethod);
   if (!response) {
@@ -185,6 +204,7 @@ void add_daemon_command(CLI::App& app, Console& console) {
   run->callback([detach] { client::run_daemon(detach->count() > 0, create_services); });
   add_maintenance_commands(*command, console);
   add_serve_mount_command(*command);
+  add_follow_command(*command);
   command->footer(kExamples);
 }
 

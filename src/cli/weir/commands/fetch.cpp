@@ -6,6 +6,7 @@
 #include "client/commands/fetch_settings.h"
 #include "client/commands/maintenance.h"
 #include "client/commands/workspace_lock.h"
+#include "client/following/follow_client.h"
 #include "client/promises/pins.h"
 #include "client/store/paths.h"
 #include "util/text.h"
@@ -29,6 +30,7 @@ void run_fetch(const Arguments& arguments, Console& console) {
   client::renew_pins_if_due(repository, fetcher, result.retention);
   client::run_due_maintenance(repository, fetcher);
   client::fetch_other_repositories(repository);
+  client::request_following(repository, console.get_progress());
   if (!result.rejected_names.empty()) {
     throw Error(ErrorCode::conflict,
                 "these refs keep their value, because the update is no fast-forward and their "

@@ -32,6 +32,17 @@ nlohmann::json to_json(const client::ExpiringBase& base) {
           {"expiry_time", base.expiry_time ? nlohmann::json(*base.expiry_time) : nullptr}};
 }
 
+nlohmann::json to_json(const client::FollowStatus& status) {
+  return {{"patterns", status.patterns},
+          {"pending_count", status.pending_count},
+          {"last_success_time",
+           status.last_success_time ? nlohmann::json(*status.last_success_time) : nullptr},
+          {"last_error", status.last_error ? nlohmann::json(*status.last_error) : nullptr},
+          {"received_bytes", status.received_bytes},
+          {"peer_received_bytes", status.peer_received_bytes},
+          {"stored_bytes", status.stored_bytes}};
+}
+
 nlohmann::json to_json(const client::WorkspaceStatus& status, const std::string& filter) {
   nlohmann::json value = cli::to_json(status.head);
   value.update({
@@ -45,6 +56,7 @@ nlohmann::json to_json(const client::WorkspaceStatus& status, const std::string&
       {"present", nullptr},
       {"promised", nullptr},
       {"expiring", nlohmann::json::array()},
+      {"following", status.following ? to_json(*status.following) : nullptr},
   });
   if (const std::optional<client::ObjectTotals>& totals = status.totals) {
     value["present"] = to_json(totals->present_blobs);
@@ -100,6 +112,12 @@ std::string describe_status(const client::WorkspaceStatus& status, const std::st
     lines.push_back("Promised:  " + (totals->promised_blobs
                                          ? describe_totals(*totals->promised_blobs)
                                          : "unknown without the server"));
+  }
+  if (const std::optional<client::FollowStatus>& following = status.following) {
+    lines.push_back(escape_text(
+        fmt::format("Following: {}, with {} pending{}", fmt::join(following->patterns, " "),
+                    format_count(following->pending_count, "ref"),
+                    following->last_error ? "; last error: " + *following->last_error : "")));
   }
   lines.push_back(describe_local_changes(status.changes));
   for (const client::HeldLock& lock : status.locks.value_or(std::vector<client::HeldLock>())) {

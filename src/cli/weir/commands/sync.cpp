@@ -4,6 +4,7 @@
 #include "cli/weir/selection_options.h"
 #include "client/commands/after_checkout.h"
 #include "client/commands/workspace_lock.h"
+#include "client/following/follow_client.h"
 #include "client/store/lock_file.h"
 
 namespace weir::cli {
@@ -48,6 +49,7 @@ void run_sync(Arguments& arguments, Console& console) {
     return client::sync(repository, fetcher, arguments.sync);
   }();
   client::finish_sync(repository, result, arguments.sync, arguments.recurses_submodules);
+  client::request_following(repository, console.get_progress());
   print_checkout(console, result, fetcher.get_remote_statistics(), result.matches_remote);
 }
 

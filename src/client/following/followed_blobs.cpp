@@ -1,0 +1,116 @@
+#include "client/following/followed_blobs.h"
+
+#include <algorithm>
+
+#include "client/following/history_cache.h"
+#include "client/store/pack_merge.h"
+#include "client/store/pack_writer.h"
+#include "client/workspace/sparse/profiles.h"
+#include "git/tree_diff.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+constexpr size_t kMaxSmallPackCount = 8;
+// Each thread has a connection, and a follower has time.
+constexpr size_t kThreadCount = 1;
+
+bool has_any_object(const Pack& pack, const absl::flat_hash_set<git::ObjectId>& ids) {
+  const git::PackIndex& index = pack.get_index();
+  for (uint32_t position = 0; position < index.get_entry_count(); ++position) {
+    if (ids.contains(index.get_id(position))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+int64_t get_modification_time(const Path& path) {
+  return std::chrono::system_clock::to_time_t(
+      std::chrono::file_clock::to_sys(last_write_time(path)));
+}
+
+}  // namespace
+
+FollowedBlobs::FollowedBlobs(const Path& followed_directory, LocalRepository& repository,
+                             HostStore& host_store)
+    : directory_(followed_directory / "blobs"), repository_(repository), host_store_(host_store) {}
+
+bool FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
+                                TransferProgress& progress) {
+  // The workspace supplies the bases of deltas.
+  write_alternates(directory_, {&repository_.get_objects().get_directory(), 1});
+  ObjectStore objects(directory_, repository_.get_algorithm());
+  remove_present_blobs(request, [&](const git::ObjectId& id) { return objects.contains(id); });
+  if (request.blobs.empty()) {
+    return false;
+  }
+  throw_if_missing(download_objects(remote, objects, request, consumer, progress).missing);
+  return true;
+}
+
+void FollowedBlobs::compact_packs(const absl::flat_hash_set<git::ObjectId>& needed_ids,
+                                  int64_t min_unix_time) {
+  std::filesystem::remove_all(directory_ / "info");
+  const ObjectStore objects(directory_, repository_.get_algorithm());
+  remove_stale_pack_files(objects);
+  const PackList old_packs = objects.get_packs();
+  const Path linked_directory = repository_.get_objects().get_directory() / "pack";
+  for (const PackPointer& pack : old_packs) {
+    const Path& path = pack->get_path();
+    if (exists(linked_directory / path.filename()) ||
+        (get_modification_time(path) < min_unix_time && !has_any_object(*pack, needed_ids))) {
+      remove_pack_files(path);
+    }
+  }
+  objects.refresh();
+  // The pack of a large blob stays by itself, since the host store finds chunks in it.
+  merge_small_packs(objects, {.max_small_pack_count = kMaxSmallPackCount,
+                              .large_pack_bytes = wire::kLargeBlobBytes / 2});
+  host_store_.update_packs(old_packs, objects);
+  host_store_.update_packs({}, objects);  // The store may have dropped its links to some.
+}
+
+BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& cone,
+                                const git::ObjectId& base_tree, const git::ObjectId& target_tree) {
+  BlobRequest request{.checkout = wire::CheckoutRequest{.target_tree = target_tree},
+                      .thread_count = kThreadCount};
+  git::SparseProfile scope = cone;
+  if (!cone.is_full()) {
+    request.checkout->cone_directories = cone.get_directories();
+    // A sync reads the profiles again.
+    std::vector<std::string> directories = cone.get_directories();
+    directories.emplace_back(kProfileDirectory);
+    scope = git::SparseProfile::from_directories(std::move(directories));
+  }
+  if (!base_tree.is_zero()) {
+    request.checkout->base_tree = base_tree;
+  }
+  const auto is_blob = [](const git::TreeEntry* entry) {
+    return entry != nullptr && !entry->is_gitlink();
+  };
+  git::diff_trees(trees, base_tree, target_tree, [&](const git::TreeChange& change) {
+    if (change.is_tree()) {
+      return change.new_entry != nullptr && scope.get_coverage(change.path) != git::Coverage::none;
+    }
+    if (is_blob(change.new_entry) && scope.includes_file(change.path)) {
+      request.blobs.push_back({change.new_entry->id, is_blob(change.old_entry)
+                                                         ? std::optional(change.old_entry->id)
+                                                         : std::nullopt});
+    }
+    return false;
+  });
+  return request;
+}
+
+void remove_present_blobs(BlobRequest& request,
+                          absl::FunctionRef<bool(const git::ObjectId&)> is_present) {
+  const size_t planned_count = request.blobs.size();
+  std::erase_if(request.blobs, [&](const RequestedBlob& blob) { return is_present(blob.id); });
+  if (2 * request.blobs.size() < planned_count) {
+    request.checkout.reset();
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,292 @@
+#include "client/following/follower.h"
+
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "client/fetch/object_fetcher.h"
+#include "client/fetch/reference_check.h"
+#include "client/following/follow_state.h"
+#include "client/following/follow_throttle.h"
+#include "client/following/followed_blobs.h"
+#include "client/following/history_cache.h"
+#include "client/host_store/eviction.h"
+#include "client/store/staged_file.h"
+#include "client/workspace/sparse/selection.h"
+#include "git/commit.h"
+#include "git/object_walk.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr int64_t kDefaultBytesPerSecond = 16 * kMebibyte;
+// The host store frees this part of its bound at a time, so followed data does not evict itself.
+constexpr uint64_t kStoreShareDivisor = 8;
+// Bounds the work of a round, whatever the patterns select.
+constexpr size_t kMaxActiveRefCount = 256;
+// A branch is often deleted when it is merged, just before its data is used.
+constexpr std::chrono::seconds kUnusedDataLifetime = std::chrono::hours(1);
+constexpr std::chrono::hours kSuspensionDuration{1};
+
+RemoteOptions load_background_options(LocalRepository& repository, Progress& progress) {
+  RemoteOptions options = load_workspace_remote_options(repository, progress);
+  options.nodes.updates_node_file = false;
+  options.needs_idle_node = true;
+  options.host_store =
+      HostStore::open(repository.get_config(), repository.get_remote_url(), StoreUse::following);
+  check_follow_settings(read_follow_patterns(repository.get_config()), repository.get_filter(),
+                        options.host_store.get());
+  return options;
+}
+
+}  // namespace
+
+// The work for one listing of the refs.
+class FollowRound {
+ public:
+  FollowRound(Follower& follower, LocalRepository& repository, const Path& directory,
+              proto::FollowState& state)
+      : follower_(follower),
+        repository_(repository),
+        directory_(directory),
+        state_(state),
+        throttle_(host_store_, follower.bytes_per_second_),
+        history_(directory, repository),
+        blobs_(directory, repository, host_store_) {}
+
+  // Returns whether it has fetched anything.
+  bool fetch_refs(std::vector<wire::Ref> refs) {
+    state_.clear_complete_tips();
+    select_active_refs(refs);
+    std::ranges::transform(refs, std::back_inserter(tips_), &wire::Ref::id);
+    // Under pressure, the data of refs that were deleted or rewritten goes at once.
+    const bool is_half_full = 2 * survey_followed_files(directory_).byte_count > max_bytes_;
+    const int64_t min_unix_time =
+        is_half_full ? INT64_MAX : get_unix_time() - kUnusedDataLifetime.count();
+    history_.compact_increments(tips_, min_unix_time);
+    std::erase_if(
+        refs, [&](const wire::Ref& ref) { return !try_step(ref, [&] { fetch_history(ref.id); }); });
+    // The bound leaves the oldest refs incomplete.
+    std::ranges::stable_sort(refs, std::greater(),
+                             [&](const wire::Ref& ref) { return read_commit_time(ref.id); });
+    std::vector<BlobRequest> requests;
+    absl::flat_hash_set<git::ObjectId> needed_ids;
+    for (const wire::Ref& ref : refs) {
+      for (const RequestedBlob& blob : requests.emplace_back(plan_blobs(ref.id)).blobs) {
+        needed_ids.insert(blob.id);
+      }
+    }
+    blobs_.compact_packs(needed_ids, min_unix_time);
+    for (size_t index = 0; index < refs.size(); ++index) {
+      if (try_step(refs[index], [&] { fetch_blobs(std::move(requests[index])); })) {
+        state_.add_complete_tips(Bytes(refs[index].id.get_bytes()));
+      }
+    }
+    return has_fetched_;
+  }
+
+ private:
+  // Leaves the refs that HEAD does not reach, those that the workspace lacks first.
+  void select_active_refs(std::vector<wire::Ref>& refs) {
+    const ObjectStore& objects = repository_.get_objects();
+    std::erase_if(refs, [&](const wire::Ref& ref) {
+      const bool is_reached = head_ && objects.contains(ref.id) &&
+                              objects.find_type(ref.id) == git::ObjectType::commit &&
+                              git::is_ancestor(objects, ref.id, *head_);
+      if (is_reached) {
+        state_.add_complete_tips(Bytes(ref.id.get_bytes()));
+      }
+      return is_reached;
+    });
+    if (refs.size() > kMaxActiveRefCount) {
+      state_.set_last_error(fmt::format("weir.follow selects {} unmerged refs, and the limit is {}",
+                                        refs.size(), kMaxActiveRefCount));
+      std::ranges::stable_partition(
+          refs, [&](const wire::Ref& ref) { return !objects.contains(ref.id); });
+      refs.resize(kMaxActiveRefCount);
+    }
+  }
+
+  // Returns false if `step` has failed for a cause that concerns only `ref`.
+  bool try_step(const wire::Ref& ref, absl::FunctionRef<void()> step) {
+    Follower::Suspension& suspension = follower_.suspensions_[ref.name];
+    if (suspension.head == head_ && Clock::now() < suspension.end_time) {
+      state_.set_last_error(suspension.message);
+      return false;
+    }
+    try {
+      step();
+      follower_.suspensions_.erase(ref.name);
+      return true;
+    } catch (const Error& error) {
+      const ErrorCode code = error.get_code();
+      if (code != ErrorCode::limit_exceeded && code != ErrorCode::expired &&
+          code != ErrorCode::not_found) {
+        throw;
+      }
+      state_.set_last_error(fmt::format("{}: {}", escape_text(ref.name), error.what()));
+      if (code == ErrorCode::limit_exceeded) {
+        suspension = {get_deadline_after(kSuspensionDuration), head_, state_.last_error()};
+      }
+      return false;
+    }
+  }
+
+  // Calls `transfer` within the bounds, and lets the host store count what it has added.
+  void run_transfer(absl::FunctionRef<void()> transfer) {
+    const uint64_t old_bytes = survey_followed_files(directory_).byte_count;
+    throttle_.limit_bytes(max_bytes_ - std::min(max_bytes_, old_bytes));
+    throttle_.wait_for_idle_host();
+    transfer();
+    const uint64_t new_bytes = survey_followed_files(directory_).byte_count;
+    if (new_bytes > old_bytes) {
+      const StoreOptions& options = host_store_.get_directory().get_options();
+      report_added_bytes(options.user_directory, new_bytes - old_bytes, options.max_bytes);
+    }
+  }
+
+  void fetch_history(const git::ObjectId& tip) {
+    if (!history_.has_history(tip)) {
+      has_fetched_ = true;
+      run_transfer([&] { history_.fetch_history(follower_.remote_, tip, throttle_); });
+    }
+  }
+
+  void fetch_blobs(BlobRequest request) {
+    if (!request.blobs.empty()) {
+      run_transfer([&] {
+        has_fetched_ |=
+            blobs_.fetch_blobs(follower_.remote_, std::move(request), throttle_, throttle_);
+      });
+    }
+  }
+
+  // Returns 0 unless `id` is a commit.
+  int64_t read_commit_time(const git::ObjectId& id) const {
+    const std::optional<git::Object> object = history_.get_objects().try_read(id);
+    return object && object->type == git::ObjectType::commit
+               ? git::parse_commit(id.get_algorithm(), object->data).get_commit_time()
+               : 0;
+  }
+
+  BlobRequest plan_blobs(const git::ObjectId& tip) const {
+    const ObjectStore& objects = history_.get_objects();
+    if (objects.find_type(tip) != git::ObjectType::commit) {
+      return {};
+    }
+    const git::ObjectId base_tree =
+        head_ ? git::peel_to_tree(objects, *head_) : git::ObjectId(tip.get_algorithm());
+    return plan_followed_blobs(objects, cone_, base_tree, git::peel_to_tree(objects, tip));
+  }
+
+  Follower& follower_;
+  LocalRepository& repository_;
+  const Path& directory_;
+  proto::FollowState& state_;
+  HostStore& host_store_ = *follower_.remote_.get_host_store();
+  const uint64_t max_bytes_ =
+      host_store_.get_directory().get_options().max_bytes / kStoreShareDivisor;
+  const std::optional<git::ObjectId> head_ = repository_.read_head().commit;
+  // Patterns that are not in cone form select the files of the root.
+  const git::SparseProfile cone_ =
+      read_sparse_state(repository_)
+          .value_or(SparseState{.cone = git::SparseProfile::from_directories({})})
+          .cone;
+  FollowThrottle throttle_;
+  HistoryCache history_;
+  FollowedBlobs blobs_;
+  std::vector<git::ObjectId> tips_;
+  bool has_fetched_ = false;
+};
+
+Follower::Follower(LocalRepository& repository)
+    : settings_(repository.get_config().list("")),
+      bytes_per_second_(read_follow_rate(repository.get_config())),
+      remote_(repository.get_remote_url(), load_background_options(repository, progress_)),
+      lister_(read_follow_patterns(repository.get_config())) {}
+
+bool Follower::has_settings_of(const LocalRepository& repository) const {
+  return settings_ == repository.get_config().list("");
+}
+
+bool Follower::run_round(LocalRepository& repository) {
+  HostStore& host_store = *remote_.get_host_store();
+  const Path directory = get_followed_directory(host_store, repository);
+  // The store may have been deleted, and must come back private.
+  create_private_directory(host_store.get_directory().get_options().user_directory);
+  // Daemons in several mount namespaces may follow for one workspace. A StagedFile locks its own
+  // directory, and this one never has any.
+  const Path scratch_directory = directory / HistoryCache::kScratchDirectoryName;
+  create_directories(scratch_directory);
+  const File lock = lock_directory(scratch_directory, LOCK_EX);
+  proto::FollowState state = read_follow_state(directory);
+  const RemoteStatistics old_statistics = remote_.get_statistics();
+  const auto save_state = [&] {
+    const RemoteStatistics statistics = remote_.get_statistics();
+    proto::FollowState saved = state;
+    saved.set_received_bytes(state.received_bytes() + statistics.received_bytes -
+                             old_statistics.received_bytes);
+    saved.set_peer_received_bytes(state.peer_received_bytes() + statistics.peer_received_bytes -
+                                  old_statistics.peer_received_bytes);
+    write_follow_state(directory, saved);
+  };
+  bool has_fetched = false;
+  try {
+    remote_.discover_nodes();
+    const std::vector<wire::Ref> refs = lister_.list_refs(remote_);
+    const uint64_t workspace_checksum = compute_workspace_checksum(repository);
+    const auto update_pending_count = [&] {
+      const uint64_t basis = compute_follow_basis(directory, workspace_checksum);
+      state.set_pending_count(count_pending_refs(state, basis, refs));
+    };
+    update_pending_count();
+    if (state.pending_count() > 0 || Clock::now() >= next_cleanup_time_) {
+      save_state();
+      state.clear_last_error();
+      has_fetched = FollowRound(*this, repository, directory, state).fetch_refs(refs);
+      next_cleanup_time_ = get_deadline_after(kUnusedDataLifetime);
+      state.set_basis(compute_follow_basis(directory, workspace_checksum));
+      update_pending_count();
+    }
+    if (state.pending_count() == 0) {
+      state.clear_last_error();
+      state.set_last_success_time(get_unix_time());
+    }
+  } catch (const std::exception& exception) {
+    const ErrorCode code = to_error(exception).get_code();
+    // The workspace's next fetch does not need the followed data, so what may be damaged goes.
+    if (code == ErrorCode::corruption || code == ErrorCode::io_failure) {
+      std::filesystem::remove_all(directory);
+      create_directories(directory);
+    }
+    state.set_last_error(exception.what());
+    save_state();
+    throw;
+  }
+  save_state();
+  return has_fetched;
+}
+
+uint64_t read_follow_rate(const Config& config) {
+  const int64_t rate = config.get_integer("weir.followrate").value_or(kDefaultBytesPerSecond);
+  if (rate <= 0) {
+    throw Error(ErrorCode::invalid_input, "weir.followRate must be positive, but is {}", rate);
+  }
+  return rate;
+}
+
+void check_follow_settings(std::span<const std::string> patterns, const std::string& filter,
+                           const HostStore* host_store) {
+  std::ranges::for_each(patterns, check_follow_pattern);
+  if (host_store == nullptr) {
+    throw Error(ErrorCode::invalid_input,
+                "following needs the host store, which is off; see weir.cacheSize");
+  }
+  if (!RequiredTypes::for_request({.filter = filter}).trees) {
+    throw Error(ErrorCode::invalid_input, "following needs every tree, which the filter {} omits",
+                quote_text(filter));
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "client/following/followed_refs.h"
+#include "client/store/local_repository.h"
+#include "client/transport/progress.h"
+
+namespace weir::client {
+
+class FollowRound;
+
+// Fetches the refs of weir.follow for one workspace, into the host store. It keeps its connections
+// between rounds, and never writes to the workspace. Not thread-safe.
+class Follower {
+ public:
+  // It takes its settings from `repository`, and keeps no reference. Throws invalid_input if that
+  // workspace cannot follow.
+  explicit Follower(LocalRepository& repository);
+
+  // Whether `repository` still has the settings that the constructor has read.
+  bool has_settings_of(const LocalRepository& repository) const;
+
+  // Lists the refs, fetches what is new, and records the outcome for `weir status`. Returns whether
+  // it has fetched anything. Throws what has ended the round, but not the failure of a single ref.
+  bool run_round(LocalRepository& repository);
+
+ private:
+  friend class FollowRound;
+
+  // A ref that did not fit into the bound is not tried again until then, or until HEAD moves.
+  struct Suspension {
+    Deadline end_time;
+    std::optional<git::ObjectId> head;
+    std::string message;
+  };
+
+  const std::vector<std::pair<std::string, std::string>> settings_;
+  const uint64_t bytes_per_second_;
+  Progress progress_;
+  Remote remote_;
+  FollowedRefLister lister_;
+  std::map<std::string, Suspension> suspensions_;  // By the ref's name.
+  Deadline next_cleanup_time_;
+};
+
+// Returns weir.followRate in bytes per second. Throws invalid_input.
+uint64_t read_follow_rate(const Config& config);
+
+// Throws invalid_input, naming the cause, unless a workspace with `filter` and `host_store`, which
+// may be null, can follow `patterns`.
+void check_follow_settings(std::span<const std::string> patterns, const std::string& filter,
+                           const HostStore* host_store);
+
+}  // namespace weir::client

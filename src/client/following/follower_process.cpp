@@ -1,0 +1,80 @@
+#include "client/following/follower_process.h"
+
+#include <linux/ioprio.h>
+#include <malloc.h>
+#include <poll.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "client/auth/git_authenticator.h"
+#include "client/following/follow_schedule.h"
+#include "client/following/follower.h"
+#include "client/location/pinned_directory.h"
+#include "client/location/virtual_workspace.h"
+#include "client/location/workspace_id.h"
+#include "client/virtual/state/layout.h"
+
+namespace weir::client {
+namespace {
+
+// It leaves a tenth of a contended core, so an agent that builds all day still keeps up.
+constexpr int kNiceValue = 10;
+constexpr int kLowestIoLevel = 7;
+
+// Later threads and processes inherit both priorities.
+void lower_priority() {
+  ::setpriority(PRIO_PROCESS, 0, kNiceValue);
+  ::syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0,
+            IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, kLowestIoLevel));
+}
+
+// Returns false at the end of standard input.
+bool wait_for_round(Deadline deadline) {
+  const Milliseconds timeout = ceil<Milliseconds>(deadline - Clock::now());
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  std::array<char, PIPE_BUF> buffer{};
+  return ::poll(&input, 1, static_cast<int>(std::max<int64_t>(timeout.count(), 0))) <= 0 ||
+         ::read(STDIN_FILENO, buffer.data(), buffer.size()) > 0;
+}
+
+// Returns whether it has fetched anything, or nullopt if the workspace follows nothing.
+std::optional<bool> run_round(const Path& work_tree, std::optional<Follower>& follower) {
+  // A virtual workspace may be mounted or unmounted meanwhile, so no process enters its mount.
+  std::optional<PinnedDirectory> git_directory;
+  if (const auto workspace = VirtualWorkspace::find_at(work_tree)) {
+    git_directory.emplace(workspace->find_git_directory());
+  }
+  LocalRepository repository(git_directory ? open_pinned_git_directory(git_directory->get_path())
+                                           : GitDirectory::open(work_tree));
+  if (read_follow_patterns(repository.get_config()).empty()) {
+    return std::nullopt;
+  }
+  if (!follower || !follower->has_settings_of(repository)) {
+    follower.emplace(repository);
+  }
+  return follower->run_round(repository);
+}
+
+}  // namespace
+
+void run_follower_process(Path work_tree, const std::string& workspace_id) {
+  lower_priority();
+  enable_credential_renewal();
+  std::optional<Follower> follower;
+  while (const std::optional<Path> location = search_for_workspace(workspace_id, work_tree)) {
+    if (std::exchange(work_tree, *location) != *location) {
+      follower.reset();  // Its credential helpers run in the Git directory.
+    }
+    const Clock::time_point start_time = Clock::now();
+    const std::optional<bool> has_fetched = run_round(work_tree, follower);
+    ::malloc_trim(0);
+    if (!has_fetched || !wait_for_round(start_time + choose_follow_delay(*has_fetched))) {
+      return;
+    }
+  }
+}
+
+}  // namespace weir::client
