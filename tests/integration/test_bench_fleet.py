@@ -8,11 +8,11 @@ import pytest
 from support.programs import PROJECT_ROOT, run_command
 
 
-def run_fleet(tmp_path, *options):
+def run_fleet(tmp_path, *options, source="--generator=--preset small"):
     # In a network namespace of its own, fixed ports are free.
     command = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && "$@"', "-"]
     command += [PROJECT_ROOT / "bench" / "run", "fleet", "--git=git", "--plan", tmp_path / "plan"]
-    run_command([*command, "plan", "--servers=127.0.0.1:7443", "--generator=--preset small"])
+    run_command([*command, "plan", "--servers=127.0.0.1:7443", source])
 
     command += ["local", "--runs=1", "--load-seconds=1", "--topic-seconds=1", *options]
     result = run_command([*command, "--work-dir", tmp_path / "work", "--output", tmp_path / "out"])
@@ -25,6 +25,31 @@ def test_fleet_verifies_every_agent_on_both_sides(tmp_path):
     outcomes = [(sample["side"], sample["agents"], sample["failures"]) for sample in samples]
     assert outcomes == [("weir", 2, 0), ("peer", 2, 0)], log
     assert all(sample["push_to_tree_p99_seconds"] > 0 for sample in samples)
+
+
+def test_fleet_reports_what_followers_spend_ahead(tmp_path):
+    samples, log = run_fleet(tmp_path, "--agents=2", "--follow")
+
+    assert [sample["failures"] for sample in samples] == [0, 0], log
+    assert samples[0]["follower_received_bytes"] > 0 and samples[0]["follower_cpu_seconds"] > 0
+    assert "follower_received_bytes" not in samples[1]
+
+
+@pytest.mark.parametrize("profiles", ["", "caf"])
+def test_fleet_takes_a_linear_history_with_quoted_paths_and_conversions(git, tmp_path, profiles):
+    source = git.init(tmp_path / "source")
+    constant_files = {
+        ".gitattributes": "*.bat text eol=crlf\n",
+        ".weir/profiles/café": '# A comment\n"caf\\303\\251"\n%include base\n',
+        ".weir/profiles/base": "with space  # a comment\n",
+    }
+    names = ["café/a.bat", 'café/"quoted"', "with space/tab\tname", "other/line\nfeed"]
+    for version in range(3):
+        source.commit_files({**constant_files, **{name: f"{version}\n" for name in names}})
+
+    samples, log = run_fleet(tmp_path, f"--profiles={profiles}", source=f"--source={source.path}")
+
+    assert [sample["failures"] for sample in samples] == [0, 0], log
 
 
 @pytest.mark.parametrize(

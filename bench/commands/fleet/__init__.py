@@ -76,6 +76,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--side", choices=["weir", "peer"], default="weir")
     group.add_argument("--client", choices=["weir", "git"], default="weir", help="of side weir")
     group.add_argument("--topic-seconds", type=float, default=10, help="from the branch's push")
+    group.add_argument("--follow", action="store_true", help="agents fetch the branches ahead")
     group.add_argument("--agents", type=int, default=1, help="on each agent machine")
     group.add_argument("--profiles", default="", help="a prefix of names; '' is the whole tree")
     group.add_argument("--virtual-percent", type=int, default=0, help="of the agents")

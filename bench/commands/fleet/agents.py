@@ -21,12 +21,26 @@ SYMLINK_MODE = "120000"
 GITLINK_MODE = "160000"
 JOB_THREAD_COUNT = 8
 CLONES_PER_CORE = 2
+FOLLOWED_PATTERNS = ("HEAD", "topic/*")
 # What a tuned agent adds to harness.programs.GIT_SETTINGS.
 GIT_AGENT_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
 
 
 def draw_skewed(generator: random.Random, choices: list[Any]) -> Any:
     return choices[int(len(choices) * generator.random() ** 2)]
+
+
+def make_home_variables(home: Path) -> dict[str, str]:
+    """Gives an agent a host store and a daemon of its own."""
+    directories = {"HOME": "", "XDG_RUNTIME_DIR": "", "XDG_CACHE_HOME": "cache"}
+    directories["XDG_STATE_HOME"] = ".local/state"
+    return {name: str(home / directory) for name, directory in directories.items()}
+
+
+def read_cpu_seconds_with_children(pid: int) -> float:
+    """Counts the children that the process has waited for."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
 class Agent:
@@ -36,21 +50,22 @@ class Agent:
         self.generator = random.Random(f"{self.scenario.seed} {machine.index} {index}")
         self.base = draw_skewed(self.generator, self.plan.bases)
         names = [name for name in self.plan.profiles if name.startswith(self.scenario.profiles)]
+        if self.scenario.profiles and not names:
+            raise BenchmarkError(f"no profile's name starts with {self.scenario.profiles!r}")
         self.profile = draw_skewed(self.generator, names) if self.scenario.profiles else None
         draw = self.generator.randrange(100)
         self.is_virtual = draw < self.scenario.virtual_percent and not self.uses_git
         draw = random.Random(f"fault {self.scenario.seed} {machine.index} {index}").randrange(100)
         self.is_faulty = bool(self.scenario.fault) and draw < self.scenario.fault_percent
         self.report: Record = {}
+        self.earlier_following: Record = {}
         self.url = machine.get_url(machine.index % len(self.plan.servers))
         self.home = machine.directory / "agents" / str(index)
         self.workspace = self.home / "workspace"
         settings = dict(text.split("=", 1) for text in self.scenario.config)
         self.programs = machine.make_programs(
             {**GIT_AGENT_SETTINGS, **machine.get_token_setting()} if self.uses_git else settings,
-            HOME=str(self.home),
-            XDG_CACHE_HOME=str(self.home / "cache"),
-            XDG_RUNTIME_DIR=str(self.home),
+            **make_home_variables(self.home),
         )
         self.job_files: list[ExpectedFile] = []
 
@@ -69,7 +84,7 @@ class Agent:
         options += ["--no-checkout", "--single-branch", "--no-tags", "--template="]
         self.programs.run_git(self.home, "clone", *options, self.url, self.workspace)
         if self.profile:
-            command = ["sparse-checkout", "set", "--cone", "--sparse-index"]
+            command = ["sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--"]
             self.programs.run_git(self.workspace, *command, *self.plan.profiles[self.profile])
         self.programs.run_git(self.workspace, "checkout", revision)
 
@@ -78,8 +93,28 @@ class Agent:
             self.programs.run_git(self.workspace, "fetch")
             self.programs.run_git(self.workspace, "checkout", revision)
         else:
-            output = self.programs.run_weir(self.workspace, "--json", "sync", revision)
-            self.report = json.loads(output)
+            self.report = self.query_weir("sync", revision)
+
+    def start_following(self) -> None:
+        for pattern in FOLLOWED_PATTERNS:
+            self.programs.run_git(self.workspace, "config", "--add", "weir.follow", pattern)
+        self.earlier_following = self.query_weir("status")["following"]
+
+    def stop_following(self) -> Record:
+        """Returns what the daemon and the follower have spent, whether the sync used it or not."""
+        daemon = self.query_weir("daemon", "status")
+        pids = [daemon["pid"], *(item["pid"] for item in daemon["followers"] if item["pid"])]
+        usage = {"cpu_seconds": sum(map(read_cpu_seconds_with_children, pids))}
+        following = self.query_weir("status")["following"]
+        for name in ("received_bytes", "peer_received_bytes"):
+            usage[name] = following[name] - self.earlier_following[name]
+        self.programs.run_git(self.workspace, "config", "--unset-all", "weir.follow")
+        if not self.is_virtual:
+            self.programs.run_weir(self.home, "daemon", "stop")
+        return usage
+
+    def query_weir(self, *arguments: str) -> Record:
+        return dict(json.loads(self.programs.run_weir(self.workspace, "--json", *arguments)))
 
     def list_expected_files(self) -> list[ExpectedFile]:
         files = [file for file in self.plan.target_files if file.mode != GITLINK_MODE]
@@ -112,6 +147,10 @@ class Agent:
         path = self.workspace / file.path
         content = os.readlink(bytes(path)) if file.mode == SYMLINK_MODE else path.read_bytes()
         object_id = hashlib.sha1(b"blob %d\0" % len(content) + content).hexdigest()
+        if object_id != file.object_id and file.mode != SYMLINK_MODE:
+            # .gitattributes may convert the file in a checkout.
+            output = self.programs.run_git(self.workspace, "hash-object", "--", file.path)
+            object_id = output.decode().strip()
         check_equal(f"content of {path}", object_id, file.object_id)
 
     def run_job(self) -> None:
@@ -152,8 +191,7 @@ class AgentMachine(Machine):
 
     def run_stop(self) -> None:
         for home in self.directory.glob("agents/*"):
-            variables = {"HOME": str(home), "XDG_RUNTIME_DIR": str(home)}
-            programs = self.make_programs({}, XDG_CACHE_HOME=str(home / "cache"), **variables)
+            programs = self.make_programs({}, **make_home_variables(home))
             # Real workspaces have no mount, and may have no daemon.
             for arguments in (["unmount", "workspace"], ["daemon", "stop"]):
                 with contextlib.suppress(BenchmarkError):
@@ -197,10 +235,18 @@ class AgentMachine(Machine):
             for agent in self.stop_idle_daemons(agents)
             if agent.is_faulty
         ]
+        followers = [agent for agent in agents if self.scenario.follow and not agent.uses_git]
+        start_usage = read_usage()
+        for agent in followers:
+            agent.start_following()
         self.announce_stage("ready")
-        self.wait_for_branch(self.index, self.plan.target, POLL_INTERVAL_SECONDS)
+        target = self.plan.target
+        self.wait_for_branch(self.index, target, POLL_INTERVAL_SECONDS)
+        ahead_usage = read_usage_since(start_usage)
         with pause_processes(daemon_ids, self.scenario):
-            return self.measure_agents(agents, lambda agent: agent.sync(self.plan.target), "synced")
+            record = self.measure_agents(agents, lambda agent: agent.sync(target), "synced")
+        follower_usages = [agent.stop_following() for agent in followers]
+        return record | {"ahead_usage": ahead_usage, "follower_usages": follower_usages}
 
     def run_clone(self) -> Record:
         self.run_stop()

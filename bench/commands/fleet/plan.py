@@ -7,12 +7,12 @@ import os
 import shlex
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple, Optional
+from typing import Any, NamedTuple, Optional
 
 from harness.context import Context
 from harness.engine import run_engine
 from harness.git_peer import create_certificate
-from harness.programs import Programs
+from harness.programs import Programs, check_equal
 from support.programs import find_program
 
 BRANCH = "storm"
@@ -47,6 +47,7 @@ class Scenario:
     agent_machines: int = 0
     client: str = "weir"
     topic_seconds: float = 0
+    follow: bool = False
 
 
 def get_merge_file(directory: Path, name: str, merge_index: int) -> Path:
@@ -91,6 +92,19 @@ def create_source(
         run_engine("generate", directory, *generator)
 
 
+def read_profiles(programs: Programs, checkout: Path, commit: str) -> dict[str, list[str]]:
+    """Returns the directories of each profile of `commit`, as Weir resolves them. A profile
+    of the whole tree is left out."""
+
+    def run_profile_command(*arguments: str) -> Any:
+        return json.loads(programs.run_weir(checkout, "--json", "profile", *arguments))
+
+    programs.run_git(checkout, "update-ref", "--no-deref", "HEAD", commit)
+    names = run_profile_command("list")["profiles"]
+    profiles = {name: run_profile_command("show", "--", name)["directories"] for name in names}
+    return {name: paths for name, paths in profiles.items() if paths is not None}
+
+
 def create_plan(context: Context) -> None:
     options, programs = context.options, context.programs
     options.plan.mkdir(parents=True)
@@ -98,14 +112,20 @@ def create_plan(context: Context) -> None:
     with context.make_server_directory() as parent:
         create_source(programs, generator, options.source, parent / "source.git")
 
-        def read_lines(*arguments: str) -> list[str]:
-            return programs.run_git(parent / "source.git", *arguments).decode().splitlines()
+        programs.run_git(parent, "clone", "--shared", "--no-checkout", "source.git", "checkout")
 
-        paths = read_lines("ls-tree", "--name-only", "HEAD", ".weir/profiles/")
-        profiles = {Path(path).name: read_lines("show", f"HEAD:{path}") for path in paths}
-        merges = read_lines("rev-list", "--first-parent", "--merges", f"-{options.merges}", "HEAD")
+        def list_commits(count: int, *arguments: str) -> list[str]:
+            command = ["rev-list", "--first-parent", f"-{count}", *arguments]
+            return programs.run_git(parent / "source.git", *command).decode().split()
+
+        # A linear history has no merges, so its last commits stand in for them.
+        merges = list_commits(options.merges, "--merges", "HEAD")
+        merges = merges or list_commits(options.merges, "--min-parents=1", "HEAD")
+        check_equal("number of merges in the source", len(merges), options.merges)
+        check_equal("length of an object id, which must be SHA-1", len(merges[0]), 40)
         for index, target in enumerate(reversed(merges)):
-            bases = read_lines("rev-list", "--first-parent", f"-{BASE_COUNT}", f"{target}^")
+            bases = list_commits(BASE_COUNT, f"{target}^")
+            profiles = read_profiles(programs, parent / "checkout", target)
             files = programs.run_git(parent / "source.git", "ls-tree", "-rz", target)
             get_merge_file(options.plan, "files", index).write_bytes(files)
             origin = (generator, options.source)

@@ -5,6 +5,7 @@ import math
 import sys
 from collections import defaultdict
 from pathlib import Path
+from typing import Iterable
 
 from commands.fleet.machine import Record
 from harness.results import Results, compute_percentile
@@ -17,6 +18,28 @@ def select_durations(samples: list[list[float]], start_time: float, end_time: fl
         for time, duration in samples
         if start_time <= time < end_time or time < start_time < time + duration < math.inf
     ]
+
+
+def summarize_work_ahead(
+    machines: list[Record], servers: list[Record], agents: list[Record]
+) -> dict[str, float]:
+    """Returns, for each agent, what was spent before the merge and what its sync still received."""
+    metrics = {}
+
+    def add_means(prefix: str, usages: list[Record], names: Iterable[str]) -> None:
+        for name in names if usages else ():
+            metrics[f"{prefix}_{name}"] = sum(usage[name] for usage in usages) / len(agents)
+
+    byte_names = ("received_bytes", "peer_received_bytes")
+    transfers = [agent["report"]["transfer"] for agent in agents if agent["report"]]
+    add_means("sync", transfers, ("requests", *byte_names))
+    usages = [usage for machine in machines for usage in machine.get("follower_usages", [])]
+    add_means("follower", usages, ("cpu_seconds", *byte_names))
+    usages = [machine["ahead_usage"] for machine in machines if "ahead_usage" in machine]
+    add_means("ahead_agent", usages, ("cpu_seconds", "received_bytes", "written_bytes"))
+    usages = [server["ahead_usage"] for server in servers]
+    add_means("ahead_server", usages, ("cpu_seconds", "sent_bytes"))
+    return metrics
 
 
 def summarize_run(records: list[Record]) -> dict[str, float]:
@@ -55,7 +78,7 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
     if servers:
         sent_bytes = [server["server_usage"]["sent_bytes"] for server in servers]
         metrics["busiest_server_share"] = max(sent_bytes) / max(1, sum(sent_bytes))
-    return metrics
+    return metrics | summarize_work_ahead(machines, servers, verified)
 
 
 def add_run_results(directory: Path, results: Results) -> None:

@@ -87,15 +87,23 @@ class ServerMachine(SourceMachine):
             wait_until(lambda: not is_process_group_running(pid), "the server exits")
         shutil.rmtree(self.directory / "server", ignore_errors=True)
 
+    def find_topic_commit(self) -> str:
+        """Returns the merged branch's tip, or the target itself if that is no merge."""
+        output = Programs(self.git).run_git(self.source, "rev-parse", f"{self.plan.target}^@")
+        parents = output.decode().split()
+        return parents[1] if len(parents) > 1 else self.plan.target
+
     def run_storm(self) -> Record:
         is_pusher = self.is_peer or self.index == 0
+        start_usage = read_usage()
         if self.scenario.agent_machines:
             self.wait_for_stage("ready", time.time() + TIMEOUT_SECONDS)
         topic_start_time = time.time()
         if is_pusher and self.scenario.topic_seconds:
-            self.push_commit(self.index, f"{self.plan.target}^2", f"topic/{self.plan.target}")
+            self.push_commit(self.index, self.find_topic_commit(), f"topic/{self.plan.target}")
         topic_push_seconds = time.time() - topic_start_time
         time.sleep(max(MERGE_DELAY_SECONDS, self.scenario.topic_seconds))
+        ahead_usage = read_usage_since(start_usage)
         push_start_time = time.time()
         if is_pusher:
             self.push_commit(self.index, self.plan.target, BRANCH)
@@ -110,5 +118,6 @@ class ServerMachine(SourceMachine):
             "topic_push_seconds": topic_push_seconds,
             "push_start_time": push_start_time,
             "merge_push_seconds": push_seconds,
+            "ahead_usage": ahead_usage,
             "server_usage": read_usage_since(start_usage),
         }
