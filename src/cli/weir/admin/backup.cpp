@@ -74,7 +74,22 @@ void record_backup(AdminClient& client, Console& console, uint64_t unix_time) {
   }
 }
 
+// Removes those of `snapshots` whose manifest is damaged, with a warning. Returns their number.
+size_t skip_damaged_manifests(const BackupDirectory& directory, Console& console,
+                              std::vector<uint64_t>& snapshots) {
+  const std::vector<std::string> problems = directory.exclude_damaged_manifests(snapshots);
+  for (const std::string& problem : problems) {
+    console.get_progress().warn(escape_text(problem));
+  }
+  return problems.size();
+}
+
 void prune_snapshots(const BackupDirectory& directory, Console& console, size_t kept_count) {
+  if (std::vector<uint64_t> snapshots = directory.list_snapshots();
+      skip_damaged_manifests(directory, console, snapshots) > 0) {
+    console.get_progress().warn("--keep removes nothing until you delete each damaged manifest");
+    return;
+  }
   const std::vector<uint64_t> foreign_snapshots = directory.prune_snapshots(kept_count);
   if (!foreign_snapshots.empty()) {
     console.get_progress().warn(
@@ -122,11 +137,12 @@ void create_backup(AdminClient& client, Console& console, const BackupOptions& o
 
 void verify_backup(AdminClient& /*client*/, Console& console, const BackupOptions& options) {
   const BackupDirectory directory(options.directory);
-  const std::vector<uint64_t> snapshots =
+  std::vector<uint64_t> snapshots =
       options.snapshot ? std::vector{*options.snapshot} : directory.list_snapshots();
   if (snapshots.empty()) {
     throw Error(ErrorCode::not_found, "{} has no snapshot", quote_text(options.directory));
   }
+  const size_t damaged_manifest_count = skip_damaged_manifests(directory, console, snapshots);
   std::set<std::string> names;
   for (const uint64_t snapshot : snapshots) {
     names.merge(list_snapshot_file_names(directory.read_manifest(snapshot)));
@@ -156,6 +172,11 @@ void verify_backup(AdminClient& /*client*/, Console& console, const BackupOption
     throw Error(ErrorCode::corruption, "{} of {} files are damaged or absent, which affects {}",
                 problems.size(), names.size(), fmt::join(damaged_repositories, ", "));
   }
+  if (damaged_manifest_count > 0) {
+    throw Error(ErrorCode::corruption,
+                "{} manifests are damaged; the other {} snapshots are intact",
+                damaged_manifest_count, snapshots.size());
+  }
   console.print_result(
       {{"snapshots", snapshots}, {"file_count", names.size()}},
       fmt::format("Intact: {} snapshots, {} files", snapshots.size(), names.size()));
@@ -165,7 +186,9 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
   const BackupDirectory directory(options.directory);
   nlohmann::json snapshots = nlohmann::json::array();
   std::vector<TableRow> rows = {{"SNAPSHOT", "TIME (UTC)", "REPOSITORIES", "SIZE", "INCOMPLETE"}};
-  for (const uint64_t snapshot : directory.list_snapshots()) {
+  std::vector<uint64_t> numbers = directory.list_snapshots();
+  skip_damaged_manifests(directory, console, numbers);
+  for (const uint64_t snapshot : numbers) {
     const nlohmann::json manifest = directory.read_manifest(snapshot);
     std::vector<std::string> names;
     std::vector<std::string> incomplete_names;

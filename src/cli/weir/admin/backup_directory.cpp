@@ -19,11 +19,20 @@ namespace fs = std::filesystem;
 constexpr std::string_view kPartialFileName = ".partial";
 constexpr size_t kMaxParallelChecks = 4;
 
+std::string compute_manifest_checksum(nlohmann::json manifest) {
+  manifest.erase("sha256");
+  return encode_hex(compute_sha256(manifest.dump()));
+}
+
 nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
   nlohmann::json manifest = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!manifest.is_object() || manifest["version"] != wire::kBackupFormatVersion) {
     throw Error(ErrorCode::corruption, "{} is not a backup manifest of version {}", subject,
                 wire::kBackupFormatVersion);
+  }
+  // A node's answer has no checksum, and neither has a manifest of release 0.2.0.
+  if (manifest.contains("sha256") && manifest["sha256"] != compute_manifest_checksum(manifest)) {
+    throw Error(ErrorCode::corruption, "{} does not match its checksum", subject);
   }
   return manifest;
 }
@@ -31,6 +40,25 @@ nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
 // A cluster below format level 3 has the id zero, which release 0.2.0 does not write.
 std::string get_history(const nlohmann::json& manifest) {
   return manifest.value("history", "0000000000000000");
+}
+
+// A copy of a backup may lack the lock file.
+bool has_intact_manifest(const Path& path) {
+  if (!fs::is_directory(path / "snapshots")) {
+    return false;
+  }
+  const BackupDirectory directory(path);
+  std::vector<uint64_t> snapshots = directory.list_snapshots();
+  directory.exclude_damaged_manifests(snapshots);
+  return !snapshots.empty();
+}
+
+// A backup holds every repository. A directory that exists keeps its mode.
+void create_private_directory(const Path& path) {
+  if (!fs::exists(path)) {
+    create_directories_durably(path);
+    fs::permissions(path, fs::perms::owner_all);
+  }
 }
 
 }  // namespace
@@ -44,20 +72,18 @@ BackupDirectory::BackupDirectory(const Path& path)
 
 BackupDirectory BackupDirectory::open_for_writing(const Path& path) {
   // Pruning deletes unknown files, so a directory with other content is not adopted.
-  if (fs::exists(path) && !fs::is_empty(path) && !fs::exists(path / "backup.lock")) {
+  if (fs::exists(path) && !fs::is_empty(path) && !fs::exists(path / "backup.lock") &&
+      !has_intact_manifest(path)) {
     throw Error(ErrorCode::invalid_input, "{} is neither empty nor a backup",
                 quote_text(path.string()));
   }
-  if (!fs::exists(path)) {
-    create_directories_durably(path);
-    fs::permissions(path, fs::perms::owner_all);  // A backup holds every repository.
-  }
+  create_private_directory(path);
   File lock = File::open(path / "backup.lock", O_RDWR | O_CREAT);
   if (!lock.try_lock()) {
     throw Error(ErrorCode::conflict, "another backup is writing to {}", quote_text(path.string()));
   }
-  create_directories_durably(path / "files");
-  create_directories_durably(path / "snapshots");
+  create_private_directory(path / "files");
+  create_private_directory(path / "snapshots");
   BackupDirectory directory(path);
   directory.lock_ = std::move(lock);
   return directory;
@@ -84,13 +110,35 @@ nlohmann::json BackupDirectory::read_manifest(uint64_t snapshot) const {
   return parse_manifest(*text, quote_text(path.string()));
 }
 
-Path BackupDirectory::get_file_path(const nlohmann::json& description) const {
+std::vector<std::string> BackupDirectory::exclude_damaged_manifests(
+    std::vector<uint64_t>& snapshots) const {
+  std::vector<std::string> problems;
+  std::erase_if(snapshots, [&](uint64_t snapshot) {
+    try {
+      read_manifest(snapshot);
+      return false;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::corruption) {
+        throw;
+      }
+      problems.emplace_back(error.what());
+      return true;
+    }
+  });
+  return problems;
+}
+
+bool BackupDirectory::has_file(const nlohmann::json& description) const {
   const std::string name = description.at("file");
   wire::check_backup_file_name(name);
-  Path path = files_directory_ / name;
-  const uint64_t size_bytes = description.at("size_bytes");
   std::error_code error;
-  if (fs::file_size(path, error) != size_bytes || error) {
+  return description.at("size_bytes") == fs::file_size(files_directory_ / name, error) && !error;
+}
+
+Path BackupDirectory::get_file_path(const nlohmann::json& description) const {
+  Path path = files_directory_ / description.at("file").get<std::string>();
+  const uint64_t size_bytes = description.at("size_bytes");
+  if (!has_file(description)) {
     throw Error(ErrorCode::corruption, "backup file {} is absent or does not have {} bytes",
                 quote_text(path.string()), size_bytes);
   }
@@ -152,6 +200,7 @@ uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
   sync_directory(files_directory_);
   const std::vector<uint64_t> snapshots = list_snapshots();
   const uint64_t snapshot = snapshots.empty() ? 1 : snapshots.back() + 1;
+  manifest["sha256"] = compute_manifest_checksum(manifest);
   write_file_atomically(get_manifest_path(snapshot), manifest.dump(1) + "\n");
   return snapshot;
 }
@@ -159,7 +208,7 @@ uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
 std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const {
   const std::vector<uint64_t> snapshots = list_snapshots();
   const std::string history = get_history(read_manifest(snapshots.back()));
-  std::set<std::string> incomplete_repositories;  // Those with no complete snapshot so far.
+  std::map<std::string, Completeness> best_so_far;  // By the newest snapshot's repositories.
   std::set<std::string> needed_names;
   std::vector<uint64_t> foreign_snapshots;
   std::vector<uint64_t> removed_snapshots;
@@ -174,10 +223,10 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     bool is_kept = age < kept_count;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       const std::string name = repository.at("name");
-      if (is_repository_complete(repository)) {
-        is_kept |= incomplete_repositories.erase(name) > 0;
-      } else if (age == 0) {
-        incomplete_repositories.insert(name);
+      const Completeness completeness = get_completeness(repository);
+      if (age == 0 || (best_so_far.contains(name) && completeness > best_so_far[name])) {
+        best_so_far[name] = completeness;
+        is_kept = true;
       }
     }
     if (is_kept) {
@@ -197,6 +246,17 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     }
   }
   return foreign_snapshots;
+}
+
+BackupDirectory::Completeness BackupDirectory::get_completeness(
+    const nlohmann::json& repository) const {
+  if (is_repository_complete(repository)) {
+    return Completeness::complete;
+  }
+  return std::ranges::all_of(list_repository_files(repository),
+                             std::bind_front(&BackupDirectory::has_file, this))
+             ? Completeness::lacks_entries
+             : Completeness::lacks_files;
 }
 
 Path BackupDirectory::get_manifest_path(uint64_t snapshot) const {

@@ -27,8 +27,10 @@ class BackupDirectory {
 
   // In ascending order, which is the order of creation.
   std::vector<uint64_t> list_snapshots() const;
-  // Throws not_found, or corruption for a manifest that cannot be read.
+  // Throws not_found, or corruption for a damaged manifest.
   nlohmann::json read_manifest(uint64_t snapshot) const;
+  // Removes from `snapshots` those whose manifest is damaged, and returns what is wrong with each.
+  std::vector<std::string> exclude_damaged_manifests(std::vector<uint64_t>& snapshots) const;
 
   // Returns the path of a file that a manifest describes. Throws corruption if the file is absent
   // or has another size.
@@ -44,14 +46,20 @@ class BackupDirectory {
   // Returns the number of the new snapshot. It drops the "problem" of a file that is intact here.
   // Throws corruption if any other file of the manifest is absent.
   uint64_t add_snapshot(std::string_view manifest_text) const;
-  // Removes all but the newest `kept_count` snapshots and each repository's newest complete one,
-  // and the files that none of those names. Only the newest snapshot's repositories count.
+  // Removes all but the newest `kept_count` snapshots and each repository's newest complete one and
+  // newest restorable one, and the files that none of those names. Only the newest snapshot's
+  // repositories count. Throws corruption, and removes nothing, if a manifest is damaged.
   //
   // A snapshot replaces only those of its own history, since a rebuilt or recovered cluster may
   // lack what earlier ones hold. Returns the snapshots of other histories, which all stay.
   std::vector<uint64_t> prune_snapshots(size_t kept_count) const;
 
  private:
+  // Ascending. `--allow-damage` restores a repository that lacks only entries.
+  enum class Completeness : uint8_t { lacks_files, lacks_entries, complete };
+
+  Completeness get_completeness(const nlohmann::json& repository) const;
+  bool has_file(const nlohmann::json& description) const;
   Path get_manifest_path(uint64_t snapshot) const;
 
   Path files_directory_;

@@ -1,0 +1,96 @@
+"""A backup's directory: earlier formats, permissions, damaged manifests and pruning."""
+
+import json
+import random
+
+import pytest
+from support import run_weir
+from support.damage import find_largest_file, flip_bit
+from support.packs import push_change
+from support.releases import FIRST_RELEASE_DIRECTORY, RELEASE_DIRECTORY
+from support.releases import needs_first_release, needs_release, use_release
+from test_backup import MAIN, create_backup, run_backup
+
+
+@pytest.fixture
+def source(start_cluster):
+    return start_cluster(voters=1)
+
+
+@pytest.mark.parametrize(
+    "release",
+    [
+        pytest.param(FIRST_RELEASE_DIRECTORY, marks=needs_first_release, id="0.1.0"),
+        pytest.param(RELEASE_DIRECTORY, marks=needs_release, id="0.2.0"),
+    ],
+)
+def test_a_backup_of_an_earlier_release_is_verified_restored_and_continued(
+    start_cluster, git, tmp_path, release
+):
+    directory = tmp_path / "backup"
+    with use_release(release):
+        old = start_cluster(voters=1)
+        name = old.create_repository(allows_any_path=False)
+        tip = push_change(old.get_url(name), MAIN, random.Random(1).randbytes(6 << 20))[0].id
+        create_backup(old.nodes[0], directory)
+    old.stop()
+
+    run_weir("admin", "backup", "verify", directory)
+    target = start_cluster(edges=1)
+    run_backup(target.nodes[0], "restore", directory)
+    clone = git.clone(target.get_url(name, 3), tmp_path / "clone")
+    clone.run("fsck", "--full")
+    assert clone.resolve_revision() == tip
+    push_change(target.get_url(name), MAIN, b"after the restore", tip)
+    assert create_backup(target.nodes[0], directory, "--keep", "2")["snapshot"] == 2
+    run_weir("admin", "backup", "verify", directory)
+
+
+def test_other_users_cannot_read_a_backup_in_an_existing_directory(source, tmp_path):
+    directory = tmp_path / "mount-point"
+    directory.mkdir(mode=0o755)
+    create_backup(source.nodes[0], directory)
+    for name in ("files", "snapshots"):
+        assert directory.stat().st_mode & (directory / name).stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("text", [b"game", b"sha1", b"segments", b"{"])
+def test_a_damaged_manifest_is_reported_and_affects_no_other_snapshot(source, tmp_path, text):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    tip = push_change(source.get_url(source.create_repository("game")), MAIN, b"first")[0].id
+    create_backup(node, directory)
+    first_files = set(directory.glob("files/*"))
+    manifest = directory / "snapshots/1.json"
+    flip_bit(manifest, manifest.read_bytes().index(text))
+    push_change(source.get_url("game"), MAIN, b"second", tip)
+
+    create_backup(node, directory, "--keep", "1")
+    assert first_files <= set(directory.glob("files/*"))
+    report = run_backup(node, "verify", directory, check=False)
+    assert report.returncode != 0 and "1.json" in report.stderr
+    listing = run_backup(node, "list", directory)
+    assert [item["snapshot"] for item in json.loads(listing.stdout)["snapshots"]] == [2]
+    assert "1.json" in listing.stderr
+    manifest.unlink()
+    run_backup(node, "verify", directory)
+
+
+def test_pruning_keeps_the_newest_snapshot_that_can_be_restored(start_project, git, tmp_path):
+    project, directory = start_project(voters=1), tmp_path / "backup"
+    node = project.cluster.nodes[0]
+    tip = project.push_file("main", size=100_000)[0].id
+    flip_bit(find_largest_file(node.list_segment_files()), 50_000)
+    assert "incomplete" in run_backup(node, "create", directory, check=False).stderr
+    project.offload_file("art")
+    project.proxy.is_down = True
+    assert "incomplete" in run_backup(node, "create", directory, "--keep", "1", check=False).stderr
+
+    names = ["--repo", project.name, "--as", "copy"]
+    run_backup(node, "restore", directory, "--snapshot", "1", "--allow-damage", *names)
+    assert git.list_remote_refs(project.cluster.get_url("copy")) == {MAIN: tip}
+
+
+def test_a_copy_without_the_lock_file_is_continued(source, tmp_path):
+    create_backup(source.nodes[0], tmp_path)
+    (tmp_path / "backup.lock").unlink()
+    assert create_backup(source.nodes[0], tmp_path)["snapshot"] == 2
