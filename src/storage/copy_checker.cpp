@@ -25,9 +25,13 @@ bool CopyChecker::is_readable(const ObjectReader& reader, Ordinal ordinal) {
                             [&](const EntryLocation& entry) { return is_entry_readable(entry); });
 }
 
-bool CopyChecker::is_known_lost(const ObjectReader& reader, Ordinal ordinal) {
-  return !are_entries_usable(
-      reader, ordinal, [&](const EntryLocation& entry) { return !is_entry_known_lost(entry); });
+bool CopyChecker::is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline) {
+  return !are_entries_usable(reader, ordinal, [&](const EntryLocation& entry) {
+    const bool needs_read =
+        (entry.segment->is_local(entry.index) && Clock::now() < read_deadline) ||
+        is_segment_damaged_(entry.segment->get_id());
+    return !needs_read || is_entry_readable(entry);
+  });
 }
 
 bool CopyChecker::is_entry_known_lost(const EntryLocation& location) {

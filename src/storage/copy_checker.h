@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "storage/object_reader.h"
+#include "util/clock.h"
 
 namespace weir::storage {
 
@@ -26,9 +27,9 @@ class CopyChecker {
   // The same for an object or a chunk, and for each chunk of a chunked blob.
   bool is_readable(const ObjectReader& reader, Ordinal ordinal);
 
-  // Whether the object has an unreadable entry in a damaged segment. Of the other segments it reads
-  // only a manifest.
-  bool is_known_lost(const ObjectReader& reader, Ordinal ordinal);
+  // Whether the object has an unreadable entry in a damaged segment or, until `read_deadline`, on
+  // this node's disk. Of the other entries it reads only a manifest.
+  bool is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline);
   bool is_entry_known_lost(const EntryLocation& location);
 
   // Calls `read`, which reads the entry, unless is_entry_readable() would fail without a read.

@@ -7,6 +7,7 @@ from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit
 from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, make_change
 from support.packs import push_change, send_push
+from support.voters import start_new_voter
 
 MEBIBYTE = 1 << 20
 MAIN = "refs/heads/main"
@@ -143,3 +144,75 @@ def test_a_lone_voter_repairs_a_damaged_table(git, start_cluster, tmp_path, offs
 
     git.clone(url, tmp_path / "after").run("fsck", "--full")
     assert segment.read_bytes() == intact
+
+
+@pytest.mark.parametrize("client, size", [("git", 100_000), ("weir", 6 * MEBIBYTE)])
+def test_a_push_repairs_a_loss_that_its_voter_has_not_noticed(
+    git, start_cluster, tmp_path, client, size
+):
+    project = DamagedProject(git, start_cluster(voters=1), tmp_path, size)
+
+    def push_file_again(branch):
+        commit = project.workspace.get_output("commit-tree", "-m", branch, "main^{tree}")
+        project.push(client, f"{commit}:refs/heads/{branch}")
+
+    flip_bit(project.segment, size // 2)
+    push_file_again("intact")
+    flip_bit(project.segment, size // 2)
+    push_file_again("repair")
+
+    project.cluster.nodes[0].restart()
+    project.check_every_node_serves_all_objects()
+
+
+def test_an_object_is_deleted_only_for_a_checked_copy_when_the_store_is_turned_off(start_project):
+    project = start_project(voters=1, cache_size="1GiB", retention="2s")
+    project.run_admin("object-store", "enable", "--redundant")
+    project.push_file("main")
+    wait_until(lambda: project.get_status()["object_store"]["segment_count"], "the upload")
+    flip_bit(find_largest_file(project.cluster.nodes[0].list_segment_files()), MEBIBYTE)
+
+    project.run_admin("object-store", "disable")
+    wait_until(lambda: not project.list_keys(), "the object is deleted")
+
+    project.clone_and_check()
+
+
+def test_adding_a_voter_ends_although_an_object_is_lost(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    project = DamagedProject(git, cluster, tmp_path, 6 * MEBIBYTE)
+    voter = start_new_voter(cluster)
+
+    url = cluster.nodes[0].url
+    result = run_weir("admin", "--url", url, "member", "add", voter.url, check=False)
+
+    assert result.returncode != 0 and project.segment.stem in result.stderr
+
+
+def test_a_cached_object_does_not_hide_its_damaged_entry_from_a_push(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    commit, tree, blob = push_change(url, MAIN, b"content")
+    [segment] = node.list_segment_files()
+    push_change(url, "refs/heads/cached", blob.content)  # The comparison caches the tree.
+    flip_bit(segment, segment.read_bytes().index(bytes.fromhex(blob.id)))
+
+    push_change(url, MAIN, blob.content, commit.id)
+
+    node.restart()
+    clone = git.clone(url, tmp_path / "clone", "--mirror")
+    assert clone.get_output("ls-tree", "--name-only", tree.id) == "file"
+
+
+def test_the_last_voter_checks_its_copies_before_the_other_leaves(git, start_cluster, tmp_path):
+    cluster = start_cluster()
+    (last, *others), url = cluster.voters, cluster.get_url(cluster.create_repository())
+    push_change(url, MAIN, random.Random(1).randbytes(6 * MEBIBYTE))
+    run_weir("admin", "--url", last.url, "member", "remove", others[0].name)
+    flip_bit(find_largest_file(last.list_segment_files()), MEBIBYTE)
+
+    run_weir("admin", "--url", others[1].url, "member", "remove", others[1].name)
+    for node in others:
+        node.kill()
+
+    git.clone(url, tmp_path / "clone").run("fsck", "--full")

@@ -61,14 +61,18 @@ CatalogPrefixes read_catalog_prefixes(const MemberRouteParts& parts) {
 bool holds_prefix(Repository& repository, RefSnapshot refs, uint64_t last_segment_index) {
   const Snapshot snapshot = repository.catch_up(std::move(refs));
   MissingSegments& missing = repository.get_missing_segments();
-  return std::ranges::none_of(
-      missing.list_segments(), [&](const MissingSegments::Segment& segment) {
+  const bool is_complete =
+      std::ranges::none_of(missing.list_segments(), [&](const MissingSegments::Segment& segment) {
         const auto record =
             find_segment(*snapshot.state, repository.get_id(), segment.id.get_bytes());
         // One that the state lacks may have replaced segments of the prefix, but is on a majority.
         return record && record->index <= last_segment_index &&
                missing.is_still_missing(segment.id);
       });
+  if (const auto failure = missing.find_persistent_failure(); failure && !is_complete) {
+    throw Error(ErrorCode::conflict, "{}", *failure);
+  }
+  return is_complete;
 }
 
 // Answers whether this voter is current and has every segment of the prefixes in the request.
@@ -106,6 +110,9 @@ class MemberChange {
     waits_for_data &= !remaining.empty();  // RemoveMember refuses that.
     if (waits_for_data) {
       wait_for_data(remaining, replication::get_majority(remaining.size()));
+      if (remaining.size() == 1) {
+        check_last_copies(remaining.front());
+      }
     }
     parts_.replica.submit(replication::RemoveMember{name});
     wait_until([&] { return find_phase(name) != MemberPhase::leaving; });
@@ -119,6 +126,27 @@ class MemberChange {
     const replication::Membership membership = get_membership(*parts_.replica.read_current_state());
     const Member* member = membership.find_member(name);
     return member != nullptr ? std::optional(member->phase) : std::nullopt;
+  }
+
+  // Reads every local byte of `last_voter`, while the leaving voter can still repair it.
+  void check_last_copies(const Member& last_voter) const {
+    if (last_voter.name != parts_.peers.get_self().name) {
+      throw Error(ErrorCode::conflict, "send this command to {}, the voter that would remain",
+                  last_voter.url);
+    }
+    const replication::StatePtr state = parts_.replica.read_current_state();
+    for (const auto& record : list_repositories(*state)) {
+      const RepositoryPointer repository = parts_.repositories.get_repository(record.id);
+      // The snapshot keeps the files of segments that a merge replaces meanwhile.
+      const Snapshot snapshot = repository->catch_up({state, record});
+      for (const auto& segment : list_segments(*state, record.id)) {
+        if (const auto id = storage::SegmentId::from_bytes(segment.id);
+            snapshot.objects.has_segment(id)) {
+          repository->load_segment(id)->scrub(
+              [&](uint64_t /*size_bytes*/) { response_.check_client_connected(); });
+        }
+      }
+    }
   }
 
   void wait_until(absl::FunctionRef<bool()> condition) const {
@@ -149,7 +177,7 @@ class MemberChange {
         deadline = get_deadline_after(replication::kDefaultTimeout);
       } else if (Clock::now() > deadline) {
         throw Error(ErrorCode::unavailable,
-                    "{} of the {} voters that must hold the data answer ({})",
+                    "{} of the {} voters that must hold the data answer and can copy it ({})",
                     voters.size() - failures.size(), required_count, fmt::join(failures, "; "));
       }
       return holder_count >= required_count;

@@ -61,7 +61,8 @@ void serve_chunks(const LargeFileRouteParts& parts, net::Request& request,
 }
 
 // The client does not send what the answer leaves out. So a chunk counts as present only if this
-// voter can read it now, and an object only if it is not known to be lost.
+// voter can read it now, and an object only if it is not lost. A partial clone may be unable to
+// send an object, so one that is merely unavailable, or unchecked at the deadline, is present.
 void serve_missing(const LargeFileRouteParts& parts, net::Request& request,
                    net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
@@ -80,17 +81,25 @@ void serve_missing(const LargeFileRouteParts& parts, net::Request& request,
     }
     chunks = reader.find_chunks(other_ids);
   }
+  const auto is_chunked = [&](const std::optional<storage::Ordinal>& object) {
+    return object && reader.locate(*object).get_kind() == storage::EntryKind::manifest;
+  };
   const bool reads_chunks =
-      std::ranges::any_of(chunks, &std::optional<storage::Ordinal>::has_value);
+      std::ranges::any_of(chunks, &std::optional<storage::Ordinal>::has_value) ||
+      std::ranges::any_of(objects, is_chunked);
   const auto ticket = parts.admission.admit(reads_chunks ? CostClass::bulk : CostClass::small);
   const bool may_have_damage = repository->may_have_damaged_segments();
   storage::CopyChecker checker = repository->make_copy_checker();
+  // A client repeats a request after twice this silence.
+  const Deadline read_deadline = get_deadline_after(std::chrono::seconds(5));
   wire::IdList missing{query.algorithm};
   auto next_chunk = chunks.begin();
   for (size_t index = 0; index < objects.size(); ++index) {
     bool is_present = false;
     if (objects[index]) {
-      is_present = !may_have_damage || !checker.is_known_lost(reader, *objects[index]);
+      const storage::EntryLocation entry = reader.locate(*objects[index]);
+      const bool needs_check = may_have_damage || entry.segment->is_local(entry.index);
+      is_present = !needs_check || !checker.is_lost(reader, *objects[index], read_deadline);
     } else if (const std::optional<storage::Ordinal> chunk = *next_chunk++) {
       is_present = checker.is_readable(reader, *chunk);
     }

@@ -8,6 +8,7 @@ namespace {
 // For more segments than this, one listing of the directory is cheaper than asking for each file.
 constexpr size_t kMaxSeparateCheckCount = 4096;
 constexpr Milliseconds kMaxArrivalSilence = std::chrono::seconds(2);
+constexpr size_t kPersistentFailureCount = 3;
 
 }  // namespace
 
@@ -61,6 +62,17 @@ bool MissingSegments::is_still_missing(const storage::SegmentId& id) {
   }
   const std::scoped_lock lock(mutex_);
   return sizes_.contains(id);
+}
+
+void MissingSegments::record_repair_pass(std::optional<std::string> failure) {
+  const std::scoped_lock lock(mutex_);
+  failed_pass_count_ = failure ? failed_pass_count_ + 1 : 0;
+  last_failure_ = std::move(failure);
+}
+
+std::optional<std::string> MissingSegments::find_persistent_failure() const {
+  const std::scoped_lock lock(mutex_);
+  return failed_pass_count_ >= kPersistentFailureCount ? last_failure_ : std::nullopt;
 }
 
 std::vector<MissingSegments::Segment> MissingSegments::list_segments() const {

@@ -56,6 +56,11 @@ class MissingSegments {
   // Whether an Arrival of `id` exists and has had input within the last two seconds.
   bool is_arriving(const storage::SegmentId& id, Clock::time_point now) const;
 
+  // Records the cause of a pass of repair that failed, or that a pass had no failure.
+  void record_repair_pass(std::optional<std::string> failure);
+  // The latest cause, if several passes in a row have failed.
+  std::optional<std::string> find_persistent_failure() const;
+
   std::vector<Segment> list_segments() const;
   // Exact, unless so many are missing that checking them is left to repair.
   SegmentTotals count_segments();
@@ -70,6 +75,8 @@ class MissingSegments {
   mutable std::mutex mutex_;  // Guards the fields below.
   std::map<storage::SegmentId, uint64_t> sizes_;
   uint64_t total_bytes_ = 0;
+  size_t failed_pass_count_ = 0;
+  std::optional<std::string> last_failure_;
   std::map<storage::SegmentId, Clock::time_point> last_input_times_;
 };
 

@@ -31,6 +31,7 @@ void SegmentRepair::repair_repository(Repository& repository, const std::stop_to
       repository.get_missing_segments().list_segments();
   // A segment that fails must not keep the others waiting. One message stands for the pass.
   std::atomic<bool> has_failed = false;
+  std::optional<std::string> failure;
   run_on_threads(partial_segments.size(), kMaxParallelRepairs, [&](size_t index) {
     try {
       if (!stop_token.stop_requested()) {
@@ -38,10 +39,13 @@ void SegmentRepair::repair_repository(Repository& repository, const std::stop_to
       }
     } catch (const Error& error) {
       if (!has_failed.exchange(true)) {
-        spdlog::warn("repair of repository {} failed: {}", repository.get_name(), error.what());
+        failure =
+            fmt::format("repair of repository {} failed: {}", repository.get_name(), error.what());
+        spdlog::warn("{}", *failure);
       }
     }
   });
+  repository.get_missing_segments().record_repair_pass(std::move(failure));
 }
 
 void SegmentRepair::repair_segment(Repository& repository,

@@ -88,6 +88,8 @@ bool release_uploads(const SegmentReplicator& replicator, Repository& repository
         (!is_listed || repository.get_segment_store().has_whole_file(id))) {
       *command.arguments.add_uploads() = upload;
       if (is_listed) {
+        // The copy may be older than the last scrub. The object can still repair it.
+        repository.load_segment(id)->scrub([](uint64_t /*size_bytes*/) {});
         proposal.add_replicated_segment(id);
       }
     }

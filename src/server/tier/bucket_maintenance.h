@@ -15,7 +15,8 @@ bool scrub_upload(Bucket& bucket, Repository& repository, const proto::Upload& u
                   absl::FunctionRef<void(uint64_t)> on_progress);
 
 // While the tier is off: releases some of the repository's records whose segments a majority of the
-// voters has whole. Returns whether there were any.
+// voters has whole, after it has read and checked this voter's copies. Returns whether there were
+// any.
 bool release_uploads(const SegmentReplicator& replicator, Repository& repository);
 
 // Deletes some of the objects whose deletion was scheduled at least `grace_period` ago. Returns
