@@ -34,27 +34,27 @@ def check_watches(record: Record) -> Iterator[Violation]:
         stream = {position: updates[position] for position in positions}
         yield from _check_continuity(stream, watches[0].identity)
         yield from _check_against_pushes(list(stream.values()), pushes)
-        if not _spans_recovery(watches, record):
+        may_be_abandoned = False
+        for recovery in _list_recoveries(record):
+            if not _has_position_after(recovery, watches, pushes):
+                may_be_abandoned |= watches[-1].end >= recovery.start
+            elif any(watch.positions and watch.end < recovery.start for watch in watches):
+                message = "a watch continued after a recovery"
+                yield Violation(Guarantee.WATCHES, message, watches[-1:])
+        if not may_be_abandoned:
             yield from _check_expiry(watches[-1], stream, pushes, record.retention_seconds)
-        elif _has_resumed_after_recovery(watches, record):
-            yield Violation(Guarantee.WATCHES, "a watch continued after a recovery", watches[-1:])
 
 
 def _list_recoveries(record: Record) -> list[Event]:
     return [fault for fault in record.select(Kind.FAULT) if fault.action == RECOVERY_FAULT]
 
 
-def _spans_recovery(watches: list[Event], record: Record) -> bool:
-    stream = Event(Kind.WATCH, watches[0].start, watches[-1].end)
-    return any(map(stream.overlaps, _list_recoveries(record)))
-
-
-def _has_resumed_after_recovery(watches: list[Event], record: Record) -> bool:
-    """Returns whether the stream has updates from before and from after one recovery."""
-    productive = [watch for watch in watches if watch.positions]
+def _has_position_after(recovery: Event, watches: list[Event], pushes: dict[Update, Event]) -> bool:
+    """Returns whether the stream has a position that can only be from after `recovery`."""
     return any(
-        productive and productive[0].end < fault.start and fault.end < productive[-1].start
-        for fault in _list_recoveries(record)
+        watch.start > recovery.end or (update in pushes and pushes[update].start > recovery.end)
+        for watch in watches
+        for update in watch.updates
     )
 
 

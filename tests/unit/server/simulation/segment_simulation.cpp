@@ -4,6 +4,7 @@
 #include "server/maintenance/rewrite_policy.h"
 #include "server/tier/bucket_maintenance.h"
 #include "server/tier/segment_objects.h"
+#include "server/tier/writer_fence.h"
 
 namespace weir::server::simulation {
 namespace {
@@ -457,6 +458,14 @@ void SegmentSimulation::check_nothing_is_left() {
   };
   if (!std::ranges::all_of(cluster_.bucket.objects, is_writer_token)) {
     throw Violation("the store has objects after the tier was turned off");
+  }
+  if (has_tier_) {
+    // One complete check removes the tokens of the interrupted ones.
+    run_alone(cluster_.voters.front(),
+              [this](Process& process) { check_sole_writer(cluster_.bucket, process.log); });
+    if (cluster_.bucket.objects.size() != list_key_prefixes(*cluster_.log.get_head()).size()) {
+      throw Violation("the store does not have exactly one writer token for each key prefix");
+    }
   }
 }
 
