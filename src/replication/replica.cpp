@@ -9,6 +9,7 @@
 #include "replication/log/log_follower.h"
 #include "replication/log/read_barrier.h"
 #include "replication/model/history.h"
+#include "replication/model/receipts.h"
 #include "replication/peer/cluster_clock.h"
 #include "replication/peer/remote_log.h"
 #include "replication/peer_endpoints.h"
@@ -19,6 +20,8 @@ namespace weir::replication {
 namespace {
 
 constexpr Milliseconds kSaveInterval{500};
+// A restart or a recovery applies these again from etcd's log.
+constexpr Sequence kMaxUnsavedEntryCount = 5'000;
 constexpr Milliseconds kRegistrationInterval{200};
 constexpr Milliseconds kRegistrationTimeout{5'000};
 constexpr Milliseconds kTimeoutPerExtraPart{500};
@@ -59,6 +62,16 @@ State load_state(StateStore& store) {
   }
 }
 
+// A log goes back only while its voters are down, and no segment is committed afterwards until a
+// majority has new incarnations.
+bool may_have_rolled_back(const State& applied, const State& snapshot) {
+  const std::vector<Member> voters = get_membership(snapshot).list_active_voters();
+  const size_t restarted_count = std::ranges::count_if(voters, [&](const Member& voter) {
+    return get_incarnation(applied, voter.name).id() != get_incarnation(snapshot, voter.name).id();
+  });
+  return restarted_count >= get_majority(voters.size());
+}
+
 }  // namespace
 
 class Replica::Implementation {
@@ -90,6 +103,11 @@ class Replica::Implementation {
   LogFollower::Callbacks make_follower_callbacks() {
     return {.fetch_snapshot =
                 [this](const std::stop_token& token) { return peers.fetch_snapshot(token); },
+            // The rejoin rules keep the log from going back without this voter.
+            .may_have_rolled_back =
+                [this](const State& snapshot) {
+                  return !is_voter() && may_have_rolled_back(*applied_state.get(), snapshot);
+                },
             .leave_history = [this](const State& snapshot) { leave_history(snapshot); },
             .report_corruption =
                 [this] {
@@ -112,8 +130,12 @@ class Replica::Implementation {
 
   void save_state() {
     const std::scoped_lock lock(store_mutex);
-    const StatePtr state = applied_state.get();
-    if (!has_left_history && state->get_position().sequence != durable_sequence) {
+    StatePtr state = applied_state.get();
+    if (recovery_point && state->get_position().sequence <=
+                              recovery_point->get_position().sequence + kMaxUnsavedEntryCount) {
+      state = recovery_point;
+    }
+    if (!has_left_history && state->get_position().sequence > durable_sequence) {
       store.save(*state);
       durable_sequence = state->get_position().sequence;
     }
@@ -143,8 +165,9 @@ class Replica::Implementation {
   }
 
   const ReplicaOptions options;
-  std::mutex store_mutex;  // Guards `store`.
+  std::mutex store_mutex;  // Guards `store` and `recovery_point`.
   StateStore store;
+  StatePtr recovery_point;  // Null if none has been set.
   std::atomic<bool> has_left_history = false;
   std::atomic<Sequence> durable_sequence = 0;
   AppliedState applied_state;
@@ -208,6 +231,11 @@ void Replica::stop() {
 
 bool Replica::has_left_history() const {
   return implementation_->has_left_history;
+}
+
+void Replica::set_recovery_point(StatePtr state) {
+  const std::scoped_lock lock(implementation_->store_mutex);
+  implementation_->recovery_point = std::move(state);
 }
 
 std::vector<PeerEndpoint> Replica::get_peer_endpoints() {

@@ -43,6 +43,10 @@ class Replica final : public ReplicatedLog {
   // the disk, and this replica passes no more barriers. Replace it, and all that depends on it.
   bool has_left_history() const;
 
+  // Keeps the state on the disk from passing `state`, unless the log is far ahead of it. A recovery
+  // can then go back to catalogs whose segments this voter has (voter/absent_segments.h).
+  void set_recovery_point(StatePtr state);
+
   // Serve these as soon as the replica exists: no etcd member starts until its peers answer.
   std::vector<PeerEndpoint> get_peer_endpoints();
 

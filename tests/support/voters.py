@@ -1,9 +1,10 @@
 """Helpers for tests that stop voters, damage their disks and change the membership."""
 
+import contextlib
 import re
 import shutil
 from pathlib import Path
-from typing import Optional
+from typing import Iterator, Optional
 
 from support.cluster import Cluster, Node
 from support.waiting import wait_until
@@ -54,6 +55,15 @@ def replace_data_directory(node: Node, copy: Optional[Path], in_place: bool = Fa
     if copy is not None:
         shutil.copytree(copy, node.data_dir, dirs_exist_ok=in_place)
         shutil.rmtree(copy)
+
+
+@contextlib.contextmanager
+def fail_segment_writes(node: Node) -> Iterator[None]:
+    """Hides the segment directory of the only repository of `node`."""
+    [directory] = node.data_dir.glob("repositories/*/segments")
+    hidden_directory = directory.rename(directory.with_name("hidden"))
+    yield
+    hidden_directory.rename(directory)
 
 
 def delete_markers(cluster: Cluster) -> None:

@@ -5,6 +5,7 @@
 #include "replication/model/refs.h"
 #include "replication/voter/cluster_recovery.h"
 #include "server/node/config.h"
+#include "storage/segment/segment.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -40,17 +41,42 @@ std::string describe_last_change(const replication::State& state, replication::R
   return description;
 }
 
+bool has_segment_file(const Path& data_directory, replication::RepositoryId repository_id,
+                      ByteView segment_id) {
+  const storage::SegmentEnvironment environment{
+      .directory = data_directory / "repositories" / std::to_string(repository_id) / "segments"};
+  const auto id = storage::SegmentId::from_bytes(segment_id);
+  return exists(environment.get_path(id, storage::SegmentPart::whole)) ||
+         exists(environment.get_path(id, storage::SegmentPart::tail));
+}
+
+void print_absent_segments(const replication::IncompleteRepository& repository) {
+  fmt::print(
+      "\nRepository {} is unreadable without {} segments that this voter lacks. The first is\n"
+      "  repositories/{}/segments/{}.segment\n",
+      repository.record.name, repository.absent_segment_ids.size(), repository.record.id,
+      encode_hex(repository.absent_segment_ids.front()));
+  if (repository.complete_state) {
+    fmt::print("If no other voter has them, --drop-absent-segments rolls it back to:\n  {}\n",
+               describe_last_change(*repository.complete_state, repository.record.id));
+  } else {
+    fmt::print("If no other voter has them, restore it from a backup.\n");
+  }
+}
+
 }  // namespace
 
 void recover_cluster(const RecoverOptions& options) {
   const server::NodeConfig config = server::load_node_config(options.config_path);
-  replication::ClusterRecovery recovery(config.replica);
+  replication::ClusterRecovery recovery(
+      config.replica, std::bind_front(has_segment_file, config.replica.data_directory));
   const replication::State& state = recovery.get_state();
   fmt::print("Voter {} has the log up to entry {}:\n", config.replica.self.name,
              state.get_position().sequence);
   for (const replication::RepositoryRecord& repository : list_repositories(state)) {
     fmt::print("  {}: {}\n", repository.name, describe_last_change(state, repository.id));
   }
+  std::ranges::for_each(recovery.get_incomplete_repositories(), print_absent_segments);
   fmt::print("{}", kRisks);
   if (!options.is_confirmed) {
     std::fflush(stdout);
@@ -58,7 +84,7 @@ void recover_cluster(const RecoverOptions& options) {
                 "nothing was changed; add --accept-data-loss to make {} the only voter",
                 config.replica.self.name);
   }
-  recovery.execute();
+  recovery.execute(options.drops_absent_segments);
   fmt::print("{}", kNextSteps);
 }
 

@@ -7,6 +7,7 @@ namespace weir::cli {
 struct RecoverOptions {
   std::string config_path;
   bool is_confirmed = false;
+  bool drops_absent_segments = false;
 };
 
 // Prints what a recovery from this voter keeps and may lose, and carries it out if it is confirmed.

@@ -69,8 +69,9 @@ bool LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) 
                 "the state snapshot of a peer ends at entry {}, but this node has applied entry {}",
                 snapshot.get_position().sequence, position.sequence);
   }
+  const bool has_other_id = get_history_id(snapshot) != get_history_id(*applied_state_.get());
   // Nothing has been derived from the empty state.
-  if (position.sequence > 0 && get_history_id(snapshot) != get_history_id(*applied_state_.get())) {
+  if (position.sequence > 0 && (has_other_id || callbacks_.may_have_rolled_back(snapshot))) {
     callbacks_.leave_history(snapshot);
     return false;
   }

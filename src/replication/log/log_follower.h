@@ -15,6 +15,9 @@ class LogFollower {
   struct Callbacks {
     // Returns a current state from a peer. Called when the next entry has been trimmed.
     std::function<State(const std::stop_token&)> fetch_snapshot;
+    // Whether a snapshot with the same history id may come from disk images that were restored with
+    // no recovery. It then counts as one of another history.
+    std::function<bool(const State&)> may_have_rolled_back = [](const State&) { return false; };
     // Called with a snapshot of another history, which the AppliedState must never hold. If it
     // returns, the follower stops.
     std::function<void(const State&)> leave_history;

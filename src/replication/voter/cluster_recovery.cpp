@@ -8,6 +8,7 @@
 #include "replication/model/history.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
+#include "replication/state/snapshot.h"
 #include "replication/state/state_machine.h"
 
 namespace weir::replication {
@@ -25,6 +26,10 @@ File lock_stopped_voter(const ReplicaOptions& options) {
     throw Error(ErrorCode::conflict, "node {} is running; stop it first", options.self.name);
   }
   return std::move(*lock);
+}
+
+Path get_fallback_path(const ReplicaOptions& options) {
+  return options.data_directory / "state.fallback";
 }
 
 // Log entries by Raft index. A Raft entry that is not a log entry is empty.
@@ -47,22 +52,39 @@ std::optional<uint64_t> find_applied_index(const RaftEntries& entries,
       return index;
     }
   }
-  return std::nullopt;
+  // The origin of a recovered log is not one of its entries, but the first of them is based on it.
+  const auto first =
+      std::ranges::find_if(entries, [](const auto& item) { return !item.second.empty(); });
+  const bool is_origin =
+      entries.contains(1) && first != entries.end() &&
+      decode_entry(first->second).at(0).request_id.base_sequence == position.sequence;
+  return is_origin ? std::optional<uint64_t>(0) : std::nullopt;
 }
 
 }  // namespace
 
-ClusterRecovery::ClusterRecovery(ReplicaOptions options)
+ClusterRecovery::ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_file)
     : options_(std::move(options)),
       directory_lock_(lock_stopped_voter(options_)),
       store_(get_state_directory(options_)),
       state_(store_.load()) {
   check_other_voters();
-  replay_write_ahead_log();
+  std::vector<State> states;
+  if (const std::optional<Bytes> fallback = read_file_if_exists(get_fallback_path(options_))) {
+    try {
+      states.push_back(decode_snapshot(*fallback));
+    } catch (const Error& error) {
+      throw Error(error.get_code(), "{} is damaged; delete it: {}",
+                  get_fallback_path(options_).string(), error.what());
+    }
+  }
+  states.push_back(state_);
+  replay_write_ahead_log(states);
   if (state_.get_position().sequence == 0) {
     throw Error(ErrorCode::invalid_input, "voter {} has no replicated state; recover another voter",
                 options_.self.name);
   }
+  incomplete_repositories_ = find_incomplete_repositories(states, has_file);
 }
 
 void ClusterRecovery::check_other_voters() const {
@@ -86,7 +108,7 @@ void ClusterRecovery::check_other_voters() const {
 
 // Uncommitted entries are applied too. Any of them may have been acknowledged, and each is a valid
 // request whose submitter was told that it may take effect.
-void ClusterRecovery::replay_write_ahead_log() {
+void ClusterRecovery::replay_write_ahead_log(std::vector<State>& states) {
   RaftEntries entries;
   WalReader(get_etcd_directory(options_), [&](uint64_t index, ByteView data) {
     entries.erase(entries.lower_bound(index), entries.end());
@@ -100,11 +122,27 @@ void ClusterRecovery::replay_write_ahead_log() {
   for (uint64_t index = *applied_index + 1; entries.contains(index); ++index) {
     if (!entries[index].empty()) {
       apply_entry(state_, entries[index]);
+      states.push_back(state_);
     }
   }
 }
 
-void ClusterRecovery::execute() {
+void ClusterRecovery::execute(bool drops_absent_segments) {
+  State fallback = state_;
+  for (const IncompleteRepository& repository : incomplete_repositories_) {
+    if (repository.complete_state) {
+      roll_back_repository(fallback, repository.record.id, *repository.complete_state);
+    }
+  }
+  if (incomplete_repositories_.empty()) {
+    std::filesystem::remove(get_fallback_path(options_));
+  } else {
+    write_file_atomically(get_fallback_path(options_), encode_snapshot(fallback));
+  }
+  if (drops_absent_segments) {
+    state_ = std::move(fallback);
+  }
+
   Membership membership = get_membership(state_);
   // Edges list themselves. Those of a cloned cluster's original must get no announcement.
   membership.members = {options_.self};

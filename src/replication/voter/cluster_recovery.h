@@ -8,6 +8,7 @@
 
 #include "replication/options/replica_options.h"
 #include "replication/state/state_store.h"
+#include "replication/voter/absent_segments.h"
 
 namespace weir::replication {
 
@@ -16,18 +17,23 @@ class ClusterRecovery {
   // Reads the stored state and the later entries in etcd's write-ahead log, and changes nothing.
   // Throws conflict if the node is running, or if a reachable voter has a quorum or a later log
   // position, and invalid_input if the node is not a voter or has no stored state.
-  explicit ClusterRecovery(ReplicaOptions options);
+  ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_file);
 
   // What the new cluster starts with.
   const State& get_state() const { return state_; }
+  const std::vector<IncompleteRepository>& get_incomplete_repositories() const {
+    return incomplete_repositories_;
+  }
 
   // Makes this node the only voter of a new history. The old etcd directory is kept as
   // etcd.before-recovery. If it is interrupted, the node refuses to serve until a recovery has been
-  // completed.
-  void execute();
+  // completed. With `drops_absent_segments`, each incomplete repository goes back to its complete
+  // state, if it has one. Otherwise that state is kept in a file, for a later recovery.
+  void execute(bool drops_absent_segments);
 
  private:
-  void replay_write_ahead_log();
+  // Appends the state after each entry to `states`.
+  void replay_write_ahead_log(std::vector<State>& states);
   void check_other_voters() const;
   void found_etcd_cluster() const;
 
@@ -35,6 +41,7 @@ class ClusterRecovery {
   const File directory_lock_;
   StateStore store_;
   State state_;
+  std::vector<IncompleteRepository> incomplete_repositories_;
 };
 
 }  // namespace weir::replication

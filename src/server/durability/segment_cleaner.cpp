@@ -109,6 +109,13 @@ void SegmentCleaner::clean_repository(Repository& repository, RepositoryProgress
       due_ids.push_back(file.id);
     }
   }
+  if (!due_ids.empty() && is_voter(repository) && disk_.has_free_space() &&
+      repository.count_missing_segments().count > 0) {
+    std::erase_if(due_ids, [&](const SegmentId& id) {
+      const SegmentLedger::File& file = progress.files.at(id).file;
+      return !file.is_retired && file.receipt_serial == 0;
+    });
+  }
   if (due_ids.empty()) {
     return;
   }

@@ -6,6 +6,9 @@
 // fails (replication/model/receipts.h). Readers on this node pin the file themselves. Other nodes
 // are asked first, because their readers may need this copy and their proposals would have to send
 // it again. A wrong answer, or none, can fail a request but cannot lose data.
+//
+// After a recovery, a file of unknown origin may be the output of a lost merge, and so the last
+// copy of a segment's content. A voter with free space keeps such files while it misses a segment.
 
 #pragma once
 

@@ -110,6 +110,7 @@ Node::Node(NodeConfig config)
   if (!peers_.is_edge()) {
     repair_task_.emplace("segment repair", kRepairInterval,
                          std::bind_front(&Node::repair_segments, this));
+    recovery_point_.emplace(repositories_);
   }
   CacheBudget::get_process_budget().set_limit_bytes(config_.cache_memory_bytes -
                                                     config_.caches.chunk_index_cache_bytes);
@@ -144,6 +145,9 @@ void Node::drain_requests() {
   spdlog::info("draining requests for up to {}", format_duration(config_.drain_timeout));
   drain_source_.request_stop();
   server_->stop(get_deadline_after(config_.drain_timeout));
+  if (recovery_point_) {
+    recovery_point_->advance_point();
+  }
 }
 
 std::unique_ptr<TierAccess> Node::make_tier_access() {

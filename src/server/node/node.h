@@ -14,6 +14,7 @@
 #include "server/node/request_dispatcher.h"
 #include "server/peer/write_forwarder.h"
 #include "server/push/push_service.h"
+#include "server/repository/recovery_point.h"
 #include "server/repository/scrubber.h"
 #include "server/repository/segment_repair.h"
 #include "server/tier/tier.h"
@@ -71,7 +72,8 @@ class Node {
   std::optional<ReadThrough> read_through_;  // Empty on a voter.
   Scrubber scrubber_;
   Maintainer maintainer_;
-  std::optional<PeriodicTask> repair_task_;  // Empty on an edge.
+  std::optional<PeriodicTask> repair_task_;             // Empty on an edge.
+  std::optional<RecoveryPointTracker> recovery_point_;  // Empty on an edge.
 
   SliceCaches slice_caches_;
   SliceCacheWarmer warmer_;

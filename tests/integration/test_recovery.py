@@ -1,0 +1,158 @@
+"""A log that goes back, or whose only surviving voter lacks some of its segments."""
+
+import random
+import shutil
+
+import pytest
+from support import run_weir, wait_until
+from support.packs import push_change
+from support.programs import find_program, run_command
+from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
+from support.voters import wait_for_log_line
+
+MAIN = "refs/heads/main"
+MEBIBYTE = 1 << 20
+
+
+def run_recover(node, *arguments):
+    command = [find_program("weir-server"), "recover", "--config", node.config, *arguments]
+    return run_command(command, check=False)
+
+
+def add_former_voter(survivor, voter):
+    shutil.rmtree(voter.data_dir / "etcd")
+    offset = voter.log.stat().st_size
+    voter.start(wait=False)
+    wait_for_log_line(voter, "serves as voter", offset)
+    return run_weir("admin", "--url", survivor.url, "member", "add", voter.url, check=False)
+
+
+def check_clone(git, url, path, expected_commit):
+    clone = git.clone(url, path)
+    clone.run("fsck", "--full")
+    assert clone.resolve_revision() == expected_commit
+
+
+def wait_for_replication(node):
+    def is_replicated():
+        return node.call_admin("GET", "status")["under_replicated_bytes"] == 0
+
+    wait_until(is_replicated, "every voter has every segment")
+
+
+def replace_by_tail(segment):
+    """Leaves what a voter has of a segment that it has not copied yet."""
+    content = segment.read_bytes()
+    tail_offset = int.from_bytes(content[-48:-40], "big")
+    segment.with_suffix(".tail").write_bytes(content[tail_offset:])
+    segment.unlink()
+
+
+def lose_quorum_before_a_segment_arrives(cluster, name):
+    """The first voter gets the log entry of a second push, but not its segment."""
+    survivor, *others = cluster.voters
+    url = cluster.get_url(name, 1)
+    first = push_change(url, MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    with fail_segment_writes(survivor):
+        second = push_change(url, MAIN, b"second", first)[0].id
+        cluster.create_repository("later")  # Through the survivor, which has then applied the push.
+        for node in others:
+            node.kill()
+        survivor.stop()
+    return first, second
+
+
+@pytest.mark.parametrize("is_second_recovery", [False, True])
+def test_an_absent_segment_costs_only_the_last_changes_of_its_repository(
+    start_cluster, git, tmp_path, is_second_recovery
+):
+    cluster = start_cluster()
+    survivor, name = cluster.voters[0], cluster.create_repository()
+    first, _ = lose_quorum_before_a_segment_arrives(cluster, name)
+    assert "--drop-absent-segments rolls it back" in run_recover(survivor).stdout
+    later_refs = {}
+    if is_second_recovery:
+        assert run_recover(survivor, "--accept-data-loss").returncode == 0
+        survivor.start()
+        later_refs[MAIN] = push_change(cluster.get_url("later"), MAIN, b"later")[0].id
+        survivor.stop()
+
+    assert run_recover(survivor, "--accept-data-loss", "--drop-absent-segments").returncode == 0
+    survivor.start()
+
+    assert read_ref(survivor, name, MAIN) == first
+    assert git.list_remote_refs(cluster.get_url("later")) == later_refs
+    second = push_change(cluster.get_url(name), MAIN, b"second", first)[0].id
+    check_clone(git, cluster.get_url(name), tmp_path / "clone", second)
+
+
+def test_a_former_voter_supplies_an_absent_segment(start_cluster, git, tmp_path):
+    cluster = start_cluster()
+    survivor, name = cluster.voters[0], cluster.create_repository()
+    _, second = lose_quorum_before_a_segment_arrives(cluster, name)
+
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    survivor.start()
+    assert add_former_voter(survivor, cluster.voters[1]).returncode == 0
+
+    check_clone(git, cluster.get_url(name), tmp_path / "clone", second)
+
+
+def test_a_voter_that_was_ahead_keeps_the_last_copy_of_merged_bytes(start_cluster):
+    cluster = start_cluster(retention="20s")
+    (survivor, ahead, lost), name = cluster.voters, cluster.create_repository()
+    url, content = cluster.get_url(name, 1), random.Random(0).randbytes(2 * MEBIBYTE)
+    push_change(url, MAIN, content)
+    wait_for_replication(survivor)
+    survivor.stop()
+    [segment] = survivor.list_segment_files()
+    replace_by_tail(segment)
+    for index in range(1, 12):
+        push_change(url, f"refs/heads/{index}", random.Random(index).randbytes(2 * MEBIBYTE))
+
+    def list_file_names():
+        return {path.name for path in ahead.list_segment_files()}
+
+    wait_until(lambda: segment.name not in list_file_names(), "a merge replaces the segment")
+    ahead.kill()
+    lost.kill()
+    copies = [path for path in ahead.list_segment_files() if content[:64] in path.read_bytes()]
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    survivor.start()
+    assert segment.stem in add_former_voter(survivor, ahead).stderr
+
+    # The removal of later files shows that the cleaner has had its turn.
+    for index in range(20):
+        push_change(url, f"refs/heads/later-{index}", b"later %d" % index)
+    wait_until(lambda: ahead.get_metric("weir_removed_segments_total"), "files are removed")
+    assert any(path.exists() for path in copies)
+
+
+def test_an_edge_serves_new_objects_after_an_undeclared_rollback(start_cluster, git, tmp_path):
+    cluster = start_cluster(voters=1, edges=1)
+    (voter, edge), name = cluster.nodes, cluster.create_repository()
+    url = cluster.get_url(name)
+    first = push_change(url, MAIN, b"first")[0].id
+    voter.stop()
+    image = shutil.copytree(voter.data_dir, tmp_path / "image")
+    voter.start()
+    for index in range(3):
+        push_change(url, f"refs/heads/lost-{index}", b"lost %d" % index)
+    git.clone(cluster.get_url(name, 1), tmp_path / "before")
+    voter.stop()
+    edge_sequence = edge.get_metric("weir_log_applied_sequence")
+    edge.pause()
+    replace_data_directory(voter, image)
+    delete_markers(cluster)
+    voter.start()
+    second = push_change(url, MAIN, b"second", first)[0].id
+    while voter.get_metric("weir_log_applied_sequence") <= edge_sequence:
+        cluster.create_repository()
+    voter.stop()  # The next process has no earlier entries, so the edge gets a snapshot.
+    voter.start()
+    edge.resume()
+    edge.wait_until_ready()
+
+    assert read_ref(edge, name, MAIN) == second
+    check_clone(git, cluster.get_url(name, 1), tmp_path / "after", second)
