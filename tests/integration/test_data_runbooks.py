@@ -11,7 +11,7 @@ from support.damage import find_largest_file, flip_bit
 from support.packs import ZERO_ID, push_change
 from support.programs import find_program, make_environment
 from support.traffic import Traffic, get_commit_id
-from support.voters import set_retention
+from support.voters import set_retention, start_new_voter
 
 MAIN = "refs/heads/main"
 MEBIBYTE = 1 << 20
@@ -150,6 +150,35 @@ def test_a_lost_object_is_repaired_from_a_restored_copy(start_site, git, tmp_pat
             check_repository(git, url, tmp_path / node.name, {MAIN: tip})
         wait_until(lambda: site.get_status()["under_replicated_bytes"] == 0, "the status clears")
         site.traffic.wait_for_progress()
+
+
+def test_voters_are_added_after_a_damaged_restore_is_repaired(
+    start_site, start_cluster, git, tmp_path
+):
+    source, directory = start_cluster(voters=1), tmp_path / "backup"
+    art = git.init(tmp_path / "art")
+    tip = art.commit_files({"art.psd": random.Random(1).randbytes(6 * MEBIBYTE)})
+    art.run("push", source.get_url(source.create_repository("art")), "main")
+    flip_bit(find_largest_file(source.nodes[0].list_segment_files()), 3 * MEBIBYTE)
+    run_weir("admin", "--url", source.nodes[0].url, "backup", "create", directory, check=False)
+    source.stop()
+    site = start_site(voters=1)
+    url = site.cluster.get_url("art", -1)
+
+    with site.traffic.run_in_background():
+        site.run_admin("backup", "restore", directory, "--repo", "art", "--allow-damage")
+        commit = art.get_output("commit-tree", "-m", "Repair", "main^{tree}")
+        art.run("push", url, f"{commit}:refs/heads/repair")
+        art.run("push", url, ":refs/heads/repair")
+        wait_until(lambda: site.get_status()["under_replicated_bytes"] == 0, "the status clears")
+        site.traffic.wait_for_progress()
+        for _ in range(2):
+            site.run_admin("member", "add", start_new_voter(site.cluster).url)
+        site.cluster.voters[0].kill()
+        site.traffic.wait_for_progress()
+
+    for node in site.list_running_nodes():
+        check_repository(git, node.get_repository_url("art"), tmp_path / node.name, {MAIN: tip})
 
 
 def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git, tmp_path):

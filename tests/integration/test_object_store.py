@@ -253,7 +253,7 @@ def start_clone(project, start_project, is_declared):
     """Starts a cluster of one voter from a copy of the disk of `project`'s only voter."""
     clone = start_project(voters=1, retention="2s")
     clone.name = project.name
-    [original_node], [node] = project.cluster.nodes, clone.cluster.nodes
+    [original_node], [node] = project.cluster.voters, clone.cluster.voters
     node.kill()
     original_node.kill()
     replace_data_directory(node, shutil.copytree(original_node.data_dir, project.path / "image"))

@@ -1,14 +1,19 @@
-"""Each procedure of docs/operators/operations.md, step by step, under pushes and reads."""
+"""Each procedure of operations.md and security.md, step by step, under pushes and reads."""
 
 import json
 import random
+import re
 import shutil
+import ssl
 
 import pytest
 from support import wait_until
+from support.cluster import Node
 from support.deployment import Deployment
+from support.object_store import StoreProxy
+from support.programs import find_program, run_command
 from support.traffic import Traffic, get_commit_id
-from support.voters import replace_data_directory
+from support.voters import fail_segment_writes, replace_data_directory
 
 EXPIRED_EXIT_CODE = 5
 
@@ -54,33 +59,35 @@ def run_watch(deployment, node, position, count=1):
     return deployment.run_weir("--json", "watch", *arguments, check=False)
 
 
-def push_branches_to_lose(deployment, traffic):
-    """Advances voter b and the edge. Returns the new refs, and a watch position after them."""
+def push_branches_to_lose(deployment, traffic, voter_name="b"):
+    """Advances a voter and the edge. Returns the new refs, and a watch position after them."""
     kept_refs = traffic.acknowledged_refs.copy()
-    for name in ["b", "edge"] * 4:
+    for name in [voter_name, "edge"] * 4:
         node = deployment.nodes[name]
         wait_until(lambda: traffic.push_branch(node), f"{name} acknowledges a push")
-    for name in ["b", "edge"]:
+    for name in [voter_name, "edge"]:
         wait_until(lambda: traffic.check_reads(deployment.nodes[name]), f"{name} serves the pushes")
-    events = run_watch(deployment, deployment.nodes["b"], 0, len(traffic.acknowledged_refs)).stdout
+    voter = deployment.nodes[voter_name]
+    events = run_watch(deployment, voter, 0, len(traffic.acknowledged_refs)).stdout
     lost_refs = traffic.acknowledged_refs - kept_refs
     traffic.acknowledged_refs = kept_refs
     return lost_refs, json.loads(events.splitlines()[-1])["position"]
 
 
-def recover_voter(deployment, voter):
+def recover_voter(deployment, voter, *options):
     """Steps 2 and 3 of "A lost quorum"."""
     preview = deployment.run_server("recover", voter)
     assert "What may be lost" in preview.stdout and "nothing was changed" in preview.stderr
-    assert deployment.run_server("recover", voter, "--accept-data-loss").returncode == 0
+    assert deployment.run_server("recover", voter, "--accept-data-loss", *options).returncode == 0
     voter.start()
 
 
 def add_former_voter(deployment, voter):
     """Step 4 of "A lost quorum"."""
+    member = deployment.list_running_nodes()[0]
     shutil.rmtree(voter.data_dir / "etcd")
     deployment.start_node(voter)
-    deployment.run_admin("member", "add", voter.url)
+    deployment.run_admin("member", "add", voter.url, node=member)
 
 
 def check_watch_is_refused(deployment, position):
@@ -163,6 +170,139 @@ def test_a_lost_quorum(deployment, traffic):
         deployment.run_admin("member", "add", new_voter.url)
         traffic.wait_for_progress()
     b.restart()
+
+
+def turn_on_object_store(deployment, proxy):
+    settings = "".join(f"{key} = '{value}'\n" for key, value in proxy.make_settings().items())
+    for node in deployment.nodes.values():
+        if node.role == "voter":
+            node.stop()
+            node.config.write_text(settings + node.config.read_text())
+            node.start()
+    deployment.run_admin("object-store", "enable", "--redundant")
+
+
+@pytest.fixture
+def proxy(store):
+    with StoreProxy(store) as result:
+        yield result
+
+
+def test_a_lost_quorum_with_two_survivors_a_backup_and_a_store(
+    proxy, deployment, traffic, git, tmp_path
+):
+    """Of five voters, a and b remain. Voter c was ahead of both, and returns after the recovery."""
+    for voter in deployment.create_nodes("voter", "d", "e"):
+        deployment.run_admin("member", "add", voter.url)
+    a, b, c, edge, d, e = deployment.nodes.values()
+    turn_on_object_store(deployment, proxy)
+    cluster_id = deployment.run_admin("status")["object_store"]["cluster_id"]
+    source = git.init(tmp_path / "source")
+
+    def offload_file(branch):
+        source.commit_files({branch: random.Random(branch).randbytes(9 << 20)})
+        old_keys = proxy.store.list_keys(cluster_id)
+        url = deployment.get_url_with_token(edge, "game")
+        source.run("push", url, f"HEAD:refs/art/{branch}", env=deployment.environment)
+        wait_until(lambda: proxy.store.list_keys(cluster_id) != old_keys, "the upload")
+
+    def list_identities():
+        return {token["identity"] for token in deployment.run_admin("token", "list")["tokens"]}
+
+    def read_last_sequence(voter):
+        return int(re.search(r"up to entry (\d+)", deployment.run_server("recover", voter).stdout)[1])
+
+    offload_file("kept")
+    deployment.run_admin("token", "create", "ada", "--read", "game")
+    deployment.wait_until_healthy()
+    a.stop()
+    wait_until(lambda: traffic.push_branch(b), "a push that only the furthest survivor has")
+    b.stop()
+    lost_refs, lost_position = push_branches_to_lose(deployment, traffic, "c")
+    offload_file("lost")
+    deployment.run_admin("token", "revoke", "--identity", "ada")
+    deployment.run_admin("backup", "create", tmp_path / "backup")
+    for node in (c, d, e, edge):
+        node.stop()
+    old_keys = set(proxy.store.list_keys(cluster_id))
+
+    with traffic.run_in_background():
+        assert max((a, b), key=read_last_sequence) is b
+        recover_voter(deployment, b)
+        add_former_voter(deployment, a)
+        a.wait_until_ready()
+        add_former_voter(deployment, c)
+        edge.start()
+        deployment.wait_until_healthy()
+
+        names = ["--repo", "game", "--as", "restored"]
+        deployment.run_admin("backup", "restore", tmp_path / "backup", *names)
+        restored = git.init(tmp_path / "restored", bare=True)
+        for verb, name in [("fetch", "restored"), ("push", "game")]:
+            refspecs = [f"{ref}:{ref}" for ref in [*lost_refs, "refs/art/lost"]]
+            url = deployment.get_url_with_token(edge, name)
+            restored.run(verb, url, *refspecs, env=deployment.environment)
+        traffic.acknowledged_refs |= lost_refs
+        assert "ada" in list_identities()
+        deployment.run_admin("token", "revoke", "--identity", "ada")
+        assert "ada" not in list_identities()
+        check_watch_is_refused(deployment, lost_position)
+
+        deployment.run_admin("object-store", "adopt")
+        traffic.wait_for_progress()
+    assert old_keys <= set(proxy.store.list_keys(cluster_id))
+
+
+def test_absent_segments(deployment, traffic):
+    a, b, c, edge = deployment.nodes.values()
+    deployment.wait_until_healthy()
+    with fail_segment_writes(a):
+        lost_refs, lost_position = push_branches_to_lose(deployment, traffic)
+        deployment.run_admin("repo", "create", "later", node=a)
+        for node in (b, c, edge, a):
+            node.stop()
+
+    with traffic.run_in_background():
+        assert "--drop-absent-segments rolls it back" in deployment.run_server("recover", a).stdout
+        recover_voter(deployment, a, "--drop-absent-segments")
+        add_former_voter(deployment, b)
+        edge.start()
+        deployment.wait_until_healthy()
+        for ref in sorted(lost_refs):
+            assert traffic.push_branch(edge, ref)
+        check_watch_is_refused(deployment, lost_position)
+        traffic.wait_for_progress()
+
+
+def test_replace_the_authority(deployment, traffic, tmp_path):
+    directory = tmp_path / "new-cluster"
+    *voters, edge = [f"{n.name}={n.url.removeprefix('https://')}" for n in deployment.nodes.values()]
+    leaked_context = ssl.create_default_context()
+    old_home = deployment.directory / "a"
+    leaked_context.load_cert_chain(old_home / "node.pem", old_home / "node-key.pem")
+
+    with traffic.run_in_background():
+        traffic.wait_for_progress()
+        init = [find_program("weir-server"), "init", "--dir", directory]
+        run_command([*init, "--voter", *voters, "--edge", edge])
+        for node in deployment.nodes.values():
+            node.stop()
+        for name, node in list(deployment.nodes.items()):
+            for file_name in ("ca.pem", "node.pem", "node-key.pem"):
+                shutil.copy(directory / name / file_name, node.config.parent)
+            deployment.nodes[name] = Node(vars(node), node.config.parent)
+            deployment.start_node(deployment.nodes[name])
+        deployment.environment["GIT_SSL_CAINFO"] = str(directory / "ca.pem")
+        deployment.wait_until_healthy()
+        traffic.wait_for_progress()
+
+    leaked_context.load_verify_locations(directory / "ca.pem")
+    for node in deployment.nodes.values():
+        try:
+            response = node.send_request("GET", "/admin/v1/status", tls_context=leaked_context)
+        except OSError:
+            continue  # The handshake has failed.
+        assert response.status == 401
 
 
 def test_nodes_that_were_ahead_store_and_serve_the_first_pushes_after_a_recovery(

@@ -2,10 +2,12 @@
 
 import json
 
+import pytest
 from support import wait_until
 from support.background_load import run_background_load
 from support.object_store import ObjectStore, StoreProxy
 from support.tiered_project import TieredProject
+from test_object_store import delete_branch, start_clone, wait_for_writer_token
 
 
 def configure_voters(project, proxy):
@@ -91,3 +93,22 @@ def test_restore_a_backup_after_the_store_has_lost_an_object(start_project, tmp_
         project.run_admin("backup", "restore", tmp_path / "backup", *names)
 
     assert project.clone_and_check(3, "restored").get_output("rev-parse", "main:file") == blob.id
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_deletion_resumes_after_a_clone_is_destroyed(start_project, tmp_path, is_declared):
+    # An undeclared clone would reach the original's edge, which the procedure forbids.
+    original = start_project(voters=1, edges=int(is_declared), retention="2s")
+    commit = original.offload_file("art")[0]
+    [key] = original.list_keys()
+    clone = start_clone(original, start_project, is_declared)
+
+    with run_background_load(original.git, original.cluster.get_url(original.name, -1), tmp_path):
+        wait_until(lambda: "DELETION STOPPED" in original.run_admin("status").stdout, "the status")
+        delete_branch(original, commit, "art")
+        for _ in range(3):  # These outlast the grace period of the deletion.
+            wait_for_writer_token(original)
+        assert key in original.list_keys()
+        clone.cluster.stop()
+        original.run_admin("object-store", "adopt")
+        wait_until(lambda: key not in original.list_keys(), "deletion resumes")

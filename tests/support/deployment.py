@@ -6,7 +6,7 @@ import random
 import socket
 import subprocess
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
 from support.cluster import LOG_TAIL_CHARACTERS, Node
 from support.programs import Argument, find_program, run_command, run_weir
@@ -80,9 +80,9 @@ class Deployment:
     def run_weir(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess:
         return run_weir(*arguments, env=self.environment, **options)
 
-    def run_admin(self, *arguments: str) -> Any:
-        """Runs `weir admin` on the first running node, and returns its parsed JSON output."""
-        url = self.list_running_nodes()[0].url
+    def run_admin(self, *arguments: Argument, node: Optional[Node] = None) -> Any:
+        """Runs `weir admin` on `node` or the first running one, and returns its parsed output."""
+        url = (node or self.list_running_nodes()[0]).url
         return json.loads(self.run_weir("--json", "admin", "--url", url, *arguments).stdout)
 
     def wait_until_healthy(self) -> None:
