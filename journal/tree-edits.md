@@ -7,7 +7,7 @@ With one connection for each sync, the servers' links bind the storm of 3,000 ag
 |---|---|---|
 | 6,200 changed trees, as Git deltas | 1.44 | 0.80: the new ids of 40,000 files |
 | Art, which is random bytes | about 2.0 | the same |
-| Text deltas, ids and framing of about 1,280 records | about 0.33 | about 0.15, estimated |
+| Text deltas, ids and framing of about 1,280 records | about 0.33 | about 0.15 ([delta-groups.md](delta-groups.md)) |
 | Commits, plans and the node list | 0.01 | |
 
 The split between art and text is derived from the whole merge, which has 76 and 8 MB. A Git delta of a tree spends 20 bytes on its base's id,

@@ -49,6 +49,8 @@ inline constexpr std::string_view kRepeatedHeader = "Weir-Repeated";
 
 // In a request for a history plan that allows tree deltas: the client reads SliceKind::tree_edits.
 inline constexpr std::string_view kTreeEditsHeader = "Weir-Accept-Tree-Edits";
+// In a request for a checkout slice: the client reads RecordKind::delta_group.
+inline constexpr std::string_view kDeltaGroupsHeader = "Weir-Accept-Delta-Groups";
 
 // A request that was routed by an affinity states it, so that an edge which does not own the data
 // knows which one does.

@@ -38,12 +38,15 @@ enum class RecordKind : uint8_t {
   large_blob = 1,  // The content travels as chunks.
   expired = 2,
   unknown = 3,
+  delta_group = 4,  // Only in answer to kDeltaGroupsHeader. It has no id (delta_group.h).
 };
 
 struct Record {
   RecordKind kind = RecordKind::entry;
   git::ObjectId id;
-  ByteView entry;     // For `entry`: a Git pack entry that is a whole object or a REF_DELTA.
+  // For `entry`: a Git pack entry that is a whole object or a REF_DELTA. For `delta_group`: the
+  // encoded group.
+  ByteView entry;
   uint64_t size = 0;  // For `large_blob`.
 
   bool operator==(const Record&) const = default;

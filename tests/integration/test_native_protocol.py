@@ -70,6 +70,8 @@ def test_edited_text_travels_as_deltas_in_few_requests(git, cluster, source, tmp
     content_bytes = sum(map(len, make_files(2).values()))
     assert transfer["received_bytes"] < content_bytes / 15
     assert transfer["requests"] < 40
+    # An id in a tree and one in a record take 40 bytes. A separate record would add 35.
+    assert transfer["received_bytes"] < FILE_COUNT * 70
 
 
 def test_other_bases_and_profiles_reuse_the_records(git, start_cluster, source, tmp_path):

@@ -146,12 +146,20 @@ class BlobFetch {
     }
     std::vector<RemoteRequest> slices;
     slices.reserve(plan.slices.size());
+    // A group leaves its bases to the request. Other hosts get a slice by its key alone.
+    net::Headers headers;
+    if (!tracker && std::ranges::any_of(request_.blobs, [](const RequestedBlob& blob) {
+          return blob.base_id.has_value();
+        })) {
+      headers.set(wire::kDeltaGroupsHeader, "1");
+    }
     uint64_t content_bytes = 0;
     for (const wire::CheckoutSlice& slice : plan.slices) {
       content_bytes += slice.content_bytes;
       slices.push_back(
           {.endpoint = fmt::format("{}/{}", wire::kCheckoutSliceEndpoint, encode_hex(slice.key)),
            .affinity = slice.affinity,
+           .headers = headers,
            .is_shared = tracker.has_value()});
     }
     transfer_remote_ = remote_.for_transfer(content_bytes <= kMaxSmallTransferContentBytes);

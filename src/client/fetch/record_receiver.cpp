@@ -2,6 +2,7 @@
 
 #include "client/fetch/verification.h"
 #include "git/delta.h"
+#include "wire/delta_group.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -53,7 +54,11 @@ void RecordReceiver::receive(ByteView message, Buffers& buffers) {
   try {
     wire::RecordReader reader(message);
     while (const std::optional<wire::Record> record = reader.read_next()) {
-      receive_record(*record, buffers);
+      if (record->kind == wire::RecordKind::delta_group) {
+        receive_group(*record, buffers);
+      } else {
+        receive_record(*record, buffers);
+      }
       if (buffers.run.data.size() >= kRunTargetBytes) {
         flush();
       }
@@ -65,6 +70,18 @@ void RecordReceiver::receive(ByteView message, Buffers& buffers) {
     throw;
   }
   flush();
+}
+
+// A delta on another base than the requested one gives a wrong hash, and is rejected.
+void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers) {
+  for (const auto& [id, delta] : wire::decode_delta_group(group, buffers.group)) {
+    const std::optional<size_t> index = requested_.find_pending(id);
+    if (const auto base_id = index ? requested_.get_blob(*index).base_id : std::nullopt) {
+      buffers.grouped_entry.clear();
+      git::append_ref_delta_entry(buffers.grouped_entry, *base_id, delta, git::kNoCompression);
+      receive_record({.id = id, .entry = buffers.grouped_entry}, buffers);
+    }
+  }
 }
 
 void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers) {

@@ -13,6 +13,8 @@ class RecordReceiver {
     Buffers();
 
     Bytes message;
+    Bytes group;
+    Bytes grouped_entry;
     Bytes inflated;
     Bytes base;
     Bytes result;
@@ -44,6 +46,7 @@ class RecordReceiver {
     EntryChain chain;  // Empty unless the store has the base in a form that can be copied.
   };
 
+  void receive_group(const wire::Record& group, Buffers& buffers);
   void receive_record(const wire::Record& record, Buffers& buffers);
   void receive_whole(size_t index, const wire::Record& record, const git::EntryHeader& header,
                      Buffers& buffers);

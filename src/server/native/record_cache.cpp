@@ -7,6 +7,7 @@
 #include "server/native/record_encoder.h"
 #include "util/blocking.h"
 #include "util/outage.h"
+#include "wire/delta_group.h"
 
 namespace weir::server {
 namespace {
@@ -20,8 +21,8 @@ constexpr uint64_t kBatchCapacityDivisor = 8;
 
 // After a collision a client would get other blobs of the repository, and then ask for its own by
 // id.
-uint64_t compute_fingerprint(std::span<const ChangedBlob> blobs) {
-  uint64_t fingerprint = 0;
+uint64_t compute_fingerprint(std::span<const ChangedBlob> blobs, DeltaForm form) {
+  auto fingerprint = static_cast<uint64_t>(form);
   for (const ChangedBlob& blob : blobs) {
     fingerprint = compute_checksum(blob.id.get_bytes(), fingerprint);
     fingerprint = compute_checksum(blob.base_id.get_bytes(), fingerprint);
@@ -41,11 +42,11 @@ RecordCache::RecordCache(uint64_t capacity_bytes, Metrics& metrics)
 
 void RecordCache::write_records(replication::RepositoryId repository,
                                 const storage::ObjectReader& reader,
-                                std::span<const ChangedBlob> blobs, Sink& output) {
+                                std::span<const ChangedBlob> blobs, Sink& output, DeltaForm form) {
   std::vector<Key> deferred;
   for (std::span<const ChangedBlob> remaining = blobs; !remaining.empty();) {
     const std::span<const ChangedBlob> batch = get_first_batch(remaining);
-    write_batch(repository, reader, batch, output, deferred);
+    write_batch(repository, reader, batch, form, output, deferred);
     remaining = remaining.subspan(batch.size());
   }
   for (const Key& key : deferred) {
@@ -58,7 +59,7 @@ void RecordCache::write_records(replication::RepositoryId repository,
 
 void RecordCache::write_batch(replication::RepositoryId repository,
                               const storage::ObjectReader& reader,
-                              std::span<const ChangedBlob> blobs, Sink& output,
+                              std::span<const ChangedBlob> blobs, DeltaForm form, Sink& output,
                               std::vector<Key>& deferred) {
   const auto find_or_defer = [&](size_t index) {
     const Key key{repository, blobs[index].id, blobs[index].base_id};
@@ -71,7 +72,7 @@ void RecordCache::write_batch(replication::RepositoryId repository,
     }
     return record;
   };
-  const BatchKey key{repository, compute_fingerprint(blobs)};
+  const BatchKey key{repository, compute_fingerprint(blobs, form)};
   if (const std::shared_ptr<const Batch> batch = batches_.find(key)) {
     output.write(batch->joined_records);
     for (size_t index = 0; index < blobs.size(); ++index) {
@@ -86,13 +87,18 @@ void RecordCache::write_batch(replication::RepositoryId repository,
   Batch batch;
   for (size_t index = 0; index < blobs.size(); ++index) {
     if (const RecordPointer record = find_or_defer(index)) {
-      output.write(*record);
       if (record->size() <= kMaxJoinedRecordBytes) {
         batch.joined_records += *record;
         batch.is_joined.set(index);
+      } else {
+        output.write(*record);
       }
     }
   }
+  if (form == DeltaForm::grouped) {
+    batch.joined_records = wire::group_deltas(reader.get_algorithm(), batch.joined_records);
+  }
+  output.write(batch.joined_records);
   if (batch.is_joined.count() > 1 && deferred.size() == previous_deferred_count) {
     const uint64_t cost_bytes = batch.joined_records.capacity();
     batches_.insert(key, std::make_shared<const Batch>(std::move(batch)), cost_bytes);

@@ -23,6 +23,11 @@
 
 namespace weir::server {
 
+enum class DeltaForm : uint8_t {
+  separate,
+  grouped,  // The short deltas of a batch are one record (wire/delta_group.h).
+};
+
 // Thread-safe. Concurrent misses for one record share one computation.
 class RecordCache {
  public:
@@ -32,7 +37,8 @@ class RecordCache {
   // goes on to the next ones, so the requests for a cold slice share the work instead of queueing
   // for it. Every blob and base must be present in `reader`, which reads `repository`.
   void write_records(replication::RepositoryId repository, const storage::ObjectReader& reader,
-                     std::span<const ChangedBlob> blobs, Sink& output);
+                     std::span<const ChangedBlob> blobs, Sink& output,
+                     DeltaForm form = DeltaForm::separate);
 
   // Claims those of `blobs` that have a base and are neither cached nor being built, and caches
   // what `fetch` returns for them: the records of a non-empty prefix of its argument.
@@ -63,14 +69,15 @@ class RecordCache {
     Bytes joined_records;
     std::bitset<kMaxBatchSize> is_joined;  // By the blob's index in the batch.
   };
-  // The second member is a fingerprint of the ids and bases.
+  // The second member is a fingerprint of the ids, the bases and the DeltaForm.
   using BatchKey = std::pair<replication::RepositoryId, uint64_t>;
 
   // `blobs` must not be empty.
   static std::span<const ChangedBlob> get_first_batch(std::span<const ChangedBlob> blobs);
   // Appends the keys of the records that another thread is building to `deferred`.
   void write_batch(replication::RepositoryId repository, const storage::ObjectReader& reader,
-                   std::span<const ChangedBlob> blobs, Sink& output, std::vector<Key>& deferred);
+                   std::span<const ChangedBlob> blobs, DeltaForm form, Sink& output,
+                   std::vector<Key>& deferred);
   // Returns null if another thread is building the record and `may_wait` is false.
   RecordPointer build_record(const Key& key, const storage::ObjectReader& reader, bool may_wait);
   void finish_building(const Key& key);

@@ -194,7 +194,9 @@ class NativeService {
     caches_.filler.fill_records(repository, reader, blobs, read_affinity(request));
     Sink& body = response.start_stream(wire::kContentType);
     body.write(wire::encode_records_header(repository.get_algorithm()));
-    caches_.records.write_records(repository.get_id(), reader, blobs, body);
+    caches_.records.write_records(
+        repository.get_id(), reader, blobs, body,
+        request.headers.find(wire::kDeltaGroupsHeader) ? DeltaForm::grouped : DeltaForm::separate);
     response.wait_until_delivered();
   }
 

@@ -150,7 +150,8 @@ void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& ol
           SliceKey::decode(plan.algorithm, slices[index].key).list_blobs(slice_differ);
       caches_.filler.fill_records(repository, reader, blobs, slices[index].affinity);
       CallbackSink counter([&](ByteView record) { byte_count += record.size(); });
-      caches_.records.write_records(repository.get_id(), reader, blobs, counter);
+      caches_.records.write_records(repository.get_id(), reader, blobs, counter,
+                                    DeltaForm::grouped);
     }
   });
 }

@@ -2,9 +2,11 @@
 
 #include "fuzz_target.h"
 #include "git/hasher.h"
+#include "git/pack_format.h"
 #include "git/tree.h"
 #include "wire/backup_stream.h"
 #include "wire/checkout.h"
+#include "wire/delta_group.h"
 #include "wire/large_files.h"
 #include "wire/locks.h"
 #include "wire/prefetch.h"
@@ -20,7 +22,11 @@ using namespace wire;
 
 void run_records(ByteView input) {
   RecordReader reader(input);
-  while (reader.read_next()) {
+  Bytes buffer;
+  while (const std::optional<Record> record = reader.read_next()) {
+    if (record->kind == RecordKind::delta_group) {
+      decode_delta_group(*record, buffer);
+    }
   }
 }
 
@@ -68,7 +74,11 @@ Bytes make_records() {
   Bytes message = encode_records_header(kAlgorithm);
   append_record(message, {RecordKind::entry, get_sample_id(), "entry"});
   append_record(message, {RecordKind::large_blob, get_sample_id(), {}, kGibibyte});
-  return message;
+  Bytes entry;
+  git::append_ref_delta_entry(entry, get_sample_id(), "delta");
+  Bytes delta_record;
+  append_record(delta_record, {RecordKind::entry, get_sample_id(), entry});
+  return message + group_deltas(kAlgorithm, delta_record);
 }
 
 Bytes make_backup_stream() {
