@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "git/object_walk.h"
-#include "git/tree.h"
+#include "git/tree_diff.h"
 #include "graph/query/blob_origins.h"
 
 namespace weir::graph {
@@ -16,11 +16,17 @@ constexpr size_t kMaxStepCount = 4 * kMaxPredictedBlobCount;
 // The commits that are tested for having both missed blobs.
 constexpr CommitPosition kMaxCandidateCommits = 32;
 // A log goes on with the commits that are next in time. They are sought among this many positions
-// on each side, and this many of their changes are read.
+// on each side.
 constexpr CommitPosition kCommitWindowRadius = 8192;
-constexpr size_t kMaxLoggedChangeCount = 4096;
 constexpr size_t kShareCount = 3;
 constexpr uint64_t kMinCostDivisor = 8;
+constexpr uint64_t kMaxTextBytes = 2 * kMebibyte;
+constexpr uint64_t kMinTextCompressionRatio = 3;
+
+bool is_art(const storage::ObjectInfo& info) {
+  return info.stored_size > kMaxPredictedEntryBytes &&
+         (info.size > kMaxTextBytes || info.stored_size * kMinTextCompressionRatio > info.size);
+}
 
 class StoredTreeSource final : public git::ObjectSource {
  public:
@@ -57,7 +63,8 @@ class Prediction {
     if (!origin || !previous) {
       return {};
     }
-    if (origin->path == previous->path) {
+    if (std::ranges::all_of(origins_,
+                            [&](const auto& entry) { return entry.second.path == origin->path; })) {
       start_source(kShareCount);
       add_versions(*origin);
     } else if (request_.missed_blobs.size() > 1) {
@@ -90,7 +97,7 @@ class Prediction {
       return;
     }
     const storage::ObjectInfo info = reader_.get_info(blob);
-    if (info.stored_size > kMaxPredictedEntryBytes) {
+    if (is_art(info)) {
       return;
     }
     is_full_ =
@@ -143,21 +150,31 @@ class Prediction {
     return commits;
   }
 
+  // Change lists lack the replaced and the deleted blobs, so this compares the trees.
   void add_earlier_changes(CommitPosition shown) {
-    size_t change_count = 0;
     for (const CommitPosition position : list_logged_commits(shown)) {
       const CommitRecord& record = graph_.get_record(position);
       const Ordinal old_tree = graph_.get_record(record.parents.front()).tree;
-      for (const Change& change : record.changes) {
-        if (is_full_ || (!change.is_tree && ++change_count > kMaxLoggedChangeCount)) {
-          return;
-        }
-        if (!change.is_tree) {
-          add_blob(change.object);
-          add_blob(find_blob(old_tree, change.path).value_or(change.object));
-        }
+      if (!take_step()) {
+        return;
+      }
+      if (record.has_changes && reader_.is_present(record.commit)) {
+        git::diff_trees(trees_, reader_.get_id(old_tree), reader_.get_id(record.tree),
+                        std::bind_front(&Prediction::add_changed_blobs, this));
       }
     }
+  }
+
+  bool add_changed_blobs(const git::TreeChange& change) {
+    if (!take_step()) {
+      return false;
+    }
+    for (const git::TreeEntry* entry : {change.new_entry, change.old_entry}) {
+      if (entry != nullptr && entry->is_blob()) {
+        add_blob(reader_.get_ordinal(entry->id));
+      }
+    }
+    return true;
   }
 
   std::optional<Ordinal> find_blob(Ordinal root_tree, PathId path) const {

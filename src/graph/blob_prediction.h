@@ -11,7 +11,8 @@
 
 namespace weir::graph {
 
-// A blob whose stored entry is larger is never predicted: it is art, or else rare.
+// A blob whose stored entry is larger is predicted only if it looks like text, by its size and
+// its compression.
 inline constexpr uint64_t kMaxPredictedEntryBytes = 128 * kKibibyte;
 inline constexpr size_t kMaxPredictedBlobCount = 16384;
 
@@ -26,7 +27,8 @@ struct PredictionRequest {
 };
 
 // Returns distinct present blobs, none of which is in the request. The result is empty if the
-// commits of the misses are not indexed yet. The work is bounded whatever the repository's size.
+// commits of the misses are not indexed yet. It scans the change lists, and reads a bounded number
+// of trees.
 std::vector<Ordinal> predict_blobs(const storage::ObjectReader& reader, HistoryIndex& history,
                                    const PredictionRequest& request);
 

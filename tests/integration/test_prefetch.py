@@ -11,11 +11,14 @@ MAX_FETCH_COUNT = 5
 
 
 def push_commits(origin, changes):
-    """Pushes one commit for each dictionary of paths and contents."""
+    """Pushes one commit for each dictionary of paths and contents. None deletes a path."""
     stream = b""
     for index, files in enumerate(changes):
         stream += b"commit refs/heads/main\ncommitter T <t@example.com> %d +0000\ndata 0\n" % index
         for path, content in files.items():
+            if content is None:
+                stream += b"D %s\n" % path.encode()
+                continue
             stream += b"M 100644 inline %s\ndata %d\n%s\n" % (path.encode(), len(content), content)
     origin.source.run("fast-import", "--quiet", stdin=stream)
     origin.push("main")
@@ -53,6 +56,21 @@ def test_log_of_every_file(origin):
     ]
     push_commits(origin, changes)
     check_command(origin, origin.clone(), "log", "-p", "--no-decorate", "--full-index", "main")
+
+
+def test_log_of_deletions(origin):
+    files = {f"file{index}": b"%d\n" % index for index in range(60)}
+    pairs = zip(({path: None} for path in files), make_versions("kept", 60))
+    push_commits(origin, [files, *(change for pair in pairs for change in pair)])
+    check_command(origin, origin.clone(), "log", "--format=%H", "-S7", "main")
+
+
+def test_history_of_a_long_text_file(origin):
+    generator = random.Random(1)
+    words = [b"%x " % generator.getrandbits(40) for _ in range(500)]
+    versions = [{"text": b"".join(generator.choices(words, k=90_000))} for _ in range(12)]
+    push_commits(origin, versions)
+    check_command(origin, origin.clone(), "log", "--format=%H", "-Sabc", "main")
 
 
 def test_listing_of_a_directory(origin):
