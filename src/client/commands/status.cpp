@@ -38,7 +38,6 @@ BlobTotals sum_blobs(const ObjectStore& objects, const std::vector<git::ObjectId
 }
 
 std::optional<BlobTotals> count_promised_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
-                                               const std::vector<git::ObjectId>& tips,
                                                const std::vector<git::ObjectId>& present) {
   try {
     // A survey may take long, so a short request first shows that the cluster answers.
@@ -46,7 +45,8 @@ std::optional<BlobTotals> count_promised_blobs(LocalRepository& repository, Obje
         {.endpoint = std::string(wire::kRefsEndpoint),
          .body = wire::RefsRequest{{"HEAD"}}.encode(),
          .deadline = get_deadline_after(kServerTimeout)});
-    const wire::Survey survey = survey_blobs(repository, fetcher, tips, present);
+    const wire::Survey survey =
+        survey_blobs(repository, fetcher, list_remote_tips(repository), present);
     BlobTotals totals{survey.reachable_count, survey.reachable_bytes};
     for (const wire::SurveyedBlob& blob : survey.blobs) {
       totals.count -= blob.is_reachable ? 1 : 0;
@@ -59,8 +59,7 @@ std::optional<BlobTotals> count_promised_blobs(LocalRepository& repository, Obje
   }
 }
 
-ObjectTotals count_objects(LocalRepository& repository, ObjectFetcher& fetcher,
-                           const std::vector<git::ObjectId>& tips, bool asks_server) {
+ObjectTotals count_objects(LocalRepository& repository, ObjectFetcher& fetcher, bool asks_server) {
   const ObjectStore& objects = repository.get_objects();
   ObjectTotals totals{.object_count = objects.list_loose_objects().size()};
   for (const PackPointer& pack : objects.get_packs()) {
@@ -70,7 +69,7 @@ ObjectTotals count_objects(LocalRepository& repository, ObjectFetcher& fetcher,
   const std::vector<git::ObjectId> blobs = list_present_blobs(objects);
   totals.present_blobs = sum_blobs(objects, blobs);
   if (asks_server) {
-    totals.promised_blobs = count_promised_blobs(repository, fetcher, tips, blobs);
+    totals.promised_blobs = count_promised_blobs(repository, fetcher, blobs);
   }
   return totals;
 }
@@ -106,9 +105,8 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
   status.changes = find_local_changes(repository, fetcher, index, FileCheck::by_stat);
   add_changed_submodules(repository, status.changes);
 
-  const std::vector<git::ObjectId> tips = list_remote_tips(repository);
   if (options.counts_objects) {
-    status.totals = count_objects(repository, fetcher, tips, options.asks_server);
+    status.totals = count_objects(repository, fetcher, options.asks_server);
   }
   const bool has_request_failed = status.totals && !status.totals->promised_blobs;
   if (options.asks_server && !has_request_failed) {
@@ -118,7 +116,9 @@ WorkspaceStatus get_status(LocalRepository& repository, ObjectFetcher& fetcher,
     fetcher.get_progress().warn(
         "the profile in HEAD lists other directories than are checked out; run 'weir sync HEAD'");
   }
-  status.expiring_bases = find_expiring_bases(repository, list_local_work(repository, true), tips);
+  status.expiring_bases = find_uncovered_work(repository, [&](const auto& tips) {
+    return find_expiring_bases(repository, list_local_work(repository, true), tips);
+  });
   status.following = get_follow_status(
       repository, fetcher,
       status.locks ? std::optional(get_deadline_after(kServerTimeout)) : std::nullopt);

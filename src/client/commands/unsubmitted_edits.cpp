@@ -50,23 +50,16 @@ Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher
   return edited_paths;
 }
 
-}  // namespace
-
-std::map<std::string, std::string> find_unsubmitted_edits(LocalRepository& repository,
-                                                          ObjectFetcher& fetcher,
-                                                          const std::set<std::string>& paths,
-                                                          const std::string& server_branch) {
-  const WorkspaceLock lock(repository, fetcher, LockPurpose::inspect);
+std::map<std::string, std::string> find_committed_edits(
+    LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+    const std::string& server_branch, std::span<const git::ObjectId> remote_tips) {
   std::map<std::string, std::string> locations;
-  for (const std::string& path : list_uncommitted_edits(repository, fetcher, paths)) {
-    locations.emplace(path, "uncommitted");
-  }
   const auto upstream = repository.get_refs().resolve(
       find_tracking_ref(read_refspecs(repository), server_branch)
           .value_or(fmt::format("refs/remotes/{}/HEAD", repository.get_remote_name())));
   const FetchingReader objects(repository, fetcher);
-  for (auto [ref, bases] : list_unpushed_work(repository, list_local_work(repository, true),
-                                              list_remote_tips(repository))) {
+  for (auto [ref, bases] :
+       list_unpushed_work(repository, list_local_work(repository, true), remote_tips)) {
     if (bases.empty()) {
       bases.emplace_back(repository.get_algorithm());
     }
@@ -81,6 +74,23 @@ std::map<std::string, std::string> find_unsubmitted_edits(LocalRepository& repos
       locations.emplace(path, ref.name);
     }
   }
+  return locations;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> find_unsubmitted_edits(LocalRepository& repository,
+                                                          ObjectFetcher& fetcher,
+                                                          const std::set<std::string>& paths,
+                                                          const std::string& server_branch) {
+  const WorkspaceLock lock(repository, fetcher, LockPurpose::inspect);
+  std::map<std::string, std::string> locations;
+  for (const std::string& path : list_uncommitted_edits(repository, fetcher, paths)) {
+    locations.emplace(path, "uncommitted");
+  }
+  locations.merge(find_uncovered_work(repository, [&](const auto& tips) {
+    return find_committed_edits(repository, fetcher, paths, server_branch, tips);
+  }));
   return locations;
 }
 

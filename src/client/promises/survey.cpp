@@ -25,6 +25,26 @@ std::vector<git::ObjectId> list_remote_tips(LocalRepository& repository) {
   return tips;
 }
 
+std::vector<git::ObjectId> list_upstream_tips(LocalRepository& repository) {
+  const RefStore& refs = repository.get_refs();
+  const std::vector<Refspec> refspecs = read_refspecs(repository);
+  std::vector<git::ObjectId> tips;
+  const auto add_tip = [&](const std::optional<std::string>& name) {
+    if (const std::optional<git::ObjectId> id = name ? refs.resolve(*name) : std::nullopt) {
+      tips.push_back(*id);
+    }
+  };
+  add_tip(fmt::format("refs/remotes/{}/HEAD", repository.get_remote_name()));
+  for (const LocalRef& branch : refs.list(kBranchPrefix)) {
+    add_tip(find_tracking_ref(refspecs, branch.name));
+    if (const std::optional<std::string> upstream = find_upstream(repository, branch.name)) {
+      add_tip(find_tracking_ref(refspecs, *upstream));
+    }
+  }
+  sort_and_deduplicate(tips);
+  return tips;
+}
+
 wire::Survey survey_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
                           const std::vector<git::ObjectId>& tips,
                           std::span<const git::ObjectId> blobs) {
