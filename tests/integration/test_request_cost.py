@@ -122,6 +122,38 @@ def test_sync_that_replaces_a_large_file_scans_no_refs(cluster, url, tmp_path, b
     assert sum(pack.stat().st_size for pack in packs) < 10 << 20, "the old version is evicted"
 
 
+def test_branch_from_a_long_release_branch_scans_no_refs(cluster, url):
+    first = tip = push_change(url, MAIN, b"first")[0].id
+    objects = []
+    for index in range(1100):
+        objects += make_change(b"fix %d" % index, tip)
+        tip = objects[-3].id
+    push_objects(url, [(ZERO_ID, tip, "refs/heads/release")], objects)
+    push_branches(url, first, 300)
+    send_lock_request(url, "artist", "", {"path": "texture"})
+    count_scanned_refs = functools.partial(cluster.nodes[0].get_metric, "weir_scanned_refs_total")
+    wait_until(lambda: count_scanned_refs() >= 300, "the branch index has the branches")
+    initial_count = count_scanned_refs()
+
+    change = make_change(b"backport", objects[-6].id)
+    push_objects(url, [(ZERO_ID, change[0].id, "refs/heads/backport")], change)
+
+    assert count_scanned_refs() - initial_count <= 1
+
+
+def test_status_and_unlock_read_no_unrelated_tracking_ref(origin):
+    origin.commit({"texture": "1", "source": "1"})
+    workspace = origin.clone()
+    workspace.commit_files({"source": "2"})
+    workspace.run_weir("lock", "texture")
+    # A reader of this ref fails.
+    unrelated_ref = workspace.path / ".git/refs/remotes/origin/unrelated"
+    unrelated_ref.write_text(workspace.resolve_revision("HEAD:source") + "x\n")
+
+    assert workspace.run_weir("status").stderr == ""
+    assert workspace.run_weir("unlock", "texture").stderr == ""
+
+
 def test_voter_has_built_its_indexes_when_it_is_ready(cluster, url):
     node = cluster.nodes[0]
     push_branches(url, push_change(url, MAIN, b"first")[0].id, 20_000)

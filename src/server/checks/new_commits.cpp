@@ -36,14 +36,17 @@ void NewCommits::erase_published() {
   if (std::exchange(is_exact_, true)) {
     return;
   }
+  for (const git::ObjectId& id : std::exchange(stored_members_, {})) {
+    parents_.erase(id);
+  }
+  if (context_.are_on_branches(stored_tips_)) {
+    return;
+  }
   visit_refs(context_.state, context_.repository.id, published_prefix_,
              [&](std::string_view /*name*/, const replication::RefRecord& ref) {
                published_tips_.push_back(ref.peeled_value.value_or(ref.value));
              });
   get_work_counters().scanned_ref_count += published_tips_.size();
-  for (const git::ObjectId& id : std::exchange(stored_members_, {})) {
-    parents_.erase(id);
-  }
   add_stored_commits();
 }
 

@@ -13,7 +13,7 @@ namespace weir::server {
 // updated refs reach. erase_published() makes it exact. For one thread.
 class NewCommits {
  public:
-  // `context` must outlive it.
+  // `context` must outlive it. `published_prefix` must cover every branch.
   NewCommits(const PushContext& context, UpdateList updates, std::string_view published_prefix);
 
   bool contains(const git::ObjectId& id) const { return parents_.contains(id); }

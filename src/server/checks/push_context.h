@@ -16,6 +16,8 @@ struct PushContext {
   const StoredHistory& stored;
   const git::ObjectSource& objects;  // The pushed objects and the stored ones.
   std::function<uint64_t(const git::ObjectId&)> get_blob_size;
+  // Whether branches reach all of some stored commits. It reads far fewer refs than `state` has.
+  std::function<bool(std::span<const git::ObjectId>)> are_on_branches;
   std::string_view author;
   // For a submit, the commit on which the submitted ones are based. It has been checked before.
   std::optional<git::ObjectId> submit_base;

@@ -10,6 +10,7 @@
 #include "server/maintenance/entry_deletion.h"
 #include "server/push/pushed_objects.h"
 #include "server/push/update_check.h"
+#include "server/repository/branch_index.h"
 #include "server/repository/sweep_wait.h"
 #include "util/text.h"
 
@@ -198,11 +199,14 @@ class Push {
     const proto::RuleSet rules = get_rules(*snapshot.state, snapshot.record.id);
     const StoredHistory stored(snapshot.objects, repository_.get_history());
     const PushedObjects objects(*pack_, repository_.get_algorithm());
+    const auto are_on_branches = [&](std::span<const git::ObjectId> commits) {
+      return repository_.get_branches().are_on_branches(snapshot, commits);
+    };
     const PushContext context{
         *snapshot.state, snapshot.record,
         rules,           stored,
         objects,         std::bind_front(&storage::IngestedPack::get_size, &*pack_),
-        request_.author};
+        are_on_branches, request_.author};
     PushChecks checks(context, request_.options);
     if (!request_.overrides_protection) {
       checks.check_updates(updates);

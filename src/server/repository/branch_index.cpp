@@ -35,11 +35,12 @@ std::optional<BranchIndex::Match> BranchIndex::find_dropped_commit(
                              get_positions(snapshot, commits));
 }
 
-bool BranchIndex::is_on_any_branch(const Snapshot& snapshot, const git::ObjectId& commit) {
-  const graph::CommitList positions = get_positions(snapshot, {&commit, 1});
-  graph::CommitSet commits = {positions.front()};
-  erase_reached_commits(snapshot, commits);
-  return commits.empty();
+bool BranchIndex::are_on_branches(const Snapshot& snapshot,
+                                  std::span<const git::ObjectId> commits) {
+  const graph::CommitList positions = get_positions(snapshot, commits);
+  graph::CommitSet unreached(positions.begin(), positions.end());
+  erase_reached_commits(snapshot, unreached);
+  return unreached.empty() && positions.size() == commits.size();
 }
 
 // Most commits are tips or on a protected branch, and then the other tips need not be listed.

@@ -36,7 +36,8 @@ class BranchIndex {
   std::optional<Match> find_dropped_commit(const Snapshot& snapshot, const std::string& target,
                                            std::span<const git::ObjectId> commits);
 
-  bool is_on_any_branch(const Snapshot& snapshot, const git::ObjectId& commit);
+  // Whether a branch reaches each of `commits`, which may be in any order.
+  bool are_on_branches(const Snapshot& snapshot, std::span<const git::ObjectId> commits);
 
   // Erases those of `commits` that a branch reaches.
   void erase_reached_commits(const Snapshot& snapshot, graph::CommitSet& commits);

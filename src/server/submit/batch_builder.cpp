@@ -192,7 +192,7 @@ void BatchBuilder::check_merged_commits(const IdList& commits) const {
       const IdList merged = list_commits(parent, {stored_tip_});
       const auto match =
           merged.empty() ? std::nullopt : branches_.find_dropped_commit(snapshot_, branch_, merged);
-      if (match && !branches_.is_on_any_branch(snapshot_, match->commit)) {
+      if (match && !branches_.are_on_branches(snapshot_, {{match->commit}})) {
         throw Error(ErrorCode::invalid_input,
                     "merge commit {0:.12} would land commit {1:.12}, which was removed from {2}. "
                     "Fetch, and move your commits with 'git rebase --onto origin/{2} {1:.12}'. To "
@@ -228,7 +228,7 @@ void BatchBuilder::check_merge(const ObjectId& merge, const ObjectId& base,
     const IdList merged = list_commits(parent, {base});
     const bool is_faithful = !merged.empty() && merged == list_commits(parent, {stored_tip_}) &&
                              std::ranges::find_first_of(merged, replayed_commits) == merged.end() &&
-                             branches_.is_on_any_branch(snapshot_, parent);
+                             branches_.are_on_branches(snapshot_, {{parent}});
     if (!is_faithful) {
       throw Error(ErrorCode::invalid_input,
                   "merge commit {:.12} cannot be replayed: only a merge of another pushed branch, "
@@ -273,8 +273,11 @@ replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& requ
   const auto get_blob_size = [&](const ObjectId& id) {
     return snapshot_.objects.get_size(snapshot_.objects.get_ordinal(id));
   };
-  const PushContext context{*snapshot_.state, snapshot_.record, rules_,           stored_,
-                            stored_,          get_blob_size,    request.author(), base};
+  const auto are_on_branches = [&](std::span<const ObjectId> commits) {
+    return branches_.are_on_branches(snapshot_, commits);
+  };
+  const PushContext context{*snapshot_.state, snapshot_.record, rules_,           stored_, stored_,
+                            get_blob_size,    are_on_branches,  request.author(), base};
   const ParsedPushOptions options{
       request.unlocks_edited_files(),
       {request.unlocked_paths().begin(), request.unlocked_paths().end()},
