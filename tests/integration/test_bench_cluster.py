@@ -54,6 +54,13 @@ def test_poll_creates_the_refs_and_polls_on_every_connection(cluster, repository
     assert (result["ref_count"], result["poll.count"]) == (2500, 60)
 
 
+def test_request_cost_runs_every_operation():
+    command = [PROJECT_ROOT / "bench" / "run", "request-cost", "--git=git", "--divisor=10"]
+    command += ["--dimensions=watchers", "--repetitions=1", "--pushes=2", "--runs=1"]
+    cases = {json.loads(line)["case"] for line in run_command(command).stdout.splitlines()}
+    assert {"submit, watchers", "restart, watchers", "pushes beside 1200 watchers"} <= cases
+
+
 def test_compare_runs_both_sides_over_tls(source, tmp_path):
     command = [PROJECT_ROOT / "bench" / "run", "compare", "storm", "--source", source, "--git=git"]
     command += ["--server-dir", tmp_path, "--runs=1", "--tls"]
