@@ -141,6 +141,31 @@ def test_branch_from_a_long_release_branch_scans_no_refs(cluster, url):
     assert count_scanned_refs() - initial_count <= 1
 
 
+def test_push_of_many_tags_checks_each_change_once(cluster):
+    url = cluster.get_url(cluster.create_repository(allows_any_path=False))
+    tip = push_change(url, MAIN, b"first")[0].id
+    directories, objects, tags = {}, [], []
+    for index in range(100):
+        blob = GitObject("blob", b"%d" % index)
+        directories[f"{index:03}"] = make_tree({"file": blob})
+        root = make_tree(directories)
+        objects += [make_commit(root, tip), root, directories[f"{index:03}"], blob]
+        tip = objects[-4].id
+        tags.append((ZERO_ID, tip, f"refs/tags/{index}"))
+    push_objects(url, [(ZERO_ID, tip, "refs/heads/deleted")], objects)
+    push_objects(url, [(tip, ZERO_ID, "refs/heads/deleted")], [])
+    bad_tree = make_tree({"aux": blob})
+    bad_commit = make_commit(bad_tree, tip)
+    updates = [*tags[:20], (ZERO_ID, bad_commit.id, "refs/tags/bad")]
+    report = send_push(url, updates, encode_pack([bad_commit, bad_tree]))
+    assert [line.split()[1] for line in report if line.startswith("ng")] == ["refs/tags/bad"]
+    checked_count = cluster.nodes[0].get_metric("weir_checked_objects_total")
+
+    push_objects(url, tags[20:], [])
+
+    assert cluster.nodes[0].get_metric("weir_checked_objects_total") - checked_count < 20 * 100
+
+
 def test_status_and_unlock_read_no_unrelated_tracking_ref(origin):
     origin.commit({"texture": "1", "source": "1"})
     workspace = origin.clone()

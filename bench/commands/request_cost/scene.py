@@ -179,9 +179,9 @@ class Scene(contextlib.ExitStack):
         self.programs.run_git(*arguments, url)
 
     def _lock_files(self) -> None:
-        indexes = range(FILES_PER_TEAM, FILES_PER_TEAM + self.shape.locks)
+        end = FILES_PER_TEAM + self.shape.locks
         for owner in range(self.shape.owners):
-            paths = map(get_path, indexes[owner :: self.shape.owners])
+            paths = map(get_path, range(FILES_PER_TEAM + owner, end, self.shape.owners))
             with self._act_as(f"artist-{owner}"):
                 text = "\n".join(paths).encode()
                 self.programs.run_weir(self.agent, "lock", "--new", "--stdin", stdin=text)

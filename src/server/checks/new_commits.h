@@ -17,6 +17,10 @@ class NewCommits {
   NewCommits(const PushContext& context, UpdateList updates, std::string_view published_prefix);
 
   bool contains(const git::ObjectId& id) const { return parents_.contains(id); }
+  // Of a member. It is zero for a root commit.
+  git::ObjectId get_first_parent(const git::ObjectId& id) const {
+    return parents_.at(id).empty() ? git::ObjectId(id.get_algorithm()) : parents_.at(id).front();
+  }
   void erase_published();
 
   // Refuses each update that publishes a commit for which `check_commit` returns a reason.

@@ -1,5 +1,7 @@
 #include "server/checks/path_check.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "git/tree_diff.h"
@@ -10,6 +12,9 @@
 
 namespace weir::server {
 namespace {
+
+// Comparing each of more tips with published history would repeat the changes that they share.
+constexpr size_t kMaxComparedTipCount = 16;
 
 // Whether a tree that is known to be acceptable has all of `paths`.
 using Exemption = absl::FunctionRef<bool(std::span<const std::string> paths)>;
@@ -101,11 +106,12 @@ class PortablePathCheck {
         default_branch_(get_head_branch(context.state, context.repository)) {}
 
   void check_updates() {
+    const bool are_commits_portable = updates_.size() > kMaxComparedTipCount && check_new_commits();
     for (CheckedUpdate* checked : updates_) {
       const bool is_update = context_.stored.has_commit(checked->update.old_value);
       if (checked->is_branch() && is_update) {
         check_update(*checked, checked->update.old_value);
-      } else if (get_new_commits().contains(checked->get_tip())) {
+      } else if (!are_commits_portable && get_new_commits().contains(checked->get_tip())) {
         const std::vector<git::ObjectId> bases =
             get_new_commits().list_boundary(checked->get_tip());
         check_update(*checked, bases.empty() ? git::ObjectId(context_.repository.hash_algorithm)
@@ -121,6 +127,22 @@ class PortablePathCheck {
       new_commits_.emplace(context_, updates_, "refs/");
     }
     return *new_commits_;
+  }
+
+  // Whether no new commit on the first-parent line of a tip adds a refusable path.
+  bool check_new_commits() {
+    absl::flat_hash_set<git::ObjectId> seen;
+    for (const CheckedUpdate* checked : updates_) {
+      git::ObjectId commit = checked->get_tip();
+      while (get_new_commits().contains(commit) && seen.insert(commit).second) {
+        const git::ObjectId parent = get_new_commits().get_first_parent(commit);
+        if (!check_added_paths(context_.objects, get_tree(parent), get_tree(commit)).empty()) {
+          return false;
+        }
+        commit = parent;
+      }
+    }
+    return true;
   }
 
   git::ObjectId get_tree(const git::ObjectId& commit) const {

@@ -9,7 +9,7 @@
 namespace weir::server {
 
 struct WorkCounters {
-  std::atomic<uint64_t> checked_object_count = 0;  // Stored objects that checks have read.
+  std::atomic<uint64_t> checked_object_count = 0;  // Objects that checks have read.
   std::atomic<uint64_t> scanned_ref_count = 0;     // Refs that were read to decide reachability.
   std::atomic<uint64_t> watcher_wakeup_count = 0;
 };

@@ -123,7 +123,7 @@ void observe_process(Metrics& metrics, const replication::Member& self) {
   metrics.observe_gauge("weir_peak_resident_bytes", "Largest resident size of this process so far",
                         get_peak_resident_bytes);
   const WorkCounters& work = get_work_counters();
-  metrics.observe_counter("weir_checked_objects_total", "Stored objects that checks have read",
+  metrics.observe_counter("weir_checked_objects_total", "Objects that checks have read",
                           [&work] { return work.checked_object_count.load(); });
   metrics.observe_counter("weir_scanned_refs_total", "Refs that were read to decide reachability",
                           [&work] { return work.scanned_ref_count.load(); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "git/object.h"
+#include "server/metrics/work_counters.h"
 #include "storage/ingest/ingested_pack.h"
 
 namespace weir::server {
@@ -24,6 +25,7 @@ class PushedObjects final : public git::ObjectSource {
     if (!type) {
       return std::nullopt;
     }
+    ++get_work_counters().checked_object_count;
     return git::Object{*type, *pack_.read_content(id)};
   }
 
