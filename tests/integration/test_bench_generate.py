@@ -25,6 +25,7 @@ def list_pack_names(directory):
         ["--object-format=sha256", "--seed=2"],
         ["--commits=4", "--files=200", "--refs=0"],
         ["--preset=deep", "--commits=3000", "--files=200"],
+        ["--preset=studio", "--commits=1000", "--files=5000", "--refs=100"],
     ],
     ids=" ".join,
 )
@@ -71,6 +72,25 @@ def test_storm_preset_has_the_documented_shape(git, tmp_path):
     assert compute_compression_ratio(".png") < 1.01
     for directory in repository.get_output("show", "HEAD:.weir/profiles/team-00").splitlines():
         assert repository.get_output("cat-file", "-t", f"HEAD:{directory}") == "tree"
+
+
+def test_studio_preset_has_the_documented_shape(git, tmp_path):
+    generate(tmp_path / "r.git", "--preset=studio", "--commits=1000", "--files=20000", "--refs=0")
+    repository = git.open(tmp_path / "r.git")
+
+    def list_lines(*arguments):
+        return repository.get_output(*arguments).splitlines()
+
+    edits = list_lines("log", "--all", "--no-merges", "--format=", "--raw", "--diff-filter=M")
+    assert 25 < len(edits) / len(list_lines("rev-list", "--all", "--no-merges")) < 35
+    for number in range(1, 9):
+        assert len(list_lines("rev-list", f"main..release/{number}")) == 10
+    first_directories, last_directories = (
+        set(list_lines("ls-tree", "-rd", "--name-only", commit))
+        for commit in (repository.get_output("rev-list", "--max-parents=0", "main"), "main")
+    )
+    assert len(first_directories) == len(last_directories)
+    assert first_directories != last_directories
 
 
 def test_size_option_scales_the_art(tmp_path):

@@ -15,9 +15,6 @@ namespace {
 constexpr double kTextPopularitySkew = 2.5;
 constexpr double kArtPopularitySkew = 1.5;
 constexpr double kLeafSizeSkew = 1.3;
-// The number of files in a commit is geometric, with a mean of 3.3.
-constexpr double kAnotherFileProbability = 0.7;
-constexpr double kNeighbourProbability = 0.4;
 constexpr uint64_t kMinFileBytes = 100;
 
 constexpr auto kTextExtensions = std::to_array<std::string_view>({"cpp", "h", "cs", "lua"});
@@ -49,8 +46,8 @@ std::vector<uint32_t> FilePlanner::draw_related_files() {
   const std::vector<uint32_t>& candidates = is_art ? art_files_ : text_files_;
   const double skew = is_art ? kArtPopularitySkew : kTextPopularitySkew;
   std::vector<uint32_t> files;
-  while (files.empty() || random_.draw_bool(kAnotherFileProbability)) {
-    const bool is_neighbour = !files.empty() && random_.draw_bool(kNeighbourProbability);
+  while (files.empty() || random_.draw_bool(shape_.another_file_probability)) {
+    const bool is_neighbour = !files.empty() && random_.draw_bool(shape_.neighbour_probability);
     const uint32_t file = is_neighbour
                               ? draw_neighbour(files.back())
                               : candidates[random_.draw_skewed_index(candidates.size(), skew)];
@@ -86,6 +83,17 @@ void FilePlanner::rename_file() {
   const uint32_t version = get_version(file);
   set_version(file, kNone);
   link_file(file, draw_leaf(), version);
+}
+
+void FilePlanner::move_directory() {
+  const auto get_depth = [this](uint32_t directory) { return plan_.directories[directory].depth; };
+  const uint32_t leaf_depth = get_depth(layout_.leaves.front());
+  const auto depth =
+      static_cast<uint32_t>(leaf_depth - random_.draw_index(leaf_depth - shape_.module_depth));
+  const auto candidates = std::ranges::equal_range(layout_.directories, depth, {}, get_depth);
+  const uint32_t directory = random_.draw_element(candidates);
+  const uint32_t sibling = random_.draw_element(candidates);
+  tree_.move_directory(directory, sibling, random_.draw_element(kWords));
 }
 
 void FilePlanner::replace_file() {

@@ -33,6 +33,9 @@ class FilePlanner {
   // Moves a random file to another directory, without changing its content.
   void rename_file();
 
+  // Moves a random directory below the modules to another parent, so that profiles stay valid.
+  void move_directory();
+
   // Deletes a random file and adds one, which inherits its popularity.
   void replace_file();
 

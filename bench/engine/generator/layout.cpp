@@ -14,7 +14,6 @@
 namespace weir::bench {
 namespace {
 
-constexpr double kFilesPerLeaf = 20;
 // Gives 12 areas of 12 modules at 100,000 files, and 28 of 28 at 2 million.
 constexpr double kUpperFanOutExponent = 0.29;
 
@@ -31,8 +30,8 @@ struct NamedDirectory {
   std::string path;
 };
 
-std::array<size_t, 4> compute_fan_outs(uint32_t file_count) {
-  const double leaf_count = file_count / kFilesPerLeaf;
+std::array<size_t, 4> compute_fan_outs(const Shape& shape) {
+  const double leaf_count = shape.file_count / shape.files_per_leaf;
   const double upper = std::round(std::pow(leaf_count, kUpperFanOutExponent));
   const double lower = std::round(std::sqrt(leaf_count / (upper * upper)));
   const auto upper_count = static_cast<size_t>(upper);
@@ -67,7 +66,7 @@ Layout plan_layout(const Shape& shape, Random& random, TreePlanner& tree) {
   layout.directories.push_back(TreePlanner::kRoot);
   std::vector<NamedDirectory> parents{{.index = TreePlanner::kRoot, .path = ""}};
   size_t depth = 0;
-  for (const size_t fan_out : compute_fan_outs(shape.file_count)) {
+  for (const size_t fan_out : compute_fan_outs(shape)) {
     ++depth;
     std::vector<NamedDirectory> children;
     for (const NamedDirectory& parent : parents) {

@@ -12,14 +12,14 @@ namespace weir::bench {
 
 // The directories of a generated repository: area/module/component/leaf.
 struct Layout {
-  // The root and every directory below it, without those under `.weir`.
+  // The root and every directory below it by ascending depth, without those under `.weir`.
   std::vector<uint32_t> directories;
   std::vector<uint32_t> leaves;
   // The directories at the shape's `module_depth`, from which profiles are made.
   std::vector<std::string> module_paths;
 };
 
-// Adds directories to `tree` so that the shape's files give about 20 in each leaf.
+// Adds directories to `tree` so that each leaf gets about `shape.files_per_leaf` files.
 Layout plan_layout(const Shape& shape, Random& random, TreePlanner& tree);
 
 // Adds the sparse profiles under .weir/profiles to `tree`, and their contents to `files`:

@@ -19,6 +19,7 @@ constexpr double kMergeTopicProbability = 0.12;
 constexpr double kRenameProbability = 0.01;
 constexpr double kReplaceProbability = 0.01;
 constexpr size_t kMaxTopicCommitCount = 5;
+constexpr uint32_t kReleaseCommitDivisor = 100;
 // The topic's commit, a concurrent commit on main, and the merge.
 constexpr uint32_t kFinalMergeCommitCount = 3;
 constexpr int kCommitsBeforeExtraMerge = 300;
@@ -70,11 +71,14 @@ class HistoryPlanner {
 
  private:
   void plan_step(size_t max_commit_count) {
-    if (random_.draw_bool(kStartTopicProbability)) {
-      std::vector<std::vector<uint32_t>> commits(
-          1 + random_.draw_index(std::min(kMaxTopicCommitCount, max_commit_count)));
-      std::ranges::generate(commits, [this] { return files_.draw_related_files(); });
-      open_topics_.push_back(plan_topic(commits));
+    if (is_release_due()) {
+      const Topic release = draw_topic(
+          std::clamp<size_t>(shape_.commit_count / kReleaseCommitDivisor, 1, max_commit_count));
+      plan_.refs.push_back(
+          {.name = fmt::format("refs/heads/release/{}", ++release_count_), .commit = release.tip});
+    } else if (random_.draw_bool(kStartTopicProbability)) {
+      open_topics_.push_back(
+          draw_topic(1 + random_.draw_index(std::min(kMaxTopicCommitCount, max_commit_count))));
     } else if (!open_topics_.empty() && random_.draw_bool(kMergeTopicProbability)) {
       merge_topic(open_topics_.front());
       open_topics_.pop_front();
@@ -84,8 +88,24 @@ class HistoryPlanner {
       } else if (random_.draw_bool(kReplaceProbability)) {
         files_.replace_file();
       }
+      if (shape_.directory_move_probability > 0 &&
+          random_.draw_bool(shape_.directory_move_probability)) {
+        files_.move_directory();
+      }
       edit_main();
     }
+  }
+
+  bool is_release_due() const {
+    const size_t interval = shape_.commit_count / (shape_.release_branch_count + 1);
+    return release_count_ < shape_.release_branch_count &&
+           plan_.commits.size() >= (release_count_ + 1) * interval;
+  }
+
+  Topic draw_topic(size_t commit_count) {
+    std::vector<std::vector<uint32_t>> commits(commit_count);
+    std::ranges::generate(commits, [this] { return files_.draw_related_files(); });
+    return plan_topic(commits);
   }
 
   void plan_final_merge() {
@@ -164,6 +184,7 @@ class HistoryPlanner {
   Random random_;
   FilePlanner files_;
   uint32_t main_ = kNone;
+  uint32_t release_count_ = 0;
   std::deque<Topic> open_topics_;
 };
 

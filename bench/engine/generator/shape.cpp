@@ -53,11 +53,31 @@ constexpr Shape kDeep{
     .art_sizes = {},
 };
 
+// Long and wide at once: 120,000 directories, and about 30 files in 8 directories a commit.
+constexpr Shape kStudio{
+    .commit_count = 200'000,
+    .file_count = 2'000'000,
+    .ref_count = 200'000,
+    .files_per_leaf = 17,
+    .another_file_probability = 0.972,
+    .neighbour_probability = 0.8,
+    .directory_move_probability = 0.005,
+    .release_branch_count = 8,
+    .text_sizes = {.median_bytes = 300, .sigma = 0.7, .max_bytes = 16 * kKibibyte},
+    .art_sizes = {.median_bytes = 8000, .sigma = 1.4, .max_bytes = 16 * kMebibyte},
+    .art_file_fraction = 0.002,
+    .art_commit_fraction = 0.005,
+    .final_merge_fraction = 0.02,
+};
+
 }  // namespace
 
 const std::map<std::string, Shape>& get_presets() {
-  static const std::map<std::string, Shape> kPresets{
-      {"small", kSmall}, {"standin", kStandin}, {"storm", kStorm}, {"deep", kDeep}};
+  static const std::map<std::string, Shape> kPresets{{"small", kSmall},
+                                                     {"standin", kStandin},
+                                                     {"storm", kStorm},
+                                                     {"deep", kDeep},
+                                                     {"studio", kStudio}};
   return kPresets;
 }
 

@@ -23,6 +23,15 @@ struct Shape {
   uint32_t ref_count = 0;
   // Profiles select directories of this depth, at least two each.
   uint32_t module_depth = 2;
+  double files_per_leaf = 20;
+  // The number of files that a commit draws is geometric: 0.7 gives a mean of 3.3.
+  double another_file_probability = 0.7;
+  // The probability that a commit's next file is in the directory of the previous one.
+  double neighbour_probability = 0.4;
+  // The probability that a commit on main also moves a directory.
+  double directory_move_probability = 0;
+  // Branches that fork at even intervals and are never merged. Each has 1% of the commits.
+  uint32_t release_branch_count = 0;
   SizeDistribution text_sizes;
   SizeDistribution art_sizes;
   double art_file_fraction = 0;
@@ -35,7 +44,7 @@ struct Shape {
   uint32_t extra_merge_count = 0;
 };
 
-// Returns the presets by name: small, standin, storm and deep.
+// Returns the presets by name: small, standin, storm, deep and studio.
 const std::map<std::string, Shape>& get_presets();
 
 }  // namespace weir::bench

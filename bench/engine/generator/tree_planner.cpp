@@ -37,6 +37,17 @@ EntryLocation TreePlanner::add_file(uint32_t directory, std::string name, uint32
   return add_entry(directory, {.name = std::move(name), .is_directory = false, .child = file});
 }
 
+void TreePlanner::move_directory(uint32_t directory, uint32_t sibling,
+                                 std::string_view name_prefix) {
+  const uint32_t parent = states_[sibling].location_in_parent.directory;
+  std::string name = std::string(name_prefix) + std::to_string(directories_[parent].entries.size());
+  EntryLocation& location = states_[directory].location_in_parent;
+  const uint32_t version = get_version(location);
+  set_version(location, kNone);
+  location = add_entry(parent, {.name = std::move(name), .is_directory = true, .child = directory});
+  set_version(location, version);
+}
+
 EntryLocation TreePlanner::add_entry(uint32_t directory, PlannedEntry entry) {
   std::vector<PlannedEntry>& entries = directories_[directory].entries;
   entries.push_back(std::move(entry));

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "bench/engine/generator/plan.h"
@@ -29,6 +30,10 @@ class TreePlanner {
 
   // Adds an entry for `file`, absent until `set_version` is called.
   EntryLocation add_file(uint32_t directory, std::string name, uint32_t file);
+
+  // Makes `directory` a sibling of `sibling`, which has the same depth and may be `directory`.
+  // Its name becomes `name_prefix` with a unique number.
+  void move_directory(uint32_t directory, uint32_t sibling, std::string_view name_prefix);
 
   uint32_t get_version(EntryLocation location) const;
   void set_version(EntryLocation location, uint32_t version);
