@@ -18,6 +18,7 @@ constexpr size_t kMeanBatchSize = 16;
 // Sending a larger record takes longer than finding it, so a second copy would gain little.
 constexpr size_t kMaxJoinedRecordBytes = 4 * kKibibyte;
 constexpr uint64_t kBatchCapacityDivisor = 8;
+constexpr uint64_t kFailedDeltaCapacityDivisor = 128;
 
 // After a collision a client would get other blobs of the repository, and then ask for its own by
 // id.
@@ -33,8 +34,14 @@ uint64_t compute_fingerprint(std::span<const ChangedBlob> blobs, DeltaForm form)
 }  // namespace
 
 RecordCache::RecordCache(uint64_t capacity_bytes, Metrics& metrics)
-    : records_(capacity_bytes - capacity_bytes / kBatchCapacityDivisor, kShardCount),
+    : records_(capacity_bytes - capacity_bytes / kBatchCapacityDivisor -
+                   capacity_bytes / kFailedDeltaCapacityDivisor,
+               kShardCount),
       batches_(capacity_bytes / kBatchCapacityDivisor, kShardCount),
+      failed_deltas_(capacity_bytes / kFailedDeltaCapacityDivisor),
+      failed_delta_count_(
+          metrics.add_counter("weir_native_failed_deltas_total",
+                              "Searches for a blob delta that found none worth sending.")),
       served_count_(metrics.add_counter("weir_native_records_total",
                                         "Blob records that were sent or prepared.")),
       built_count_(metrics.add_counter("weir_native_records_built_total",
@@ -157,7 +164,17 @@ RecordCache::RecordPointer RecordCache::build_record(const Key& key,
     }
   }
   const absl::Cleanup finish = [&] { finish_building(key); };
-  auto record = std::make_shared<const Bytes>(encode_record(reader, key.id, key.base_id));
+  const git::ObjectId base_id =
+      failed_deltas_.find(key) ? git::ObjectId(key.id.get_algorithm()) : key.base_id;
+  bool is_base_useless = false;
+  auto record =
+      std::make_shared<const Bytes>(encode_record(reader, key.id, base_id, &is_base_useless));
+  if (is_base_useless) {
+    failed_delta_count_.Increment();
+    if (record->size() > kMaxJoinedRecordBytes) {
+      failed_deltas_.insert(key, std::make_shared<const std::monostate>(), sizeof(key));
+    }
+  }
   records_.insert(key, record, record->capacity());
   built_count_.Increment();
   return record;

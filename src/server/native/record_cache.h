@@ -15,6 +15,7 @@
 
 #include <bitset>
 #include <condition_variable>
+#include <variant>
 
 #include "replication/model/repositories.h"
 #include "server/metrics/metrics.h"
@@ -84,6 +85,10 @@ class RecordCache {
 
   LruCache<Key, Bytes> records_;
   LruCache<BatchKey, Batch> batches_;
+  // The keys of large records that are not deltas. They outlive the records, which are then rebuilt
+  // without another search for a delta.
+  LruCache<Key, std::monostate> failed_deltas_;
+  prometheus::Counter& failed_delta_count_;
   prometheus::Counter& served_count_;
   prometheus::Counter& built_count_;
 

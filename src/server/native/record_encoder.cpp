@@ -21,24 +21,12 @@ bool is_small_blob(const storage::ObjectReader& reader, storage::Ordinal ordinal
          reader.get_size(ordinal) < wire::kLargeBlobBytes;
 }
 
-Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
-  Bytes entry;
-  git::append_entry_header(entry, {.type = git::to_entry_type(reader.get_type(ordinal)),
-                                   .inflated_size = reader.get_size(ordinal)});
-  MemorySink sink(entry);
-  storage::write_zlib_stream(reader, ordinal, sink);
-  return entry;
-}
-
 std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
-                                        storage::Ordinal ordinal, const git::ObjectId& base_id) {
-  const std::optional<storage::Ordinal> base = reader.find(base_id);
-  if (!base || !is_small_blob(reader, *base) || !is_small_blob(reader, ordinal)) {
-    return std::nullopt;
-  }
+                                        storage::Ordinal ordinal, storage::Ordinal base,
+                                        const git::ObjectId& base_id) {
   const storage::ContentPointer content = reader.read_content(ordinal);
   const std::optional<Bytes> delta =
-      git::encode_delta(*reader.read_content(*base), *content, content->size() * 7 / 8);
+      git::encode_delta(*reader.read_content(base), *content, content->size() * 7 / 8);
   if (!delta) {
     return std::nullopt;
   }
@@ -50,20 +38,42 @@ std::optional<Bytes> encode_delta_entry(const storage::ObjectReader& reader,
 }
 
 Bytes encode_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal,
-                   const git::ObjectId& base_id) {
+                   const git::ObjectId& base_id, bool* is_base_useless) {
   std::optional<Bytes> delta;
-  skip_during_outage([&] { delta = encode_delta_entry(reader, ordinal, base_id); });
+  bool was_compared = false;
+  skip_during_outage([&] {
+    const std::optional<storage::Ordinal> base = reader.find(base_id);
+    if (base && is_small_blob(reader, *base) && is_small_blob(reader, ordinal)) {
+      delta = encode_delta_entry(reader, ordinal, *base, base_id);
+      was_compared = true;
+    }
+  });
   if (delta && delta->size() <= reader.get_size(ordinal) / kClearGainDivisor) {
     return std::move(*delta);
   }
   Bytes whole = encode_whole_entry(reader, ordinal);
-  return delta && delta->size() < whole.size() ? std::move(*delta) : std::move(whole);
+  if (delta && delta->size() < whole.size()) {
+    return std::move(*delta);
+  }
+  if (is_base_useless != nullptr) {
+    *is_base_useless = was_compared;
+  }
+  return whole;
 }
 
 }  // namespace
 
+Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
+  Bytes entry;
+  git::append_entry_header(entry, {.type = git::to_entry_type(reader.get_type(ordinal)),
+                                   .inflated_size = reader.get_size(ordinal)});
+  MemorySink sink(entry);
+  storage::write_zlib_stream(reader, ordinal, sink);
+  return entry;
+}
+
 Bytes encode_record(const storage::ObjectReader& reader, const git::ObjectId& id,
-                    const git::ObjectId& base_id) {
+                    const git::ObjectId& base_id, bool* is_base_useless) {
   wire::Record record{.id = id};
   Bytes entry;
   const std::optional<storage::Ordinal> ordinal = reader.find(id);
@@ -75,7 +85,7 @@ Bytes encode_record(const storage::ObjectReader& reader, const git::ObjectId& id
     record.kind = wire::RecordKind::large_blob;
     record.size = reader.get_size(*ordinal);
   } else {
-    entry = encode_entry(reader, *ordinal, base_id);
+    entry = encode_entry(reader, *ordinal, base_id, is_base_useless);
     record.entry = entry;
   }
   Bytes encoded;

@@ -106,5 +106,19 @@ TEST(RecordCacheTest, CachedBatchesGiveTheRecordsOfEachRangeAndBase) {
   }
 }
 
+TEST(RecordCacheTest, AFailedDeltaSearchIsNotRepeatedAfterTheRecordIsEvicted) {
+  ObjectFixture objects;
+  const ChangedBlob blob{objects.add_blob(generate_random_bytes(kMebibyte)),
+                         objects.add_blob(generate_random_bytes(kMebibyte))};
+  const storage::ObjectReader reader = objects.open_reader();
+  Metrics metrics;
+  RecordCache cache(kMebibyte, metrics);
+
+  const std::multiset<Bytes> first_records = read_records(cache, reader, {&blob, 1});
+  EXPECT_TRUE(read_records(cache, reader, {&blob, 1}) == first_records);
+  EXPECT_THAT(metrics.render_text(), testing::HasSubstr("\nweir_native_records_built_total 2\n"));
+  EXPECT_THAT(metrics.render_text(), testing::HasSubstr("\nweir_native_failed_deltas_total 1\n"));
+}
+
 }  // namespace
 }  // namespace weir::server
