@@ -69,7 +69,7 @@ class BlobFetch {
     progress_.add_expected(TransferPhase::blobs, requested_.get_distinct_count());
     if (requested_.get_distinct_count() >= kMinBlobsForPlan) {
       remote_.discover_nodes();
-      if (request_.checkout) {
+      if (request_.checkout && (!request_.has_many_moves || remote_.find_tracker_affinity())) {
         fetch_planned_slices();
       }
     }

@@ -23,6 +23,9 @@ struct BlobRequest {
   // The checkout that `blobs` were computed from, if any. It lets the server answer with slices
   // that many clients share. It never changes the result.
   std::optional<wire::CheckoutRequest> checkout;
+  // Whether the slices of `checkout` would hold many moved files. A slice has bases only at the
+  // same path, so the blobs are then requested by id, unless other hosts supply the slices.
+  bool has_many_moves = false;
   // Whether other hosts request exactly these blobs in this order, as for all small files of one
   // directory. They are then taken from those hosts, at the cost of a request to the tracker.
   bool is_shared = false;

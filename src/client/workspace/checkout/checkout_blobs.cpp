@@ -6,6 +6,7 @@
 
 #include "client/store/paths.h"
 #include "client/workspace/checkout/blob_consumers.h"
+#include "client/workspace/checkout/moved_files.h"
 #include "util/threads.h"
 
 namespace weir::client {
@@ -18,14 +19,16 @@ bool has_old_blob(const FileChange& change) {
   return change.old_record && change.old_record->get_mode() != git::kModeGitlink;
 }
 
-BlobRequest create_request(std::span<FileChange* const> changes) {
+BlobRequest create_request(const ObjectStore& store, std::span<const FileChange> changes,
+                           std::span<FileChange* const> absent) {
   BlobRequest request;
-  request.blobs.reserve(changes.size());
-  for (const FileChange* change : changes) {
+  request.blobs.reserve(absent.size());
+  for (const FileChange* change : absent) {
     request.blobs.push_back(
         {change->new_record->get_id(),
          has_old_blob(*change) ? std::optional(change->old_record->get_id()) : std::nullopt});
   }
+  assign_move_bases(store, changes, absent, request);
   return request;
 }
 
@@ -102,7 +105,7 @@ CheckoutBlobs::CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher
       arena_(kArenaBytes) {}
 
 void CheckoutBlobs::fetch_all(std::span<FileChange> changes) {
-  fetch_and_keep(list_absent(changes, std::not_fn(&FileChange::is_finished)), true);
+  fetch_and_keep(changes, std::not_fn(&FileChange::is_finished), true);
 }
 
 void CheckoutBlobs::fetch_prerequisites(std::span<FileChange> changes) {
@@ -110,7 +113,7 @@ void CheckoutBlobs::fetch_prerequisites(std::span<FileChange> changes) {
     return change.new_record->get_mode() == git::kModeSymlink ||
            get_base_name(change.get_path()) == kAttributeFileName;
   };
-  fetch_and_keep(list_absent(changes, is_prerequisite), false);
+  fetch_and_keep(changes, is_prerequisite, false);
 }
 
 void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writer,
@@ -118,7 +121,7 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
   const std::vector<FileChange*> absent = list_absent(
       changes, [&](const FileChange& change) { return stores_blobs || !change.is_filtered; });
   if (!absent.empty()) {
-    BlobRequest request = create_request(absent);
+    BlobRequest request = create_request(repository_.get_objects(), changes, absent);
     request.checkout = description_;
     WritingConsumer consumer(repository_.get_directory().work_tree, root_, absent, stores_blobs,
                              writer);
@@ -135,7 +138,7 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
   const auto needs_blob = [](const FileChange& change) {
     return !change.is_finished && (!change.new_file || change.is_converted);
   };
-  fetch_and_keep(list_absent(changes, needs_blob), false);
+  fetch_and_keep(changes, needs_blob, false);
 }
 
 bool CheckoutBlobs::fetch_old_blobs(std::span<const FileChange> changes) {
@@ -178,11 +181,13 @@ std::vector<FileChange*> CheckoutBlobs::list_absent(std::span<FileChange> change
   return absent;
 }
 
-void CheckoutBlobs::fetch_and_keep(const std::vector<FileChange*>& absent, bool is_whole_checkout) {
+void CheckoutBlobs::fetch_and_keep(std::span<FileChange> changes, ChangeFilter is_selected,
+                                   bool is_whole_checkout) {
+  const std::vector<FileChange*> absent = list_absent(changes, is_selected);
   if (absent.empty()) {
     return;
   }
-  BlobRequest request = create_request(absent);
+  BlobRequest request = create_request(repository_.get_objects(), changes, absent);
   if (is_whole_checkout) {
     request.checkout = description_;
   }

@@ -35,7 +35,8 @@ class CheckoutBlobs {
 
   std::vector<FileChange*> list_absent(std::span<FileChange> changes,
                                        ChangeFilter is_selected) const;
-  void fetch_and_keep(const std::vector<FileChange*>& absent, bool is_whole_checkout);
+  void fetch_and_keep(std::span<FileChange> changes, ChangeFilter is_selected,
+                      bool is_whole_checkout);
 
   LocalRepository& repository_;
   ObjectFetcher& fetcher_;
