@@ -192,7 +192,8 @@ class Selector {
         collector.add_changes(record.changes);
         continue;
       }
-      if (base_trees.empty() || !collector.try_add_difference(record.tree, base_trees)) {
+      if (record.commit != request_.commit_without_content &&
+          (base_trees.empty() || !collector.try_add_difference(record.tree, base_trees))) {
         whole_trees.push_back(record.tree);
       }
       // The next such commit, perhaps on another branch, probably has most of this tree.

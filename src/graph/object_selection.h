@@ -15,6 +15,8 @@ struct SelectionRequest {
   std::vector<Ordinal> haves;
   // Commits that count as having no parents, for both `wants` and `haves`.
   std::vector<Ordinal> shallow_commits;
+  // One of `shallow_commits`, whose trees and blobs the receiver gets by other means.
+  std::optional<Ordinal> commit_without_content;
   git::ObjectFilter filter;
   // The blob that each of filter.sparse_expressions names.
   std::vector<Ordinal> sparse_blobs;

@@ -18,6 +18,7 @@ inline constexpr std::string_view kRefsEndpoint = "refs";
 inline constexpr std::string_view kNodesEndpoint = "nodes";
 inline constexpr std::string_view kHistoryPlanEndpoint = "history-plan";
 inline constexpr std::string_view kHistorySliceEndpoint = "history-slice";
+inline constexpr std::string_view kTreePlanEndpoint = "tree-plan";
 inline constexpr std::string_view kTreeDeltasEndpoint = "tree-deltas";
 inline constexpr std::string_view kCheckoutPlanEndpoint = "checkout-plan";
 inline constexpr std::string_view kCheckoutSliceEndpoint = "checkout-slice";

@@ -44,16 +44,11 @@ std::shared_ptr<const Bytes> read_content(TreeContentReader read_tree, const git
 
 class EditWriter {
  public:
-  EditWriter(Bytes& message, TreeContentReader read_tree, SubtreeSelector selects_subtree)
-      : encoder_(message), read_tree_(read_tree), selects_subtree_(selects_subtree) {}
+  explicit EditWriter(TreeEdits& edits) : edits_(edits), encoder_(edits.bytes) {}
 
-  void write_edits(const git::ObjectId& base_id, const git::ObjectId& id, size_t depth) {
-    git::check_tree_depth(depth);
-    const git::HashAlgorithm algorithm = id.get_algorithm();
-    const std::shared_ptr<const Bytes> base_content = read_content(read_tree_, base_id);
-    const std::shared_ptr<const Bytes> content = read_content(read_tree_, id);
-    ByteView old_rest = *base_content;
-    ByteView new_rest = *content;
+  void write_edits(git::HashAlgorithm algorithm, ByteView base_content, ByteView content) {
+    ByteView old_rest = base_content;
+    ByteView new_rest = content;
     std::optional<StoredEntry> old_entry = take_entry(algorithm, old_rest);
     std::optional<StoredEntry> new_entry = take_entry(algorithm, new_rest);
     uint64_t unchanged_count = 0;
@@ -62,13 +57,13 @@ class EditWriter {
         if (old_entry->parsed.id == new_entry->parsed.id) {
           ++unchanged_count;
         } else {
-          write_entry(std::exchange(unchanged_count, 0), &*old_entry, *new_entry, depth);
+          write_entry(std::exchange(unchanged_count, 0), &*old_entry, *new_entry);
         }
         old_entry = take_entry(algorithm, old_rest);
         new_entry = take_entry(algorithm, new_rest);
       } else if (new_entry && (!old_entry || git::compare_tree_entries(new_entry->parsed,
                                                                        old_entry->parsed) < 0)) {
-        write_entry(std::exchange(unchanged_count, 0), nullptr, *new_entry, depth);
+        write_entry(std::exchange(unchanged_count, 0), nullptr, *new_entry);
         new_entry = take_entry(algorithm, new_rest);
       } else {
         write_operation(std::exchange(unchanged_count, 0), Operation::remove);
@@ -84,28 +79,25 @@ class EditWriter {
   }
 
   // `old_entry` is null for an insertion.
-  void write_entry(uint64_t unchanged_count, const StoredEntry* old_entry, const StoredEntry& entry,
-                   size_t depth) {
+  void write_entry(uint64_t unchanged_count, const StoredEntry* old_entry,
+                   const StoredEntry& entry) {
     const git::ObjectId& id = entry.parsed.id;
-    const git::ObjectId base_id =
-        old_entry != nullptr ? old_entry->parsed.id : git::ObjectId(id.get_algorithm());
-    const bool is_nested = entry.parsed.is_tree() && selects_subtree_(base_id, id);
-    if (old_entry != nullptr) {
-      write_operation(unchanged_count, is_nested ? Operation::edit_subtree : Operation::replace_id);
-    } else {
-      write_operation(unchanged_count, is_nested ? Operation::insert_subtree : Operation::insert);
+    const size_t operation_offset = edits_.bytes.size();
+    write_operation(unchanged_count,
+                    old_entry != nullptr ? Operation::replace_id : Operation::insert);
+    if (old_entry == nullptr) {
       encoder_.write_string(entry.prefix);
     }
-    if (is_nested) {
-      write_edits(base_id, id, depth + 1);
-    } else {
-      encoder_.write_raw(id.get_bytes());
+    if (entry.parsed.is_tree() && id != git::get_empty_tree_id(id.get_algorithm())) {
+      edits_.subtrees.push_back(
+          {old_entry != nullptr ? old_entry->parsed.id : git::ObjectId(id.get_algorithm()), id,
+           operation_offset, edits_.bytes.size()});
     }
+    encoder_.write_raw(id.get_bytes());
   }
 
+  TreeEdits& edits_;
   Encoder encoder_;
-  const TreeContentReader read_tree_;
-  const SubtreeSelector selects_subtree_;
 };
 
 class EditReader {
@@ -192,10 +184,29 @@ Bytes encode_tree_edits_header(git::HashAlgorithm algorithm) {
   return encode_message(algorithm);
 }
 
-void append_tree_edits(Bytes& message, const git::ObjectId& base_id, const git::ObjectId& id,
-                       TreeContentReader read_tree, SubtreeSelector selects_subtree) {
-  message += encode_fields(base_id, id);
-  EditWriter(message, read_tree, selects_subtree).write_edits(base_id, id, 0);
+TreeEdits compute_tree_edits(git::HashAlgorithm algorithm, ByteView base_content,
+                             ByteView content) {
+  TreeEdits edits;
+  EditWriter(edits).write_edits(algorithm, base_content, content);
+  return edits;
+}
+
+Bytes encode_tree_ids(const git::ObjectId& base_id, const git::ObjectId& id) {
+  return encode_fields(base_id, id);
+}
+
+void append_nested_edits(Bytes& message, const TreeEdits& edits,
+                         absl::FunctionRef<void(size_t)> append_subtree) {
+  size_t offset = 0;
+  for (size_t index = 0; index < edits.subtrees.size(); ++index) {
+    const TreeEdits::Subtree& subtree = edits.subtrees[index];
+    message.append(edits.bytes, offset, subtree.id_offset - offset);
+    // The operation is in a varint's first byte, and its nesting form has the next value.
+    ++message[message.size() - (subtree.id_offset - subtree.operation_offset)];
+    append_subtree(index);
+    offset = subtree.id_offset + subtree.id.get_bytes().size();
+  }
+  message.append(edits.bytes, offset);
 }
 
 void apply_tree_edits(ByteView message, git::HashAlgorithm algorithm, TreeContentReader read_base,

@@ -9,6 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <vector>
 
 #include "git/object_id.h"
 
@@ -23,17 +24,33 @@ struct EditedTree {
 
 // Returns the content of a tree, or throws. It is not called for a zero id or the empty tree.
 using TreeContentReader = absl::FunctionRef<std::shared_ptr<const Bytes>(const git::ObjectId&)>;
-// Returns whether the subtree `id` is to be sent here, as edits of `base_id`.
-using SubtreeSelector =
-    absl::FunctionRef<bool(const git::ObjectId& base_id, const git::ObjectId& id)>;
 
-// A message is this header, then the result of any number of append_tree_edits() calls.
+// The edits of one tree, which a sender can cache and nest in those of any parent.
+struct TreeEdits {
+  // An added or changed subtree other than the empty tree.
+  struct Subtree {
+    git::ObjectId base_id;  // Zero for a new directory.
+    git::ObjectId id;
+    size_t operation_offset = 0;  // Both are in `bytes`.
+    size_t id_offset = 0;
+  };
+
+  Bytes bytes;  // With no subtree nested.
+  std::vector<Subtree> subtrees;
+};
+
+// Throws invalid_input for a malformed tree.
+TreeEdits compute_tree_edits(git::HashAlgorithm algorithm, ByteView base_content, ByteView content);
+
+// A message is this header, then for each tree that is not nested its ids and its edits.
 Bytes encode_tree_edits_header(git::HashAlgorithm algorithm);
+// `base_id` is zero for a new directory.
+Bytes encode_tree_ids(const git::ObjectId& base_id, const git::ObjectId& id);
 
-// Appends the tree `id`, and the changed subtrees that `selects_subtree` accepts. `base_id` is zero
-// for a new directory. Throws invalid_input for a malformed tree.
-void append_tree_edits(Bytes& message, const git::ObjectId& base_id, const git::ObjectId& id,
-                       TreeContentReader read_tree, SubtreeSelector selects_subtree);
+// Appends `edits` with all its subtrees nested. `append_subtree` appends the edits of the subtree
+// with an index.
+void append_nested_edits(Bytes& message, const TreeEdits& edits,
+                         absl::FunctionRef<void(size_t)> append_subtree);
 
 // Visits the trees of `message`, each after its subtrees. They are verified only if the call
 // returns. Throws corruption or invalid_input for a malformed message or a wrong result, and

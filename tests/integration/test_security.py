@@ -31,7 +31,7 @@ REPOSITORY_ROUTES = {
         POST:checkout-plan GET:checkout-slice/{key} POST:objects POST:prefetch-plan
         POST:survey POST:pins GET:manifest/{id} POST:chunks POST:list-locks
         POST:landing POST:watch POST:info/lfs/objects/batch
-        POST:query-locks POST:sizes POST:reachability
+        POST:tree-plan POST:query-locks POST:sizes POST:reachability
         POST:claim POST:shared-plan GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
         GET:piece/checkout-slice/{key} POST:piece/objects POST:piece/chunks
     """,
@@ -201,11 +201,13 @@ def test_ids_of_another_repository_are_answered_like_unknown_ids(secure, git, tm
     def send_requests(repository, object_id):
         header, raw_id, node = b"\1\1", bytes.fromhex(object_id), secure.cluster.nodes[0]
         slice_key = b"\0\1" + bytes(20) + raw_id + b"\0\1"
+        tree_key_prefix = b"\xff" * 26 + b"\1"
         id_list = append_checksum(header + b"\1" + raw_id)
         requests = [
             ("GET", f"manifest/{object_id}", None),
             ("GET", f"checkout-slice/{slice_key.hex()}", None),
-            ("GET", f"tree-deltas/{object_id}{object_id}00", None),
+            ("GET", f"tree-deltas/{tree_key_prefix.hex()}{slice_key.hex()}", None),
+            ("POST", "tree-plan", header + raw_id + b"\0\0\1"),
             ("POST", "chunks", id_list),
             ("POST", "missing", id_list),
             ("POST", "checkout-plan", header + raw_id + b"\0\0\1"),

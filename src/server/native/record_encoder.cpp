@@ -51,7 +51,7 @@ Bytes encode_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal
   if (delta && delta->size() <= reader.get_size(ordinal) / kClearGainDivisor) {
     return std::move(*delta);
   }
-  Bytes whole = encode_whole_entry(reader, ordinal);
+  Bytes whole = storage::encode_whole_entry(reader, ordinal);
   if (delta && delta->size() < whole.size()) {
     return std::move(*delta);
   }
@@ -62,15 +62,6 @@ Bytes encode_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal
 }
 
 }  // namespace
-
-Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal) {
-  Bytes entry;
-  git::append_entry_header(entry, {.type = git::to_entry_type(reader.get_type(ordinal)),
-                                   .inflated_size = reader.get_size(ordinal)});
-  MemorySink sink(entry);
-  storage::write_zlib_stream(reader, ordinal, sink);
-  return entry;
-}
 
 Bytes encode_record(const storage::ObjectReader& reader, const git::ObjectId& id,
                     const git::ObjectId& base_id, bool* is_base_useless) {

@@ -11,7 +11,4 @@ namespace weir::server {
 Bytes encode_record(const storage::ObjectReader& reader, const git::ObjectId& id,
                     const git::ObjectId& base_id, bool* is_base_useless = nullptr);
 
-// Returns the object as a Git pack entry that is not a delta.
-Bytes encode_whole_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal);
-
 }  // namespace weir::server

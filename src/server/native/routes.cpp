@@ -15,7 +15,8 @@
 #include "server/native/record_filler.h"
 #include "server/native/ref_listing.h"
 #include "server/native/shallow_selection.h"
-#include "server/native/tree_deltas.h"
+#include "server/native/tree_selection.h"
+#include "server/native/trees/tree_slice_key.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
 #include "util/text.h"
@@ -132,34 +133,56 @@ class NativeService {
       boundary_change =
           limit_selection(reader, repository.get_history(), *query.shallow, selection);
     }
-    storage::ObjectSet objects = graph::select_objects(reader, repository.get_history(), selection);
-    std::vector<wire::HistorySlice> tree_deltas;
-    // The bases of tree deltas are in a commit's parent.
-    const bool has_parents = !boundary_change || *boundary_change == wire::BoundaryChange();
-    if (query.allows_tree_deltas && !selection.haves.empty() && has_parents) {
-      const wire::SliceKind kind = request.headers.find(wire::kTreeEditsHeader)
-                                       ? wire::SliceKind::tree_edits
-                                       : wire::SliceKind::tree_deltas;
-      tree_deltas = caches_.tree_deltas.extract_slices(repository, reader, objects, kind);
+    const wire::BoundaryChange change = boundary_change.value_or(wire::BoundaryChange());
+    const TreeEncoder encoder = make_tree_encoder(repository, reader, request);
+    TreeSlicePlan trees;
+    if (query.allows_tree_deltas && change.added.size() == 1) {
+      trees = extract_boundary_trees(encoder, repository.get_history(),
+                                     reader.get_ordinal(change.added.front()), selection);
     }
+    storage::ObjectSet objects = graph::select_objects(reader, repository.get_history(), selection);
+    if (query.allows_tree_deltas && !selection.haves.empty() && change == wire::BoundaryChange()) {
+      trees = plan_run_trees(encoder, repository.get_history(), objects);
+    }
+    objects -= collect_trees(trees);
     wire::HistoryPlan plan = history_planner_.plan(repository.get_id(), reader, std::move(objects));
     lease_planned_segments(repository, plan);
-    std::ranges::move(tree_deltas, std::back_inserter(plan.slices));
+    std::ranges::move(trees.slices, std::back_inserter(plan.slices));
     plan.boundary_change = std::move(boundary_change);
     response.send(wire::kContentType, plan.encode());
   }
 
-  void serve_tree_deltas(Repository& repository, net::Request& request, net::Response& response) {
-    const auto key = TreeDeltaKey::decode(repository.get_algorithm(), read_slice_key(request));
-    const storage::ObjectReader reader =
-        open_tree_reader(repository, std::array{key.trees.base, key.trees.target});
+  void serve_tree_plan(Repository& repository, net::Request& request, net::Response& response) {
+    const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
+    repository.check_algorithm(query.target_tree.get_algorithm());
+    const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
+    const storage::ObjectReader reader = open_tree_reader(repository, trees);
+    const TreeOrdinals roots{query.base_tree ? get_tree_ordinal(reader, *query.base_tree) : kNoTree,
+                             get_tree_ordinal(reader, query.target_tree)};
+    const git::SparseProfile profile =
+        query.cone_directories ? git::SparseProfile::from_directories(*query.cone_directories)
+                               : git::SparseProfile();
     const auto ticket = admission_.admit(CostClass::bulk);
-    response.send(wire::kContentType,
-                  *caches_.tree_deltas.get_slice(repository.get_id(), reader, key));
+    const wire::HistoryPlan plan{
+        .algorithm = reader.get_algorithm(),
+        .slices = plan_tree_slices(make_tree_encoder(repository, reader, request), roots, profile)
+                      .slices};
+    response.send(wire::kContentType, plan.encode());
+  }
+
+  void serve_tree_slice(Repository& repository, net::Request& request, net::Response& response) {
+    const auto key = TreeSliceKey::decode(repository.get_algorithm(), read_slice_key(request));
+    const storage::ObjectReader reader = open_tree_reader(repository, key.list_trees());
+    const auto ticket = admission_.admit(CostClass::bulk);
+    response.send(wire::kContentType, key.build_body(caches_.trees, repository.get_id(), reader));
     response.wait_until_delivered();
   }
 
   void serve_history_slice(Repository& repository, net::Request& request, net::Response& response) {
+    if (TreeSliceKey::has_prefix(read_slice_key(request))) {
+      serve_tree_slice(repository, request, response);
+      return;
+    }
     std::vector<storage::SegmentPointer> segments;
     std::vector<storage::EntrySelection> selections;
     for (const storage::HistoryRun& run : decode_history_key(read_slice_key(request))) {
@@ -231,6 +254,12 @@ class NativeService {
   }
 
  private:
+  TreeEncoder make_tree_encoder(const Repository& repository, const storage::ObjectReader& reader,
+                                const net::Request& request) {
+    return {caches_.trees, repository.get_id(), reader,
+            request.headers.find(wire::kTreeEditsHeader).has_value()};
+  }
+
   const replication::ReplicatedLog& log_;
   AdmissionController& admission_;
   SliceCaches& caches_;
@@ -259,7 +288,8 @@ void register_native_routes(Router& router, RepositoryRegistry& repositories,
   add("GET", wire::kNodesEndpoint, "", &NativeService::serve_nodes);
   add("POST", wire::kHistoryPlanEndpoint, "", &NativeService::serve_history_plan);
   add("GET", wire::kHistorySliceEndpoint, "/{key}", &NativeService::serve_history_slice);
-  add("GET", wire::kTreeDeltasEndpoint, "/{key}", &NativeService::serve_tree_deltas);
+  add("GET", wire::kTreeDeltasEndpoint, "/{key}", &NativeService::serve_tree_slice);
+  add("POST", wire::kTreePlanEndpoint, "", &NativeService::serve_tree_plan);
   add("POST", wire::kCheckoutPlanEndpoint, "", &NativeService::serve_checkout_plan);
   add("GET", wire::kCheckoutSliceEndpoint, "/{key}", &NativeService::serve_checkout_slice);
   add("POST", wire::kObjectsEndpoint, "", &NativeService::serve_objects);

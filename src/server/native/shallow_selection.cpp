@@ -7,20 +7,6 @@ namespace {
 
 using storage::Ordinal;
 
-// The commits among `objects` and behind its tags.
-graph::CommitList get_commit_positions(const storage::ObjectReader& reader,
-                                       graph::HistoryIndex& history,
-                                       std::span<const Ordinal> objects) {
-  std::vector<Ordinal> commits;
-  for (const Ordinal object : objects) {
-    const Ordinal target = history.get_tags().peel(reader, object);
-    if (reader.get_type(target) == git::ObjectType::commit) {
-      commits.push_back(target);
-    }
-  }
-  return history.get_positions(reader, commits);
-}
-
 graph::CommitList find_known_commits(const storage::ObjectReader& reader,
                                      graph::HistoryIndex& history,
                                      std::span<const git::ObjectId> ids) {
@@ -34,6 +20,19 @@ graph::CommitList find_known_commits(const storage::ObjectReader& reader,
 }
 
 }  // namespace
+
+graph::CommitList get_commit_positions(const storage::ObjectReader& reader,
+                                       graph::HistoryIndex& history,
+                                       std::span<const Ordinal> objects) {
+  std::vector<Ordinal> commits;
+  for (const Ordinal object : objects) {
+    const Ordinal target = history.get_tags().peel(reader, object);
+    if (reader.get_type(target) == git::ObjectType::commit) {
+      commits.push_back(target);
+    }
+  }
+  return history.get_positions(reader, commits);
+}
 
 wire::BoundaryChange limit_selection(const storage::ObjectReader& reader,
                                      graph::HistoryIndex& history,

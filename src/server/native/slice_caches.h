@@ -1,7 +1,7 @@
 #pragma once
 
 #include "server/native/record_filler.h"
-#include "server/native/tree_deltas.h"
+#include "server/native/trees/tree_cache.h"
 
 namespace weir::server {
 
@@ -11,15 +11,15 @@ struct SliceCaches {
   SliceCaches(uint64_t capacity_bytes, PeerClient& peers, EdgeCache* edge_cache, Metrics& metrics)
       : capacity_bytes(capacity_bytes),
         diffs(capacity_bytes / 8),
-        records(capacity_bytes / 4 * 3, metrics),
+        records(capacity_bytes / 8 * 5, metrics),
         filler(peers, edge_cache, records, metrics),
-        tree_deltas(capacity_bytes / 8, diffs) {}
+        trees(capacity_bytes / 4, metrics) {}
 
   const uint64_t capacity_bytes;
   DiffCache diffs;
   RecordCache records;
   RecordFiller filler;
-  TreeDeltaCache tree_deltas;
+  TreeCache trees;
 };
 
 }  // namespace weir::server

@@ -87,4 +87,13 @@ void write_zlib_stream(const ObjectReader& reader, Ordinal ordinal, Sink& output
   output.write(split_pack_entry(reader.get_algorithm(), *entry).zlib_stream);
 }
 
+Bytes encode_whole_entry(const ObjectReader& reader, Ordinal ordinal) {
+  Bytes entry;
+  git::append_entry_header(entry, {.type = git::to_entry_type(reader.get_type(ordinal)),
+                                   .inflated_size = reader.get_size(ordinal)});
+  MemorySink sink(entry);
+  write_zlib_stream(reader, ordinal, sink);
+  return entry;
+}
+
 }  // namespace weir::storage

@@ -50,4 +50,7 @@ class PackAssembler {
 // stored as a delta is compressed for this.
 void write_zlib_stream(const ObjectReader& reader, Ordinal ordinal, Sink& output);
 
+// Returns the object as a Git pack entry that is not a delta.
+Bytes encode_whole_entry(const ObjectReader& reader, Ordinal ordinal);
+
 }  // namespace weir::storage

@@ -15,7 +15,7 @@
 #include "server/http/credentials.h"
 #include "server/native/checkout/slice_key.h"
 #include "server/native/history_plan.h"
-#include "server/native/tree_deltas.h"
+#include "server/native/trees/tree_slice_key.h"
 #include "server/node/config.h"
 #include "server/push/receive_pack_request.h"
 #include "server/upload_pack/fetch_request.h"
@@ -151,8 +151,8 @@ std::vector<FuzzTarget> list_server_targets() {
        std::bind_front(SliceKey::decode, kAlgorithm),
        {SliceKey{.parts = {{trees, 0, 1}}}.encode()}},
       {"tree-delta-key",
-       std::bind_front(TreeDeltaKey::decode, kAlgorithm),
-       {TreeDeltaKey{trees}.encode()}},
+       std::bind_front(TreeSliceKey::decode, kAlgorithm),
+       {TreeSliceKey{.parts = {{trees, 0, 1}}}.encode()}},
       {"history-key", decode_history_key, {Bytes(storage::SegmentId::kSize, 'a') + "\1\2\3"}},
       {"node-config", std::bind_front(parse_node_config, "node.toml"), {Bytes(kConfig)}},
       {"log-entry", decode_entry, {encode_entry(1, split_request({}, "command"))}},

@@ -47,10 +47,9 @@ Bytes make_tree_edits() {
   const auto content = read_sample_tree(get_sample_id());
   const git::ObjectId id = git::hash_object(kAlgorithm, git::ObjectType::tree, *content);
   Bytes message = encode_tree_edits_header(kAlgorithm);
-  append_tree_edits(
-      message, git::hash_object(kAlgorithm, git::ObjectType::tree, "base"), id,
-      [&](const git::ObjectId& tree) { return tree == id ? content : read_sample_tree(tree); },
-      [](const git::ObjectId&, const git::ObjectId&) { return false; });
+  const git::ObjectId base_id = git::hash_object(kAlgorithm, git::ObjectType::tree, "base");
+  message += encode_tree_ids(base_id, id);
+  message += compute_tree_edits(kAlgorithm, *read_sample_tree(base_id), *content).bytes;
   return message;
 }
 

@@ -50,11 +50,27 @@ class TreeEditsTest : public testing::TestWithParam<git::HashAlgorithm> {
     return std::make_shared<const Bytes>(trees_.at(id));
   }
 
+  void append_edits(Bytes& message, const git::ObjectId& base_id, const git::ObjectId& id,
+                    bool nests_subtrees) const {
+    const auto read_content = [&](const git::ObjectId& tree) {
+      return tree.is_zero() || tree == git::get_empty_tree_id(GetParam()) ? Bytes()
+                                                                          : *read_tree(tree);
+    };
+    const TreeEdits edits = compute_tree_edits(GetParam(), read_content(base_id), read_content(id));
+    if (!nests_subtrees) {
+      message += edits.bytes;
+      return;
+    }
+    append_nested_edits(message, edits, [&](size_t index) {
+      append_edits(message, edits.subtrees[index].base_id, edits.subtrees[index].id, true);
+    });
+  }
+
   Bytes encode_edits(const git::ObjectId& base_id, const git::ObjectId& id,
                      bool nests_subtrees = true) const {
     Bytes message = encode_tree_edits_header(GetParam());
-    append_tree_edits(message, base_id, id, std::bind_front(&TreeEditsTest::read_tree, this),
-                      [&](const git::ObjectId&, const git::ObjectId&) { return nests_subtrees; });
+    message += encode_tree_ids(base_id, id);
+    append_edits(message, base_id, id, nests_subtrees);
     return message;
   }
 
