@@ -1,10 +1,41 @@
 #include "client/workspace/sparse/resolution.h"
 
+#include "client/fetch/tree_fetch.h"
 #include "client/store/paths.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/profiles.h"
 
 namespace weir::client {
+namespace {
+
+// Does nothing if the filter keeps all trees.
+void fetch_selected_trees(LocalRepository& repository, ObjectFetcher& fetcher,
+                          const git::ObjectId& tree, const git::SparseProfile& cone) {
+  if (!repository.has_all_trees()) {
+    const std::optional<git::ObjectId> head = repository.read_head().commit;
+    fetch_cone_trees(
+        repository, fetcher, tree, cone,
+        head ? std::optional(read_commit_tree(repository, fetcher, *head)) : std::nullopt);
+  }
+}
+
+// The cone seldom changes, so its trees come in the same request as those of the profiles.
+void fetch_profile_trees(LocalRepository& repository, ObjectFetcher& fetcher,
+                         const git::ObjectId& tree, const std::optional<SparseState>& current,
+                         const Selection& selection) {
+  if (selection.profile_names.empty()) {
+    return;
+  }
+  std::vector<std::string> directories;
+  if (current && current->selection == selection) {
+    directories = current->cone.get_directories();
+  }
+  directories.emplace_back(kProfileDirectory);
+  fetch_selected_trees(repository, fetcher, tree,
+                       git::SparseProfile::from_directories(std::move(directories)));
+}
+
+}  // namespace
 
 SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fetcher,
                                  const git::ObjectId& tree,
@@ -13,12 +44,14 @@ SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fet
   const FetchingReader reader(repository, fetcher);
   const ProfileCatalog catalog(reader, tree);
   if (selection) {
+    fetch_profile_trees(repository, fetcher, tree, current, *selection);
     const git::SparseProfile cone = catalog.resolve(*selection);
     if (cone.get_directories().empty() && !selection->allows_no_directory) {
       throw Error(ErrorCode::invalid_input,
                   "the selection names no directory; '.' is the whole tree, and the line "
                   "'%root-files' selects only the files of the root");
     }
+    fetch_selected_trees(repository, fetcher, tree, cone);
     const std::vector<std::string> missing = catalog.describe_missing_directories(cone);
     if (!missing.empty() && missing.size() == cone.get_directories().size()) {
       throw Error(ErrorCode::not_found, "the commit has none of the selected directories:{}",
@@ -33,6 +66,7 @@ SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fet
         "the sparse patterns are not in cone form; pass --profile, --sparse-file or --full");
   }
   SparseState state = *current;
+  fetch_profile_trees(repository, fetcher, tree, current, state.selection);
   try {
     state.cone = catalog.resolve(state.selection);
   } catch (const Error& error) {
@@ -41,6 +75,7 @@ SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fet
     }
     fetcher.get_progress().warn(fmt::format("keeping the current directories: {}", error.what()));
   }
+  fetch_selected_trees(repository, fetcher, tree, state.cone);
   catalog.warn_of_missing_directories(state.cone, fetcher.get_progress());
   return state;
 }

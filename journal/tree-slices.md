@@ -1,0 +1,35 @@
+# Tree slices
+
+## Problem
+
+The documented agent is a `--depth 1` workspace. A commit at a shallow boundary has no parent whose change list applies, so the server compared or
+read its trees for each request, and sent each tree whole because its stored base was not in the fetch. On the `studio` preset (2M files,
+143,000 directories) a sync across a 40,000-file merge cost 0.3 CPU-seconds and 30 MB for each agent, whatever its profile. Equal requests shared nothing.
+
+## Options
+
+`studio` with 200,000 commits, one voter on a loaded 32-core machine, a profile of one module. Eight clones at 1,000 to 20 first-parent
+commits before the merge, then a forced sync of each to the merge. Server CPU-seconds, one run of each request.
+
+| Design | Clone: first, repeated, 10 commits later, 100 to 400 later | Sync: first, repeated, base 10 commits away, 100 to 400 away | Bytes of a sync |
+|---|---|---|---|
+| Before | 3.2, 0.50, 0.64, 0.8 to 1.0 | 0.37, 0.34, 0.37, 0.29 to 0.36 | 29 to 34 MB |
+| A. Cache each tree, and the plan and bodies of each pair of roots | 2.6, 0.19, 0.73, 0.9 to 1.0 | 0.58, 0.01, 0.10, 0.13 to 0.21 | 4.0 to 5.3 MB |
+| B. Cache each tree, and each subtree of up to 128 trees | 3.1, 0.11, 0.14, 0.25 to 0.50 | 0.44, 0.02, 0.04, 0.12 to 0.20 | 4.0 to 5.3 MB |
+
+In A a key is the two roots and a slice number, so every node that serves a slice must repeat the whole plan, with two lookups for each tree. Its
+bodies are cached for each base, and a farm has hundreds of bases. Its entries for a clone did not fit their share of the cache, so near clones gained nothing.
+B is chosen: a key names its parts, a warm plan is one lookup for each subtree, and a further base adds only the subtrees that its commits changed. The cost of
+the distant bases is that of the trees which those commits changed, paid once. B also replaced the separate cache of tree deltas for whole-history fetches.
+
+Two rules come from the client. A pack must not repeat an object, and a delta's base must not itself be waiting in a slice. Both need a view of the
+whole request, so the planner keeps one hash set of ordinals, and splits a cached subtree that meets it. The same set drops directories that have only moved.
+
+## The profile's trees only
+
+With B, trees were still 79 of a clone's 81 MB and 5.2 of a sync's 5.3 MB, and the client spent 1.2 and 0.4 CPU-seconds on them. `--filter tree:0` already omitted
+them, but fetched each ancestor of the profile with a request and a pack of its own, and changed trees whole. It now makes one `tree-plan` request.
+A new filter name was rejected: Git reads `partialclonefilter`, and refuses a name that it does not know.
+
+A wrong guess: the trees inside the cone would be enough. `git status` then fetched every directory beside the cone, with all its subtrees, because Git checks that each
+tree of a sparse index exists when it writes the index. The plan therefore includes those trees, without their subtrees.

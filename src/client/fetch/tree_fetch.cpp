@@ -1,0 +1,122 @@
+#include "client/fetch/tree_fetch.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "client/fetch/history_transfer.h"
+#include "git/tree.h"
+#include "wire/checkout.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+constexpr size_t kThreadCount = 8;
+
+// Reads each tree once.
+class SubtreeFinder {
+ public:
+  explicit SubtreeFinder(const ObjectStore& store) : store_(store) {}
+
+  // Whether the store has the trees on the path to `directory`, its own tree and its direct
+  // subtrees. A directory beside a cone has only its own.
+  bool has_directory(git::ObjectId tree, const std::string& directory) {
+    for (const auto name : absl::StrSplit(directory, '/', absl::SkipEmpty())) {
+      if (!store_.contains(tree)) {
+        return false;
+      }
+      const Subtrees& subtrees = get_subtrees(tree);
+      const auto subtree = subtrees.find(name);
+      if (subtree == subtrees.end()) {
+        return true;
+      }
+      tree = subtree->second;
+    }
+    return store_.contains(tree) && std::ranges::all_of(get_subtrees(tree), [&](const auto& entry) {
+             return store_.contains(entry.second);
+           });
+  }
+
+ private:
+  using Subtrees = absl::flat_hash_map<std::string, git::ObjectId>;
+
+  const Subtrees& get_subtrees(const git::ObjectId& tree) {
+    const auto [subtrees, is_new] = subtrees_by_tree_.try_emplace(tree);
+    const Bytes content = is_new ? store_.read(tree, git::ObjectType::tree) : Bytes();
+    for (const git::TreeEntry& entry : git::TreeView(store_.get_algorithm(), content)) {
+      if (entry.is_tree()) {
+        subtrees->second.emplace(entry.name, entry.id);
+      }
+    }
+    return subtrees->second;
+  }
+
+  const ObjectStore& store_;
+  absl::flat_hash_map<git::ObjectId, Subtrees> subtrees_by_tree_;
+};
+
+std::vector<std::string> list_absent_directories(const ObjectStore& store,
+                                                 const git::ObjectId& root_tree,
+                                                 std::vector<std::string> directories) {
+  SubtreeFinder finder(store);
+  std::erase_if(directories, [&](const std::string& directory) {
+    return finder.has_directory(root_tree, directory);
+  });
+  return directories;
+}
+
+void download_trees(Remote& remote, ObjectStore& store, const wire::CheckoutRequest& query,
+                    TransferProgress& progress) {
+  const Bytes body = query.encode();
+  remote.discover_nodes();
+  RemoteRequest plan_request{
+      .endpoint = std::string(wire::kTreePlanEndpoint), .body = body, .prefers_current_node = true};
+  plan_request.headers.set(wire::kTreeEditsHeader, "1");
+  const auto plan = remote.download_message<wire::HistoryPlan>(plan_request);
+  // Under this filter the transfer does not require the subtrees of a received tree.
+  const wire::HistoryRequest request{.algorithm = store.get_algorithm(), .filter = "tree:0"};
+  const IncomingPacks incoming(store);
+  HistoryTransfer(remote, store, request, plan, incoming, progress).run(kThreadCount, {});
+}
+
+}  // namespace
+
+void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher,
+                      const git::ObjectId& root_tree, const git::SparseProfile& cone,
+                      const std::optional<git::ObjectId>& base_tree) {
+  ObjectStore& store = repository.get_objects();
+  const std::vector<std::string> absent =
+      list_absent_directories(store, root_tree, cone.get_directories());
+  if (absent.empty()) {
+    return;
+  }
+  wire::CheckoutRequest query{.target_tree = root_tree};
+  if (!cone.is_full()) {
+    query.cone_directories = absent;
+  }
+  if (base_tree && list_absent_directories(store, *base_tree, absent).empty()) {
+    query.base_tree = base_tree;
+  }
+  const auto try_download = [&] {
+    try {
+      download_trees(fetcher.get_remote(), store, query, fetcher.get_progress());
+      return true;
+    } catch (const Error& error) {
+      constexpr std::array kPlanFailures = {ErrorCode::not_found, ErrorCode::expired,
+                                            ErrorCode::invalid_input, ErrorCode::corruption,
+                                            ErrorCode::limit_exceeded};
+      if (std::ranges::count(kPlanFailures, error.get_code()) == 0) {
+        throw;
+      }
+      return false;
+    }
+  };
+  // The base may be a local commit's tree, or lack some of its subtrees.
+  if (!try_download() && std::exchange(query.base_tree, std::nullopt)) {
+    try_download();
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,135 @@
+"""The trees of shallow fetches and of profiles: complete, shared, and as large as the change."""
+
+import pytest
+from support.workspaces import Origin, count_lazy_fetches
+
+ENCODED_COUNT = "weir_native_trees_encoded_total"
+AREA_COUNT = 6
+MODULE_COUNT = 60
+TREE_COUNT = AREA_COUNT * MODULE_COUNT * 2
+
+
+def list_modules():
+    return [f"a{area}/m{module}" for area in range(AREA_COUNT) for module in range(MODULE_COUNT)]
+
+
+def make_edits(version, modules=None, file_count=1):
+    return {
+        f"{module}/src/file-{index}.cpp": f"{module} {index} {version}"
+        for module in modules or list_modules()
+        for index in range(file_count)
+    }
+
+
+@pytest.fixture
+def lone_cluster(start_cluster):
+    return start_cluster(voters=1)
+
+
+@pytest.fixture
+def wide(git, lone_cluster, tmp_path):
+    """An origin with two commits of about 720 trees."""
+    origin = Origin(git, tmp_path, lone_cluster.get_url(lone_cluster.create_repository()))
+    profiles = {".weir/profiles/small": "a1/m1\na2/m2\n", ".weir/profiles/large": "a1\na3/m3\n"}
+    origin.commit(profiles | make_edits(0, file_count=20))
+    origin.commit({"README": "1"})
+    return origin
+
+
+def commit_after_gap(origin, files):
+    """Returns a commit that is too far from the earlier ones for a shallow sync to connect them."""
+    commit = origin.source.resolve_revision("main")
+    stream = "".join(
+        f"commit refs/heads/main\ncommitter T <t@example.com> {index + 1} +0000\ndata 0\n"
+        + (f"from {commit}\n" if index == 0 else "")
+        for index in range(300)
+    )
+    origin.source.run("fast-import", "--quiet", stdin=stream)
+    return origin.commit(files)
+
+
+def sync(workspace, commit, *options):
+    """Returns the transfer's statistics."""
+    return workspace.get_json("sync", "--force", "--clean", commit, *options)["transfer"]
+
+
+def check_all_trees(workspace):
+    options = ["--objects", "--filter=blob:none", "--missing=print"]
+    assert "?" not in workspace.get_output("rev-list", "HEAD", *options)
+    workspace.check_integrity()
+    for pack in workspace.path.glob(".git/objects/pack/*.idx"):
+        index = workspace.run("show-index", stdin=pack.read_bytes()).stdout
+        ids = [line.split()[1] for line in index.splitlines()]
+        assert len(ids) == len(set(ids))
+
+
+def test_shallow_clones_and_syncs_encode_only_trees_that_no_earlier_one_had(wide, lone_cluster):
+    def count_encoded(action):
+        initial_count = lone_cluster.nodes[0].get_metric(ENCODED_COUNT)
+        result = action()
+        return result, lone_cluster.nodes[0].get_metric(ENCODED_COUNT) - initial_count
+
+    def clone(name):
+        return wide.clone("--depth", "1", "--profile", "small", name=name)
+
+    first, count = count_encoded(lambda: clone("first"))
+    assert count >= TREE_COUNT
+    second, count = count_encoded(lambda: clone("second"))
+    assert count == 0
+    wide.commit(make_edits(1, ["a0/m0"]))
+    third, count = count_encoded(lambda: clone("third"))
+    assert count == 4
+
+    target = commit_after_gap(wide, make_edits(2))
+    transfer, count = count_encoded(lambda: sync(first, target))
+    assert count >= TREE_COUNT and transfer["received_bytes"] < 120 * TREE_COUNT
+    assert count_encoded(lambda: sync(second, target))[1] == 0
+    assert count_encoded(lambda: sync(third, target))[1] == 4
+    for workspace in (first, second, third):
+        wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+        check_all_trees(workspace)
+
+
+def test_equal_swapped_and_moved_directories_arrive_once(wide):
+    copies = {f"copy{index}/{name}/file": "same" for index in range(3) for name in "ab"}
+    wide.commit(copies | {"left/file": "1", "right/file": "2"})
+    workspace = wide.clone("--depth", "1", "--profile", "small")
+    check_all_trees(workspace)
+
+    moved = make_edits(0, [module for module in list_modules() if module[:2] == "a5"], 20)
+    files = make_edits(1, [module for module in list_modules() if module[:2] != "a5"])
+    files |= {"a5": None} | {f"new/deep/{path}": content for path, content in moved.items()}
+    files |= dict.fromkeys(copies, "changed") | {"left/file": "2", "right/file": "1"}
+    target = commit_after_gap(wide, files | {"new/deep/a5/m0/added": "1"})
+    assert sync(workspace, target)["received_bytes"] < 100 * TREE_COUNT
+    wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+    check_all_trees(workspace)
+
+
+@pytest.mark.parametrize("options", [["--depth", "1"], []], ids=["shallow", "whole history"])
+def test_a_treeless_workspace_gets_the_trees_of_its_profile_as_deltas(wide, options):
+    workspace = wide.clone(*options, "--filter", "tree:0", "--profile", "large")
+    directories = ["a1", "a3/m3"]
+    assert workspace.get_output("cat-file", "--batch-all-objects", "--batch-check").count("tree") < 200
+
+    target = wide.commit(make_edits(1))
+    transfer = sync(workspace, target, "--profile", "large")
+    assert transfer["requests"] <= 6 and transfer["received_bytes"] < 30_000
+    assert count_lazy_fetches(workspace, "status")[0] == 0
+    wide.check_workspace(workspace, target, directories)
+
+    # The base lacks the added directory, and the commit also changes the profile.
+    target = wide.commit(make_edits(2) | {".weir/profiles/large": "a1\na4\n"})
+    sync(workspace, target)
+    wide.check_workspace(workspace, target, ["a1", "a4"])
+    workspace.run_weir("sync", target, "--full")
+    wide.check_workspace(workspace, target)
+    workspace.check_integrity()
+
+
+def test_a_treeless_workspace_syncs_from_a_local_commit(wide):
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small")
+    workspace.commit_files({"a1/m1/src/file-0.cpp": "local"})
+    target = wide.commit(make_edits(1))
+    sync(workspace, target)
+    wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
