@@ -2,13 +2,17 @@
 
 `versions` follows ten 1% edits of one large file, and reads each. `merge` syncs ten workspaces to
 the last commit of --source at once. Space is that of the Git directories and the store together.
+`mix` starts real and virtual clones of ten nearby commits at once, and each mount runs a job.
 """
 
 import argparse
 import contextlib
 import json
+import os
 import random
+import shutil
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
@@ -28,7 +32,7 @@ class Host:
         self.directory = directory
         directory.mkdir()
         variables = {"XDG_CACHE_HOME": f"{directory}/cache", "XDG_STATE_HOME": f"{directory}/state"}
-        self.programs = Programs(git, {}, **variables)
+        self.programs = Programs(git, {"maintenance.autoDetach": "false"}, **variables)
         self.workspaces: list[Path] = []
 
     @contextlib.contextmanager
@@ -96,16 +100,57 @@ def measure_merge(context: Context, server: WeirCluster, directory: Path, count:
     context.results.add_sample("merge", f"{count} workspaces", metrics)
 
 
+def measure_mix(context: Context, server: WeirCluster, directory: Path) -> None:
+    """Two jobs each read the same tenth of the directories."""
+    source, url = context.options.source, server.get_url(server.cluster.create_repository())
+    context.programs.run_git(source, "push", url, "HEAD^:refs/heads/main")
+    command = ["rev-list", "--first-parent", f"-{WORKSPACE_COUNT}", "HEAD^"]
+    commits = context.programs.run_git(source, *command).decode().split()
+
+    def measure_bytes(name: str, real_count: int, thread_count: int) -> float:
+        host, start_bytes = Host(context.programs.git, directory / name), server.read_sent_bytes()
+
+        def run_job(index: int) -> None:
+            options = ["--depth=1", "--revision", commits[index]]
+            options += ["--virtual"] * (index >= real_count)
+            workspace = host.directory / str(index)
+            host.programs.run_weir(host.directory, "clone", url, workspace, *options)
+            listing = ["ls-tree", "-rz", "--name-only", commits[index]]
+            names = context.programs.run_git(source, *listing)
+            for path in map(os.fsdecode, names.split(b"\0")[:-1] if index >= real_count else []):
+                if zlib.crc32(f"{index // 2} {os.path.dirname(path)}".encode()) % 10 == 0:
+                    (workspace / path).read_bytes()
+
+        try:
+            with ThreadPoolExecutor(thread_count) as pool:
+                list(pool.map(run_job, range(WORKSPACE_COUNT)))
+        finally:
+            host.programs.run_weir(host.directory, "daemon", "stop")
+            shutil.rmtree(host.directory)
+        server.wait_for_accounting()
+        return server.read_sent_bytes() - start_bytes
+
+    for count in context.options.real_counts:
+        metrics = {"in_turn_bytes": measure_bytes("in-turn", count, 1)}
+        metrics["at_once_bytes"] = measure_bytes("at-once", count, WORKSPACE_COUNT)
+        context.results.add_sample("mix", f"{count} real", metrics)
+
+
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--size", type=int, default=458 << 20, help="of the large file")
-    parser.add_argument("--source", type=Path, help="a bare repository; without it, no `merge`")
+    parser.add_argument("--source", type=Path, help="a bare repository; for `merge` and `mix`")
+    parser.add_argument("--real-counts", type=int, nargs="+", default=[0, 1, 5], help="of `mix`")
+    parser.add_argument("--cases", nargs="+", default=["versions", "merge", "mix"])
 
 
 def run_benchmark(context: Context) -> None:
     for _ in range(context.options.runs):
         with context.make_server_directory() as path, WeirCluster(path, voters=1) as server:
-            with context.make_work_directory() as directory:
-                measure_versions(context, server, directory)
-            for count in (1, WORKSPACE_COUNT) if context.options.source else ():
+            cases = context.options.cases if context.options.source else ["versions"]
+            for name, measure in (("versions", measure_versions), ("mix", measure_mix)):
+                with context.make_work_directory() as directory:
+                    if name in cases:
+                        measure(context, server, directory)
+            for count in (1, WORKSPACE_COUNT) if "merge" in cases else ():
                 with context.make_work_directory() as directory:
                     measure_merge(context, server, directory, count)

@@ -1,4 +1,4 @@
-"""Times virtual workspaces against real ones: a huge tree, a build, and a large file.
+"""Times virtual workspaces against real ones: a huge tree, a build, large files and a long life.
 
 The benchmark `fleet --virtual-percent` times the checkout storm. Clients get `--client-cores`, and
 use TLS.
@@ -7,22 +7,29 @@ use TLS.
 import argparse
 import contextlib
 import hashlib
+import itertools
 import json
 import os
 import random
 import shutil
 import time
+import zlib
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
 from commands.large_files import hash_file, write_content
 from harness.context import Context
 from harness.programs import Programs, check_equal
-from harness.servers import WeirCluster
+from harness.servers import WeirCluster, read_process_cpu_seconds
 from support.programs import PROJECT_ROOT
 
 MIB = 1 << 20
 EDIT_COUNT = 10
+LARGE_FILE_COUNT = 100
+LARGE_FILE_BYTES = 16 * MIB
+BLOCK_BYTES = 128 << 10
+STATES = ("remote", "hydrated")
+LONG_LIFE_FILE_COUNT = 20_000
 SIDES: dict[str, list[str]] = {"real": [], "virtual": ["--virtual"]}
 COMMIT_HEADER = "commit refs/heads/main\ncommitter B <b@example.com> 1700000000 +0000\ndata 0\n"
 # The background fetch of sizes ends within this time, and Git stops distrusting fresh files.
@@ -53,6 +60,14 @@ class Client:
 
     def record(self, case: str, operation: Callable[[], object]) -> None:
         self.context.results.add_sample(case, self.side, {"seconds": measure_seconds(operation)})
+
+    def find_mount_pid(self) -> int:
+        status = json.loads(self.programs.run_weir(self.directory, "--json", "daemon", "status"))
+        return int(status["mounts"][0]["pid"])
+
+    def read_mount_memory(self, field: str) -> float:
+        text = Path(f"/proc/{self.find_mount_pid()}/status").read_text()
+        return int(text.partition(f"{field}:")[2].split()[0]) * 1024
 
     def record_memory(self, case: str) -> None:
         """Adds the peak resident memory of the daemon and the mount, mapped files included."""
@@ -205,7 +220,68 @@ def measure_large_file(context: Context, server: WeirCluster, directory: Path) -
                 check_equal("hash", hashlib.file_digest(file, "sha256").hexdigest(), expected_hash)
 
 
+def measure_many_large_files(context: Context, server: WeirCluster, directory: Path) -> None:
+    """Reads the files one after another, and in turn, as a linker or an archiver does."""
+    programs, source, url = context.programs, directory / "many", server.get_url("many")
+    server.cluster.create_repository("many")
+    programs.run_weir(directory, "clone", url, source)
+    expected_checksums = {}
+    for index in range(LARGE_FILE_COUNT):
+        content = random.Random(index).randbytes(LARGE_FILE_BYTES)
+        (source / f"{index}.bin").write_bytes(content)
+        expected_checksums[f"{index}.bin"] = zlib.crc32(content)
+    programs.run_weir(source, "add", *expected_checksums)
+    programs.run_git(source, "commit", "-m", "Add")
+    programs.run_weir(source, "push", "origin", "main")
+    shutil.rmtree(source)
+    offsets = range(0, LARGE_FILE_BYTES, BLOCK_BYTES)
+    orders = {
+        "one after another": [name for name in expected_checksums for _ in offsets],
+        "in turn": [name for _ in offsets for name in expected_checksums],
+    }
+    for _, state, order in itertools.product(range(context.options.runs), STATES, orders):
+        with create_client(context, "virtual") as client, contextlib.ExitStack() as stack:
+            client.clone(url)
+            if state == "hydrated":
+                client.programs.run_weir(client.path, "hydrate")
+            checksums = dict.fromkeys(expected_checksums, 0)
+            paths = {name: client.path / name for name in checksums}
+            files = {name: stack.enter_context(open(path, "rb")) for name, path in paths.items()}
+            start_bytes, start_time = server.read_sent_bytes(), time.monotonic()
+            for name in orders[order]:
+                checksums[name] = zlib.crc32(files[name].read(BLOCK_BYTES), checksums[name])
+            metrics = {"seconds": time.monotonic() - start_time}
+            metrics["cpu_seconds"] = read_process_cpu_seconds(client.find_mount_pid())
+            metrics["received_bytes"] = server.read_sent_bytes() - start_bytes
+            metrics["peak_bytes"] = client.read_mount_memory("VmHWM")
+            check_equal("checksums", checksums, expected_checksums)
+            context.results.add_sample(f"large files, {state}", order, metrics)
+
+
+def measure_long_life(context: Context, server: WeirCluster, directory: Path) -> None:
+    """Each sync moves across one commit, whose files are then read."""
+    options, source, url = context.options, directory / "long.git", server.get_url("long")
+    stream = generate_wide_history(LONG_LIFE_FILE_COUNT, 1, options.syncs)
+    context.programs.import_history(source, "".join(stream))
+    server.cluster.create_repository("long")
+    context.programs.run_git(source, "push", url, "main")
+    log = context.programs.run_git(source, "log", "--reverse", "--format=%H", "--name-only")
+    lines = log.decode().split()[LONG_LIFE_FILE_COUNT + 1 :]
+    with create_client(context, "virtual") as client:
+        client.clone(url, "--revision", lines[0], "--depth=1")
+        for index in range(options.syncs):
+            commit, *paths = lines[index * (EDIT_COUNT + 1) :][: EDIT_COUNT + 1]
+            client.sync(commit)
+            for path in paths:
+                check_equal("version", (client.path / path).read_text().split()[1], str(index))
+            if (index + 1) % (options.syncs // 10) == 0:
+                names = ("RssAnon", "RssFile")
+                metrics = {f"{name}_bytes": client.read_mount_memory(name) for name in names}
+                context.results.add_sample(f"{index + 1:5} syncs", "virtual", metrics)
+
+
 CASES = {"wide": measure_wide_tree, "build": measure_build, "large": measure_large_file}
+CASES |= {"many-large": measure_many_large_files, "long-life": measure_long_life}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -213,6 +289,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--client-cores", type=int, default=2)
     parser.add_argument("--files", type=int, default=2_000_000, help="of the case wide")
     parser.add_argument("--commits", type=int, default=1, help="of the case wide")
+    parser.add_argument("--syncs", type=int, default=5000, help="of the case long-life")
     parser.add_argument("--targets", nargs="+", default=["all"], help="of the case build")
     parser.add_argument("--size", type=int, default=4 * 10**9, help="of the case large, in bytes")
 

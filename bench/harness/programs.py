@@ -36,7 +36,7 @@ class Programs:
         """`settings` are Git's configuration, and `variables` are added to the environment."""
         self.git = git
         self.weir = get_binary_directory() / "weir"
-        self.environment = make_environment(variables)
+        self.environment = make_environment({"GIT_CONFIG_PARAMETERS": ""} | variables)
         if Path(git).is_absolute():
             self.environment["PATH"] = f"{Path(git).parent}:{self.environment['PATH']}"
         all_settings = {**GIT_SETTINGS, **settings}

@@ -49,7 +49,7 @@ class Host:
         return self.run_weir("daemon", "status")
 
     def list_pieces(self):
-        return sorted(self.home.glob("cache/weir/pieces/*/pieces/*"))
+        return sorted(self.home.glob("cache/weir/*/pieces-*/*"))
 
 
 @pytest.fixture

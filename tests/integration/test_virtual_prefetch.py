@@ -5,13 +5,15 @@ import os
 import random
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 from support import wait_until
-from support.mounts import list_stored_blobs, read_bundles
-from support.workspaces import Origin
+from support.metering_proxy import DelayingProxy
+from support.mounts import MeteredOrigin, list_stored_blobs, read_bundles
+from support.programs import run_command, run_weir
+from support.workspaces import read_working_tree
 
 pytestmark = pytest.mark.usefixtures("daemon")
 FILE_BYTES = 50_000
@@ -24,23 +26,6 @@ def make_content(seed):
 
 def count_bundles(cache, content):
     return sum(content[:100] in bundle for bundle in read_bundles(cache))
-
-
-class MeteredOrigin(Origin):
-    """Has a node of its own, whose sent bytes are those of one test."""
-
-    def __init__(self, git, directory, cluster):
-        super().__init__(git, directory, cluster.get_url(cluster.create_repository()))
-        self.node = cluster.nodes[0]
-        self.cache = directory / "cache"
-        self.config_path = directory / "gitconfig"
-        self.env = {"XDG_CACHE_HOME": str(self.cache), "GIT_CONFIG_GLOBAL": str(self.config_path)}
-
-    def mount(self, name, *options):
-        return self.clone("--virtual", *options, name=name, env=self.env)
-
-    def get_sent_bytes(self):
-        return self.node.get_metric("weir_repository_sent_bytes_total")
 
 
 @pytest.fixture
@@ -88,6 +73,53 @@ def test_changed_files_arrive_as_deltas_that_any_workspace_can_read(metered):
     shutil.rmtree(metered.cache)
     metered.check_workspace(real, "main")
     real.check_integrity()
+
+
+def test_base_of_a_delta_may_be_what_another_mount_has_read(metered):
+    files = {f"dir/file{index}": make_content(index) for index in range(10)}
+    metered.commit(files)
+    first = metered.mount("first")
+    metered.check_workspace(first, "main")
+    run_weir("unmount", first.path)
+    metered.commit({path: content + b"!" for path, content in files.items()})
+    start_bytes = metered.get_sent_bytes()
+    metered.check_workspace(metered.mount("second"), "main")
+    assert metered.get_sent_bytes() - start_bytes < FILE_BYTES
+
+
+@pytest.mark.parametrize("size", [20_000, 40 << 20], ids=["small", "large"])
+def test_mounts_wait_for_a_clone_that_downloads_their_files(metered, size):
+    count = max(1, (16 << 20) // size)
+    generator = random.Random(0)
+    paths = [f"dir{index % 80}/{index}" for index in range(count)]
+    metered.commit({path: generator.randbytes(size) for path in paths})
+    mounts = [metered.mount(f"mount{index}") for index in range(2)]
+    reads = []
+
+    def start_reads():
+        reads.extend(pool.submit(read_working_tree, mount.path) for mount in mounts)
+        wait(reads, timeout=1)
+
+    endpoint = "/chunks" if count == 1 else "/checkout-slice"
+    proxy = DelayingProxy(metered.cluster, endpoint, start_reads)
+    with ThreadPoolExecutor() as pool, proxy:
+        real = metered.clone(name="real", env=metered.env | {"http_proxy": proxy.url})
+        assert [read.result() for read in reads] == [read_working_tree(real.path)] * 2
+    assert metered.get_sent_bytes() < 1.1 * count * size
+
+
+def test_a_few_reads_do_not_wait_for_a_clone(metered):
+    files = {f"dir{index}/file": str(index) for index in range(1000)}
+    metered.commit(files)
+    mount = metered.mount("mount")
+    texts = []
+
+    def read_file():
+        texts.append(run_command(["timeout", "15", "cat", mount.path / "dir7/file"]).stdout)
+
+    with DelayingProxy(metered.cluster, "/checkout-slice", read_file) as proxy:
+        metered.clone(name="real", env=metered.env | {"http_proxy": proxy.url})
+    assert texts == ["7"]
 
 
 def test_concurrent_mounts_of_different_commits_download_once(metered):

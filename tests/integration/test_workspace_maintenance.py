@@ -1,10 +1,20 @@
 """A workspace that follows many pushes keeps its packs and its commit-graph in shape by itself."""
 
+import contextlib
+import fcntl
+import os
 import random
+import signal
+import threading
+from pathlib import Path
 
 import pytest
+from support import wait_until
+from support.metering_proxy import DelayingProxy
+from support.workspaces import Workspace
 
 MEBIBYTE = 1 << 20
+DETACHED = {"GIT_CONFIG_PARAMETERS": ""}
 
 
 def measure_packs(workspace):
@@ -37,6 +47,78 @@ def test_replaced_blobs_are_evicted_unless_the_user_keeps_them(origin, preparati
     workspace.check_integrity()
     workspace.run_weir("sync", commits[1])
     origin.check_workspace(workspace, commits[1])
+
+
+def wait_for_maintenance(workspace):
+    with open(workspace.path / ".git/weir/maintenance-runs") as runs:
+        fcntl.flock(runs, fcntl.LOCK_EX)
+    assert (workspace.path / ".git/weir/maintenance.log").read_text() == ""
+
+
+def kill_maintenance(workspace):
+    """Ends the process that has the workspace's own lock file as its standard input."""
+    for path in Path("/proc").glob("[0-9]*/fd/0"):
+        with contextlib.suppress(OSError):
+            if path.readlink() == workspace.path / ".git/weir/maintenance-runs":
+                os.kill(int(path.parts[2]), signal.SIGKILL)
+
+
+def prepare_eviction(origin):
+    """Returns a workspace whose next sync makes an eviction due, and the commits."""
+    commits = [commit_version(origin, 0)]
+    workspace = origin.clone()
+    workspace.run_weir("sync")
+    for version in range(1, 3):
+        commits.append(commit_version(origin, version))
+        workspace.run_weir("sync")
+    commits.append(commit_version(origin, 3))
+    return workspace, commits
+
+
+@pytest.mark.parametrize("action", ["nothing", "sync", "hydrate", "move"])
+def test_commands_do_not_wait_for_the_eviction_and_keep_what_they_need(cluster, origin, action):
+    workspace, commits = prepare_eviction(origin)
+    is_blocked, may_continue = threading.Event(), threading.Event()
+
+    def block_eviction():
+        is_blocked.set()
+        may_continue.wait()
+
+    with DelayingProxy(cluster, "/reachability", block_eviction) as proxy:
+        try:
+            workspace.run_weir("sync", env=DETACHED | {"http_proxy": proxy.url})
+            wait_until(is_blocked.is_set, "the eviction's request")
+            assert measure_packs(workspace) // MEBIBYTE == 24
+            if action == "sync":
+                assert workspace.run_weir("sync", commits[1], env=DETACHED).stderr == ""
+            elif action == "hydrate":
+                workspace.run_weir("hydrate", commits[1])
+            elif action == "move":
+                moved = Workspace(origin.git, workspace.path.rename(origin.directory / "moved"))
+                other, workspace = origin.clone("--filter", "none"), moved
+        finally:
+            may_continue.set()
+        wait_for_maintenance(workspace)
+
+    assert measure_packs(workspace) // MEBIBYTE == {"sync": 12, "hydrate": 24}.get(action, 6)
+    if action in ("sync", "hydrate"):
+        assert origin.source.resolve_revision(f"{commits[1]}:data/0") in workspace.list_objects()
+    elif action == "move":
+        assert measure_packs(other) // MEBIBYTE == 24
+    workspace.check_integrity()
+
+
+def test_eviction_runs_in_the_sync_if_detached_processes_never_finish(cluster, origin):
+    workspace, _ = prepare_eviction(origin)
+    workspace.run_weir("sync", env={"GIT_CONFIG_PARAMETERS": "'maintenance.auto=false'"})
+    for _ in range(2):
+        with DelayingProxy(cluster, "/reachability", lambda: kill_maintenance(workspace)) as proxy:
+            workspace.run_weir("sync", env=DETACHED | {"http_proxy": proxy.url})
+            wait_for_maintenance(workspace)
+    assert measure_packs(workspace) // MEBIBYTE == 24
+    workspace.run_weir("sync", env=DETACHED)
+    assert measure_packs(workspace) // MEBIBYTE == 6
+    workspace.check_integrity()
 
 
 def test_merged_trees_become_deltas_and_new_commits_join_the_graph(origin):

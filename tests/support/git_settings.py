@@ -88,6 +88,7 @@ TESTED_SEPARATELY = """
     core.ignoreCase core.preferSymlinkRefs core.repositoryFormatVersion core.sparseCheckout
     core.sparseCheckoutCone
     core.worktree credential.* extensions.* filter.* hook.* http.* includeIf.* maintenance.auto
+    maintenance.autoDetach
     protocol.allow protocol.<name>.allow remote.<name>.partialclonefilter remote.<name>.promisor
     remote.<name>.proxy* remote.<name>.pushurl remote.<name>.url remote.<name>.vcs
     remote.pushDefault safe.* transfer.credentialsInUrl url.* user.email user.name

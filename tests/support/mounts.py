@@ -6,9 +6,11 @@ import signal
 from pathlib import Path
 from typing import Any
 
-from support.programs import run_weir
+from support.cluster import Cluster
+from support.git import Git
+from support.programs import Argument, run_weir
 from support.waiting import wait_until
-from support.workspaces import Workspace
+from support.workspaces import Origin, Workspace
 
 
 def is_process_running(pid: int) -> bool:
@@ -39,6 +41,26 @@ def list_stored_blobs(workspace: Workspace) -> set[str]:
     arguments = ["cat-file", "--batch-all-objects", "--batch-check=%(objecttype) %(objectname)"]
     rows = [line.split() for line in workspace.get_output(*arguments).splitlines()]
     return {object_id for object_type, object_id in rows if object_type == "blob"}
+
+
+class MeteredOrigin(Origin):
+    """Has a node of its own, whose sent bytes are those of one test, and a host store."""
+
+    def __init__(self, git: Git, directory: Path, cluster: Cluster) -> None:
+        super().__init__(git, directory, cluster.get_url(cluster.create_repository()))
+        self.cluster = cluster
+        self.cache = directory / "cache"
+        self.config_path = directory / "gitconfig"
+        self.env = {"XDG_CACHE_HOME": str(self.cache), "GIT_CONFIG_GLOBAL": str(self.config_path)}
+
+    def mount(self, name: str, *options: Argument) -> Workspace:
+        return self.clone("--virtual", *options, name=name, env=self.env)
+
+    def get_sent_bytes(self) -> float:
+        return self.cluster.nodes[0].get_metric("weir_repository_sent_bytes_total")
+
+    def get_request_count(self) -> float:
+        return self.cluster.nodes[0].get_metric("weir_repository_requests_total")
 
 
 class Daemon:

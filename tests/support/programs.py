@@ -40,6 +40,8 @@ def make_environment(overrides: Optional[Mapping[str, str]] = None) -> dict[str,
         LC_ALL="C.UTF-8",
         GIT_CONFIG_GLOBAL=os.devnull,
         GIT_CONFIG_NOSYSTEM="1",
+        # A detached process would race with the assertions, and outlive the test.
+        GIT_CONFIG_PARAMETERS="'maintenance.autoDetach=false'",
         XDG_CACHE_HOME=os.devnull,
         GIT_TERMINAL_PROMPT="0",
         GIT_AUTHOR_NAME="Test Author",

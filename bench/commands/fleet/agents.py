@@ -9,7 +9,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Optional
 
 from commands.fleet.faults import pause_processes, start_daemon
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS, Machine, Record
@@ -68,6 +68,7 @@ class Agent:
             **make_home_variables(self.home),
         )
         self.job_files: list[ExpectedFile] = []
+        self.read_list: Optional[Path] = None
 
     def clone(self, revision: str) -> None:
         self.home.mkdir(mode=0o700, parents=True)
@@ -75,6 +76,7 @@ class Agent:
         if not self.uses_git:
             options += ["--profile", self.profile] if self.profile else []
             options += ["--virtual"] if self.is_virtual else []
+            options += ["--read-list", str(self.read_list)] if self.read_list else []
             options += ["--revision", revision] if revision != BRANCH else []
             self.programs.run_weir(self.home, "clone", self.url, self.workspace, *options)
             return
@@ -169,6 +171,12 @@ class Agent:
             with contextlib.suppress(OSError):
                 (self.workspace / file.path).read_bytes()
 
+    def record_read_list(self, path: Path) -> None:
+        """Runs the earlier job in a clone of the oldest base."""
+        self.clone(self.plan.bases[-1])
+        self.run_earlier_job()
+        path.write_bytes(self.programs.run_weir(self.workspace, "read-list"))
+
     def verify(self) -> None:
         """Checks HEAD, the set of paths and, unless that would download them, all contents."""
         head = self.programs.run_git(self.workspace, "rev-parse", "HEAD").decode().strip()
@@ -222,7 +230,7 @@ class AgentMachine(Machine):
         host's daemon is replaced in any case."""
         idle_agents = [agent for agent in agents if agent.is_faulty or not agent.is_virtual]
         for agent in idle_agents:
-            if (agent.home / "cache" / "weir" / "pieces").exists():
+            if any(agent.home.glob("cache/weir/**/pieces*")):
                 agent.programs.run_weir(agent.home, "daemon", "stop")
         return idle_agents
 
@@ -250,8 +258,13 @@ class AgentMachine(Machine):
 
     def run_clone(self) -> Record:
         self.run_stop()
-        os.sync()
         agents = self.create_agents()
+        for index, (agent, earlier_agent) in enumerate(zip(agents, self.create_agents())):
+            if self.scenario.earlier_job and agent.is_virtual:
+                agent.read_list = self.directory / f"{index}.reads"
+                earlier_agent.record_read_list(agent.read_list)
+        self.run_stop()
+        os.sync()
         for agent in agents if self.scenario.read_percent else []:
             agent.plan_job()
         # The machines need different times to get here, so they start at a round time.

@@ -32,6 +32,7 @@ void add_evict_command(CLI::App& app, Console& console);
 void add_pin_command(CLI::App& app, Console& console);
 void add_lock_commands(CLI::App& app, Console& console);
 void add_mount_commands(CLI::App& app, Console& console);
+void add_read_list_command(CLI::App& app, Console& console);
 void add_daemon_command(CLI::App& app, Console& console);
 void add_admin_command(CLI::App& app, Console& console);
 void add_completion_command(CLI::App& app, Console& console);

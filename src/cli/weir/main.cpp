@@ -30,14 +30,15 @@ void add_commands(CLI::App& app, Console& console) {
   add_pin_command(app, console);
   add_lock_commands(app, console);
   add_mount_commands(app, console);
+  add_read_list_command(app, console);
   add_daemon_command(app, console);
   add_admin_command(app, console);
   add_completion_command(app, console);
 }
 
 bool uses_workspace(const CLI::App& app) {
-  constexpr std::array<std::string_view, 7> kOtherCommands = {
-      "admin", "clone", "completion", "daemon", "fsmonitor", "mount", "unmount"};
+  constexpr std::array<std::string_view, 8> kOtherCommands = {
+      "admin", "clone", "completion", "daemon", "fsmonitor", "maintenance", "mount", "unmount"};
   const std::vector<CLI::App*> commands = app.get_subcommands();
   return !commands.empty() && std::ranges::count(kOtherCommands, commands.front()->get_name()) == 0;
 }

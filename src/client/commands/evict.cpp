@@ -1,21 +1,27 @@
+// Safety argument. A blob goes only if the server has confirmed that its refs reach it, and no
+// local work needs it. The blobs that stay are durable in new packs before an old pack goes. A
+// command that has run meanwhile is seen under the workspace's lock, by the indexes and the marks
+// of `weir hydrate`. Stock Git takes no such lock, and is seen by its use of the packs.
+
 #include "client/commands/evict.h"
 
+#include <sys/file.h>
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <map>
 
 #include "client/commands/fetch.h"
 #include "client/host_store/host_store.h"
 #include "client/promises/pins.h"
-#include "client/promises/survey.h"
 #include "client/store/object_copier.h"
 #include "client/store/pack_merge.h"
 #include "client/store/pack_users.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
-#include "client/virtual/state/layout.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/index/index.h"
-#include "git/filter.h"
 
 namespace weir::client {
 namespace {
@@ -96,30 +102,6 @@ void exclude_packs_in_use(const ObjectStore& objects, PackList& packs, Progress&
   }
 }
 
-// Git touches a pack instead of writing an object that is in it, so new work may need the pack.
-bool try_remove_pack(const ObjectStore& objects, const Pack& pack,
-                     std::filesystem::file_time_type start_time) {
-  const LeasedObjects leases(objects);
-  std::error_code removed;
-  if (is_pack_in_use(pack, leases) || last_write_time(pack.get_path(), removed) != start_time) {
-    return false;
-  }
-  remove_pack_files(pack.get_path());
-  return true;
-}
-
-// Returns the bytes freed. The new packs are durable before the old one goes.
-uint64_t rewrite_pack(const ObjectStore& objects, const Pack& pack, const IdSet& evicted,
-                      std::filesystem::file_time_type start_time) {
-  ObjectCopier copier(objects);
-  copier.copy_pack(pack, evicted);
-  uint64_t remaining_bytes = pack.get_data().size() + git::get_hash_size(objects.get_algorithm());
-  for (const Path& path : copier.commit()) {
-    remaining_bytes -= std::min<uint64_t>(remaining_bytes, std::filesystem::file_size(path));
-  }
-  return try_remove_pack(objects, pack, start_time) ? remaining_bytes : 0;
-}
-
 bool has_precious_objects(const LocalRepository& repository) {
   return repository.get_config().get_bool("extensions.preciousobjects").value_or(false);
 }
@@ -129,72 +111,209 @@ Path get_hydrated_directory(const LocalRepository& repository) {
   return repository.get_directory().get_weir_directory() / "hydrated";
 }
 
-struct LargeBlobPack {
-  git::ObjectId id;
-  PackPointer pack;
-  std::filesystem::file_time_type write_time;
-};
+Path get_small_blob_mark_path(const GitDirectory& directory) {
+  return directory.get_weir_directory() / "keeps-blobs";
+}
 
-std::vector<LargeBlobPack> list_large_blob_packs(const ObjectStore& objects) {
-  std::vector<LargeBlobPack> packs;
-  for (const PackPointer& pack : list_rewritable_packs(objects)) {
+// A mount's index may be a link, which is not followed.
+auto read_index_times(const GitDirectory& directory) {
+  std::map<Path, std::tuple<ino_t, time_t, int64_t>> times;
+  for (const Path& git_directory : list_worktree_directories(directory)) {
+    struct stat status{};
+    ::lstat((git_directory / "index").c_str(), &status);
+    times[git_directory] = {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  }
+  return times;
+}
+
+class Eviction {
+ public:
+  Eviction(LocalRepository& repository, ObjectFetcher& fetcher, const EvictOptions& options)
+      : repository_(repository), fetcher_(fetcher), options_(options) {}
+
+  EvictResult run(const std::vector<git::ObjectId>& pushed_tips) {
+    std::optional<File> workspace_lock = lock_workspace();
+    const auto index_times = read_index_times(repository_.get_directory());
+    std::optional<File> merge_lock = exclude_pack_merges(objects_);
+    list_packs(pushed_tips);
+    workspace_lock.reset();
+    choose_blobs();
+    if (options_.is_dry_run || evicted_.empty()) {
+      return result_;
+    }
+    copy_remaining_objects();
+    if (!options_.holds_workspace_lock) {
+      merge_lock.reset();  // It comes after the workspace's lock.
+      workspace_lock = lock_workspace();
+      merge_lock = exclude_pack_merges(objects_);
+      keep_blobs_of_later_commands(index_times != read_index_times(repository_.get_directory()));
+    }
+    remove_packs();
+    workspace_lock.reset();
+    update_host_store();
+    return result_;
+  }
+
+ private:
+  struct OldPack {
+    PackPointer pack;
+    std::filesystem::file_time_type write_time;
+    std::vector<Path> replacements;
+  };
+
+  std::optional<File> lock_workspace() const {
+    return options_.holds_workspace_lock
+               ? std::nullopt
+               : std::optional(lock_directory(repository_.get_directory().git_dir, LOCK_EX));
+  }
+
+  void list_packs(const std::vector<git::ObjectId>& pushed_tips) {
+    objects_.refresh();
+    // Git accepts an absent blob only if a tree in a promisor pack names it.
+    copy_pushed_objects(objects_, pushed_tips);
+    PackList packs = list_rewritable_packs(objects_);
+    std::erase_if(packs, [&](const PackPointer& pack) {
+      return options_.is_only_large_blobs && !find_sole_large_blob(*pack);
+    });
     std::error_code removed;
-    if (const std::optional<git::ObjectId> id = find_sole_large_blob(*pack)) {
-      packs.push_back({*id, pack, last_write_time(pack->get_path(), removed)});
+    for (const PackPointer& pack : packs) {
+      packs_.push_back({pack, last_write_time(pack->get_path(), removed)});
     }
   }
-  return packs;
-}
 
-// A pack may be a hard link to an old file, but its .promisor file is the workspace's own.
-bool has_pack_since(const std::vector<LargeBlobPack>& packs, const Path& stamp) {
-  std::error_code absent;
-  const auto stamp_time = last_write_time(stamp, absent);
-  return std::ranges::any_of(packs, [&](const LargeBlobPack& large) {
-    return last_write_time(Path(large.pack->get_path()).replace_extension(".promisor"), absent) >=
-           stamp_time;
-  });
-}
+  bool is_hydrated(const OldPack& old) const {
+    const std::optional<git::ObjectId> id = find_sole_large_blob(*old.pack);
+    return id ? exists(get_hydrated_directory(repository_) / id->to_hex())
+              : has_hydrated_small_blobs(repository_.get_directory());
+  }
 
-void remove_replaced_packs(LocalRepository& repository, ObjectFetcher& fetcher,
-                           bool includes_checked_out) {
-  const ObjectStore& objects = repository.get_objects();
-  const auto size_limit = repository.parse_filter().blob_size_limit;
-  const Path stamp = repository.get_directory().get_weir_directory() / "last-eviction";
-  if (std::ranges::any_of(objects.get_packs(), [](const PackPointer& pack) {
-        return !pack->is_promisor() && find_sole_large_blob(*pack);
-      })) {
-    copy_pushed_objects(objects, list_remote_tips(repository));
+  uint64_t read_size(const git::ObjectId& id) const {
+    return objects_.try_read_header(id).value_or(git::ObjectHeader()).size;
   }
-  std::vector<LargeBlobPack> packs = list_large_blob_packs(objects);
-  if (!size_limit || has_precious_objects(repository) || !has_pack_since(packs, stamp)) {
-    return;
+
+  void choose_blobs() {
+    std::erase_if(packs_,
+                  [&](const OldPack& old) { return options_.is_automatic && is_hydrated(old); });
+    if (packs_.empty()) {
+      return;
+    }
+    PackList packs(packs_.size());
+    std::ranges::transform(packs_, packs.begin(), &OldPack::pack);
+    exclude_packs_in_use(objects_, packs, fetcher_.get_progress());
+    std::vector<git::ObjectId> candidates = list_packed_blobs(objects_, packs);
+    IdSet kept = list_blobs_in_use(repository_, options_.includes_checked_out);
+    std::erase_if(candidates, [&](const git::ObjectId& id) {
+      return kept.contains(id) || read_size(id) < options_.min_blob_bytes;
+    });
+    if (candidates.empty()) {
+      return;
+    }
+    kept.clear();
+    add_blobs_of_local_work(repository_, fetcher_, find_local_work(repository_), kept);
+    add_blobs_of_commits(repository_, fetcher_, options_.kept_commits, kept);
+    std::erase_if(candidates, [&](const git::ObjectId& id) { return kept.contains(id); });
+    evicted_.insert(candidates.begin(), candidates.end());
+    // A tracking ref does not prove that the fetch URL has a blob: a push may go to another URL.
+    for (const git::ObjectId& id :
+         find_unreachable_objects(repository_.get_algorithm(), fetcher_.get_remote(), candidates)) {
+      evicted_.erase(id);
+    }
+    result_.blob_count = evicted_.size();
+    for (const git::ObjectId& id : evicted_) {
+      result_.content_bytes += read_size(id);
+    }
+    std::erase_if(packs_, [&](const OldPack& old) {
+      return std::ranges::find(packs, old.pack) == packs.end() ||
+             std::ranges::none_of(evicted_,
+                                  [&](const auto& id) { return holds_blob(*old.pack, id); });
+    });
   }
-  StagedFile(stamp.parent_path()).rename_to(stamp);
-  IdSet in_use = list_blobs_in_use(repository, includes_checked_out);
-  std::erase_if(packs, [&](const LargeBlobPack& large) {
-    return in_use.contains(large.id) ||
-           exists(get_hydrated_directory(repository) / large.id.to_hex()) ||
-           objects.try_read_header(large.id).value_or(git::ObjectHeader()).size < *size_limit;
-  });
-  if (packs.empty()) {
-    return;
-  }
-  add_blobs_of_local_work(repository, fetcher, find_local_work(repository), in_use);
-  // A tracking ref does not prove that the fetch URL has a blob: a push may go to another URL.
-  std::vector<git::ObjectId> ids(packs.size());
-  std::ranges::transform(packs, ids.begin(), &LargeBlobPack::id);
-  ids = find_unreachable_objects(repository.get_algorithm(), fetcher.get_remote(), ids);
-  in_use.insert(ids.begin(), ids.end());
-  HostStore* host_store = fetcher.get_remote().get_host_store();
-  for (const auto& [id, pack, write_time] : packs) {
-    if (!in_use.contains(id) && try_remove_pack(objects, *pack, write_time) &&
-        host_store != nullptr) {
-      host_store->get_chunks().release_pack(id);
+
+  void copy_remaining_objects() {
+    for (OldPack& old : packs_) {
+      ObjectCopier copier(objects_);
+      copier.copy_pack(*old.pack, evicted_);
+      old.replacements = copier.commit();
     }
   }
-  objects.refresh();
-}
+
+  // It makes no request, since a command may wait for the lock.
+  void keep_blobs_of_later_commands(bool has_index_changed) {
+    objects_.refresh();
+    IdSet needed;
+    if (has_index_changed) {
+      needed = list_blobs_in_use(repository_, options_.includes_checked_out);
+      const std::vector<git::ObjectId> changed = find_local_work(repository_).changed_blobs;
+      needed.insert(changed.begin(), changed.end());
+      absl::erase_if(needed, [&](const git::ObjectId& id) { return !evicted_.contains(id); });
+    }
+    std::erase_if(packs_, [&](const OldPack& old) {
+      const std::optional<git::ObjectId> large_id = find_sole_large_blob(*old.pack);
+      return (large_id && needed.erase(*large_id) > 0) || is_hydrated(old) ||
+             !std::ranges::all_of(old.replacements, [](const Path& path) { return exists(path); });
+    });
+    ObjectCopier copier(objects_);
+    for (const git::ObjectId& id : needed) {
+      copier.copy_object(id);
+    }
+    copier.commit();
+  }
+
+  void remove_packs() {
+    std::erase_if(packs_, [&](const OldPack& old) { return !try_remove_pack(old); });
+    for (const OldPack& old : packs_) {
+      uint64_t freed_bytes =
+          old.pack->get_data().size() + git::get_hash_size(objects_.get_algorithm());
+      for (const Path& path : old.replacements) {
+        freed_bytes -= std::min<uint64_t>(freed_bytes, file_size(path));
+      }
+      result_.freed_bytes += freed_bytes;
+      if (const std::optional<git::ObjectId> id = find_sole_large_blob(*old.pack)) {
+        remove_file(get_hydrated_directory(repository_) / id->to_hex());
+      }
+    }
+  }
+
+  // Git touches a pack instead of writing an object that is in it, so new work may need the pack.
+  bool try_remove_pack(const OldPack& old) const {
+    const LeasedObjects leases(objects_);
+    std::error_code removed;
+    if (is_pack_in_use(*old.pack, leases) ||
+        last_write_time(old.pack->get_path(), removed) != old.write_time) {
+      return false;
+    }
+    remove_pack_files(old.pack->get_path());
+    return true;
+  }
+
+  void update_host_store() {
+    objects_.refresh();
+    HostStore* host_store = fetcher_.get_remote().get_host_store();
+    if (host_store == nullptr) {
+      return;
+    }
+    PackList dropped_packs;
+    for (const OldPack& old : packs_) {
+      const std::optional<git::ObjectId> large_id = find_sole_large_blob(*old.pack);
+      if (large_id && options_.is_automatic) {
+        host_store->get_chunks().release_pack(*large_id);
+      } else {
+        dropped_packs.push_back(old.pack);
+      }
+    }
+    if (!dropped_packs.empty()) {
+      host_store->update_packs(dropped_packs, objects_);
+    }
+  }
+
+  LocalRepository& repository_;
+  ObjectFetcher& fetcher_;
+  const EvictOptions& options_;
+  const ObjectStore& objects_ = repository_.get_objects();
+  std::vector<OldPack> packs_;  // Each step drops those that stay.
+  IdSet evicted_;
+  EvictResult result_;
+};
 
 }  // namespace
 
@@ -204,81 +323,34 @@ EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
     throw Error(ErrorCode::conflict, "extensions.preciousObjects forbids deleting objects");
   }
   const FetchResult fetched = fetch(repository, fetcher);
-  const EvictResult result =
-      evict_reachable_blobs(repository, fetcher, fetched.current_tips, options);
+  const EvictResult result = evict_blobs(repository, fetcher, fetched.current_tips, options);
   renew_pins_if_due(repository, fetcher, fetched.retention);
-  return result;
-}
-
-EvictResult evict_reachable_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
-                                  const std::vector<git::ObjectId>& tips,
-                                  const EvictOptions& options) {
-  const ObjectStore& objects = repository.get_objects();
-  const File merge_lock = exclude_pack_merges(objects);
-  objects.refresh();
-  // Git accepts an absent blob only if a tree in a promisor pack names it.
-  copy_pushed_objects(objects, tips);
-  PackList packs = list_rewritable_packs(objects);
-  exclude_packs_in_use(objects, packs, fetcher.get_progress());
-  std::vector<std::filesystem::file_time_type> pack_times;
-  std::error_code removed;
-  for (const PackPointer& pack : packs) {
-    pack_times.push_back(last_write_time(pack->get_path(), removed));
-  }
-  IdSet in_use = list_blobs_in_use(repository, options.includes_checked_out);
-  add_blobs_of_local_work(repository, fetcher, find_local_work(repository), in_use);
-  add_blobs_of_commits(repository, fetcher, options.kept_commits, in_use);
-  std::vector<git::ObjectId> candidates = PromisorObjects(objects).list_blobs();
-  std::erase_if(candidates, [&](const git::ObjectId& id) {
-    return in_use.contains(id) || std::ranges::none_of(packs, [&](const PackPointer& pack) {
-             return holds_blob(*pack, id);
-           });
-  });
-
-  const wire::Survey survey = survey_blobs(repository, fetcher, tips, candidates);
-  EvictResult result;
-  IdSet evicted;
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const auto& [size, is_reachable] = survey.blobs[index];
-    if (is_reachable && size >= options.min_blob_bytes) {
-      evicted.insert(candidates[index]);
-      result.content_bytes += *size;
-    }
-  }
-  result.blob_count = evicted.size();
-  for (size_t index = 0; index < packs.size(); ++index) {
-    const Pack& pack = *packs[index];
-    if (!options.is_dry_run && std::ranges::any_of(evicted, [&](const git::ObjectId& id) {
-          return holds_blob(pack, id);
-        })) {
-      result.freed_bytes += rewrite_pack(objects, pack, evicted, pack_times[index]);
-    }
-  }
   if (!options.is_dry_run) {
-    for (const git::ObjectId& id : evicted) {
-      remove_file(get_hydrated_directory(repository) / id.to_hex());
-    }
-    objects.refresh();
-    if (HostStore* host_store = fetcher.get_remote().get_host_store()) {
-      host_store->update_packs(packs, objects);
-    }
+    remove_file(get_small_blob_mark_path(repository.get_directory()));
   }
   return result;
 }
 
-void evict_replaced_large_blobs(LocalRepository& repository, ObjectFetcher& fetcher) {
-  try {
-    remove_replaced_packs(repository, fetcher, is_virtual_workspace(repository.get_directory()));
-  } catch (const Error& error) {
-    fetcher.get_progress().warn(fmt::format("cannot evict replaced files: {}", error.what()));
-  }
+EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
+                        const std::vector<git::ObjectId>& pushed_tips,
+                        const EvictOptions& options) {
+  return has_precious_objects(repository) ? EvictResult()
+                                          : Eviction(repository, fetcher, options).run(pushed_tips);
 }
 
-void mark_large_blobs_hydrated(LocalRepository& repository) {
+void mark_blobs_hydrated(LocalRepository& repository) {
   const Path directory = get_hydrated_directory(repository);
-  for (const LargeBlobPack& large : list_large_blob_packs(repository.get_objects())) {
-    StagedFile(directory).rename_to(directory / large.id.to_hex());
+  for (const PackPointer& pack : list_rewritable_packs(repository.get_objects())) {
+    if (const std::optional<git::ObjectId> id = find_sole_large_blob(*pack)) {
+      StagedFile(directory).rename_to(directory / id->to_hex());
+    }
   }
+  create_directories_durably(repository.get_directory().get_weir_directory());
+  write_file_atomically(get_small_blob_mark_path(repository.get_directory()), "");
+}
+
+bool has_hydrated_small_blobs(const GitDirectory& directory) {
+  return exists(get_small_blob_mark_path(directory));
 }
 
 }  // namespace weir::client

@@ -11,6 +11,12 @@ struct EvictOptions {
   uint64_t min_blob_bytes = 0;
   std::vector<git::ObjectId> kept_commits;  // Their files stay.
   bool is_dry_run = false;
+  // Only the packs of large blobs are looked at, so no pack is rewritten.
+  bool is_only_large_blobs = false;
+  // Nobody has asked for it: hydrated blobs stay, and the host store keeps large blobs' chunks.
+  bool is_automatic = false;
+  // If not, the WorkspaceLock is taken twice: to list the packs, and to remove them.
+  bool holds_workspace_lock = true;
 };
 
 struct EvictResult {
@@ -25,19 +31,13 @@ struct EvictResult {
 // a running Git uses. The caller holds the WorkspaceLock.
 EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher, const EvictOptions& options);
 
-// The part of evict() after the fetch: it removes blobs that `tips` reach on the server.
-EvictResult evict_reachable_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
-                                  const std::vector<git::ObjectId>& tips,
-                                  const EvictOptions& options);
+// The part of evict() after the fetch. `pushed_tips` are commits that the server has.
+EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
+                        const std::vector<git::ObjectId>& pushed_tips, const EvictOptions& options);
 
-// The eviction that needs no user: it removes the packs of large blobs that are no longer checked
-// out, unless they were hydrated, the filter keeps them, or evict() would keep them for local work.
-// The host store keeps their chunks. It does nothing until another large blob has been stored since
-// its last run, and a failure is only a warning. A virtual workspace needs no checked-out ones
-// either.
-void evict_replaced_large_blobs(LocalRepository& repository, ObjectFetcher& fetcher);
-
-// Exempts the large blobs that are stored now from evict_replaced_large_blobs().
-void mark_large_blobs_hydrated(LocalRepository& repository);
+// Exempts the blobs that are stored now from automatic eviction: the large ones until evict()
+// removes them, and all small ones until the next evict().
+void mark_blobs_hydrated(LocalRepository& repository);
+bool has_hydrated_small_blobs(const GitDirectory& directory);
 
 }  // namespace weir::client

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "client/commands/evict.h"
-#include "client/commands/maintenance.h"
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/former_names.h"
@@ -250,8 +249,7 @@ void fetch_blobs(LocalRepository& repository, ObjectFetcher& fetcher, const Hydr
     paths.push_back(path);
   }
   const BlobFetchResult fetched = fetch_named_blobs(repository, fetcher, request, paths);
-  mark_large_blobs_hydrated(repository);
-  set_eviction_suspended(repository.get_directory(), true);
+  mark_blobs_hydrated(repository);
   result.blob_count += versions.blob_count + fetched.blob_count;
   result.content_bytes += versions.content_bytes + fetched.content_bytes;
 }

@@ -1,13 +1,24 @@
 #include "client/commands/maintenance.h"
 
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "client/commands/evict.h"
+#include "client/daemon/daemon_client.h"
+#include "client/host_store/host_store.h"
+#include "client/location/pinned_directory.h"
+#include "client/promises/survey.h"
 #include "client/store/git_command.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
+#include "client/virtual/state/layout.h"
 #include "client/workspace/history/tracking.h"
 #include "git/filter.h"
+#include "util/child_process.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -20,6 +31,9 @@ constexpr uint64_t kMinHistoryGrowthBytes = kMebibyte;
 constexpr uint64_t kMinBlobGrowthBytes = 16 * kMebibyte;
 // `git commit-graph write` holds its lock for seconds.
 constexpr std::chrono::hours kMaxGraphLockAge{1};
+// A job's container may end with its last command, and kill every detached process.
+constexpr uint64_t kMaxUnfinishedRunCount = 2;
+constexpr int kNiceness = 10;
 
 struct PackSizes {
   uint64_t history_bytes = 0;
@@ -47,8 +61,8 @@ Path get_state_path(const GitDirectory& directory) {
   return directory.get_weir_directory() / "maintenance";
 }
 
-Path get_suspension_path(const GitDirectory& directory) {
-  return directory.get_weir_directory() / "keeps-blobs";
+Path get_large_blob_stamp_path(const GitDirectory& directory) {
+  return directory.get_weir_directory() / "last-eviction";
 }
 
 // The sizes after each task's last run. Returns nullopt for an absent or damaged file.
@@ -106,65 +120,187 @@ void extend_commit_graph(LocalRepository& repository) {
           {{"commit-graph", "write", "--split", "--stdin-commits", "--no-progress"}, input});
 }
 
-void evict_replaced_blobs(LocalRepository& repository, ObjectFetcher& fetcher) {
-  const std::optional<uint64_t> size_limit = repository.parse_filter().blob_size_limit;
-  std::vector<git::ObjectId> tips = list_followed_tips(repository);
-  if (size_limit && !tips.empty() && !exists(get_suspension_path(repository.get_directory())) &&
-      repository.get_config().get_bool("extensions.preciousObjects") != true) {
-    EvictOptions options{.min_blob_bytes = *size_limit};
-    for (const LocalRef& branch : repository.get_refs().list(kBranchPrefix)) {
-      options.kept_commits.push_back(branch.id);
-    }
-    evict_reachable_blobs(repository, fetcher, tips, options);
-  }
+// A pack may be a hard link to an old file, but its .promisor file is the workspace's own. One
+// without that file may have been pushed.
+bool has_new_large_blob(LocalRepository& repository) {
+  std::error_code absent;
+  const auto stamp_time =
+      last_write_time(get_large_blob_stamp_path(repository.get_directory()), absent);
+  return std::ranges::any_of(repository.get_objects().get_packs(), [&](const PackPointer& pack) {
+    const Path marker = Path(pack->get_path()).replace_extension(".promisor");
+    return find_sole_large_blob(*pack) &&
+           (!pack->is_promisor() || last_write_time(marker, absent) >= stamp_time);
+  });
 }
 
-// The state is written before each task, so that one which fails is not repeated at every sync.
-void run_due_tasks(LocalRepository& repository, ObjectFetcher& fetcher) {
-  const GitDirectory& directory = repository.get_directory();
-  const PackSizes sizes = measure_packs(repository.get_objects());
-  const std::optional<PackSizes> old_state = read_state(directory);
-  PackSizes state = old_state.value_or(sizes);
-  // Merges and evictions shrink the packs.
-  state.history_bytes = std::min(state.history_bytes, sizes.history_bytes);
-  state.blob_bytes = std::min(state.blob_bytes, sizes.blob_bytes);
-  const bool is_graph_due = sizes.history_bytes >= state.history_bytes + kMinHistoryGrowthBytes;
-  // An eviction copies the blobs that stay, so it waits until as many bytes are new.
-  const bool is_eviction_due =
-      sizes.blob_bytes >= state.blob_bytes + std::max(state.blob_bytes, kMinBlobGrowthBytes);
-  state = {is_graph_due ? sizes.history_bytes : state.history_bytes,
-           is_eviction_due ? sizes.blob_bytes : state.blob_bytes};
-  if (state != old_state) {
-    write_state(directory, state);
+struct DueTasks {
+  bool evicts_large_blobs = false;
+  bool evicts_small_blobs = false;
+  bool bounds_host_store = false;
+  bool extends_graph = false;
+
+  bool operator==(const DueTasks&) const = default;
+};
+
+class Maintenance {
+ public:
+  Maintenance(LocalRepository& repository, ObjectFetcher& fetcher)
+      : repository_(repository), fetcher_(fetcher) {}
+
+  DueTasks find_due_tasks() {
+    HostStore* host_store = fetcher_.get_remote().get_host_store();
+    DueTasks tasks{.evicts_large_blobs = size_limit_ && has_new_large_blob(repository_),
+                   .bounds_host_store =
+                       host_store != nullptr && host_store->get_directory().is_eviction_due()};
+    if (repository_.get_config().get_bool("maintenance.auto") == false) {
+      return tasks;
+    }
+    sizes_ = measure_packs(repository_.get_objects());
+    const std::optional<PackSizes> old_state = read_state(directory_);
+    state_ = old_state.value_or(sizes_);
+    // Merges and evictions shrink the packs.
+    state_.history_bytes = std::min(state_.history_bytes, sizes_.history_bytes);
+    state_.blob_bytes = std::min(state_.blob_bytes, sizes_.blob_bytes);
+    if (state_ != old_state) {
+      write_state(directory_, state_);
+    }
+    tasks.extends_graph = sizes_.history_bytes >= state_.history_bytes + kMinHistoryGrowthBytes;
+    // An eviction copies the blobs that stay, so it waits until as many bytes are new.
+    tasks.evicts_small_blobs =
+        size_limit_ && !has_hydrated_small_blobs(directory_) &&
+        sizes_.blob_bytes >= state_.blob_bytes + std::max(state_.blob_bytes, kMinBlobGrowthBytes);
+    return tasks;
   }
-  if (is_graph_due) {
-    extend_commit_graph(repository);
+
+  // A task that fails counts as done, or every sync would repeat it.
+  void run_tasks(const DueTasks& tasks, bool holds_workspace_lock) {
+    const EvictOptions options{.min_blob_bytes = size_limit_.value_or(0),
+                               .is_automatic = true,
+                               .holds_workspace_lock = holds_workspace_lock};
+    if (tasks.evicts_large_blobs) {
+      run_task("evict replaced files", [&] { evict_large_blobs(options); });
+    }
+    if (tasks.evicts_small_blobs) {
+      run_task("evict replaced files", [&] { evict_small_blobs(options); });
+      state_.blob_bytes = measure_packs(repository_.get_objects()).blob_bytes;
+      write_state(directory_, state_);
+    }
+    if (tasks.bounds_host_store) {
+      fetcher_.get_remote().get_host_store()->get_directory().evict_if_due();
+    }
+    if (tasks.extends_graph) {
+      run_task("extend the commit-graph", [&] { extend_commit_graph(repository_); });
+      state_.history_bytes = sizes_.history_bytes;
+      write_state(directory_, state_);
+    }
   }
-  if (is_eviction_due) {
-    evict_replaced_blobs(repository, fetcher);
+
+ private:
+  void run_task(std::string_view action, absl::FunctionRef<void()> task) {
+    try {
+      task();
+    } catch (const Error& error) {
+      fetcher_.get_progress().warn(fmt::format("cannot {}: {}", action, error.what()));
+    }
   }
+
+  // A virtual workspace needs no checked-out ones either.
+  void evict_large_blobs(EvictOptions options) {
+    const Path stamp = get_large_blob_stamp_path(directory_);
+    StagedFile(stamp.parent_path()).rename_to(stamp);
+    options.includes_checked_out = is_virtual_workspace(directory_);
+    options.is_only_large_blobs = true;
+    const bool has_local_blob =
+        std::ranges::any_of(repository_.get_objects().get_packs(), [](const PackPointer& pack) {
+          return !pack->is_promisor() && find_sole_large_blob(*pack);
+        });
+    evict_blobs(repository_, fetcher_,
+                has_local_blob ? list_remote_tips(repository_) : std::vector<git::ObjectId>(),
+                options);
+  }
+
+  void evict_small_blobs(EvictOptions options) {
+    for (const LocalRef& branch : repository_.get_refs().list(kBranchPrefix)) {
+      options.kept_commits.push_back(branch.id);
+    }
+    evict_blobs(repository_, fetcher_, list_followed_tips(repository_), options);
+  }
+
+  LocalRepository& repository_;
+  ObjectFetcher& fetcher_;
+  const GitDirectory& directory_ = repository_.get_directory();
+  const std::optional<uint64_t> size_limit_ = repository_.parse_filter().blob_size_limit;
+  PackSizes sizes_;
+  PackSizes state_;
+};
+
+bool should_detach(const Config& config) {
+  return config.get_bool("maintenance.autoDetach")
+      .value_or(config.get_bool("gc.autoDetach").value_or(true));
+}
+
+// The process inherits the lock of `runs` as its standard input, and holds the Git directory as its
+// current one. So it never acts on another workspace that takes the path.
+void start_detached_process(const GitDirectory& directory, const File& runs) {
+  directory.check_not_moved();
+  const File log =
+      File::open(directory.get_weir_directory() / "maintenance.log", O_WRONLY | O_CREAT | O_TRUNC);
+  runs.truncate(runs.get_size() + 1);
+  ChildProcess({.arguments = {get_weir_program_path(), kMaintenanceCommand},
+                .added_environment = {"GIT_TERMINAL_PROMPT=0", "GIT_DIR", "GIT_WORK_TREE",
+                                      "GIT_COMMON_DIR", "GIT_INDEX_FILE"},
+                .directory = directory.git_dir,
+                .input_descriptor = runs.get_descriptor(),
+                .output_descriptor = log.get_descriptor(),
+                .error_descriptor = log.get_descriptor()})
+      .wait_for_exit();
 }
 
 }  // namespace
 
 void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher) {
-  if (repository.get_config().get_bool("maintenance.auto") == false) {
-    return;
-  }
   try {
-    run_due_tasks(repository, fetcher);
+    Maintenance maintenance(repository, fetcher);
+    const DueTasks tasks = maintenance.find_due_tasks();
+    if (tasks == DueTasks()) {
+      return;
+    }
+    const GitDirectory& directory = repository.get_directory();
+    create_directories_durably(directory.get_weir_directory());
+    // Its size is the number of detached processes since the last one that has finished.
+    const File runs =
+        File::open(directory.get_weir_directory() / "maintenance-runs", O_RDWR | O_CREAT);
+    if (!runs.try_lock()) {
+      return;
+    }
+    if (should_detach(repository.get_config()) && runs.get_size() < kMaxUnfinishedRunCount) {
+      start_detached_process(directory, runs);
+    } else {
+      maintenance.run_tasks(tasks, /*holds_workspace_lock=*/true);
+      runs.truncate(0);
+    }
   } catch (const Error& error) {
     fetcher.get_progress().warn(fmt::format("maintenance failed: {}", error.what()));
   }
 }
 
-void set_eviction_suspended(const GitDirectory& directory, bool is_suspended) {
-  if (is_suspended) {
-    create_directories_durably(directory.get_weir_directory());
-    write_file_atomically(get_suspension_path(directory), "");
-  } else {
-    remove_file(get_suspension_path(directory));
+void run_detached_maintenance(Progress& progress) {
+  if (::daemon(/*nochdir=*/1, /*noclose=*/1) != 0) {
+    throw_system_error("detach", "the maintenance process");
   }
+  ::setpriority(PRIO_PROCESS, 0, kNiceness);
+  const PinnedDirectory git_directory(".");
+  GitDirectory directory = GitDirectory::open_without_work_tree(git_directory.get_path());
+  const bool is_linked_worktree = directory.common_dir != directory.git_dir;
+  const PinnedDirectory common_directory(is_linked_worktree ? directory.common_dir : ".");
+  directory.git_dir = git_directory.get_path();
+  directory.common_dir = is_linked_worktree ? common_directory.get_path() : directory.git_dir;
+  LocalRepository repository(directory);
+  ObjectFetcher fetcher(repository, progress);
+  fetcher.disable_node_file_updates();
+  Maintenance maintenance(repository, fetcher);
+  maintenance.run_tasks(maintenance.find_due_tasks(), /*holds_workspace_lock=*/false);
+  std::ignore = ::ftruncate(STDIN_FILENO, 0);
 }
 
 }  // namespace weir::client

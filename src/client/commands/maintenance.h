@@ -7,12 +7,17 @@
 
 namespace weir::client {
 
-// Extends the commit-graph, and evicts the blobs that checkouts have replaced. It does nothing
-// under maintenance.auto=false, and a failure is only a warning. The caller holds the
-// WorkspaceLock.
+// The hidden subcommand of `weir` that calls run_detached_maintenance().
+inline constexpr char kMaintenanceCommand[] = "maintenance";
+
+// Starts a detached process if a task is due: it evicts the blobs that checkouts have replaced,
+// bounds the host store and extends the commit-graph. The tasks run in this process under
+// maintenance.autoDetach=false, or if the last processes were killed. A failure is only a warning.
+// The caller holds the WorkspaceLock.
 void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher);
 
-// While it is suspended, as it is for offline work, maintenance evicts nothing.
-void set_eviction_suspended(const GitDirectory& directory, bool is_suspended);
+// Forks, and runs the due tasks of the Git directory that is the current directory. The process
+// must have one thread.
+void run_detached_maintenance(Progress& progress);
 
 }  // namespace weir::client

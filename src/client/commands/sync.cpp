@@ -1,6 +1,5 @@
 #include "client/commands/sync.h"
 
-#include "client/commands/evict.h"
 #include "client/commands/maintenance.h"
 #include "client/commands/open_working_tree.h"
 #include "client/commands/sync_target.h"
@@ -88,10 +87,7 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
     write_orig_head(repository, *target.branch_base);
   }
   warn_of_abandoned_commits(repository, fetcher.get_progress(), result);
-  evict_replaced_large_blobs(repository, fetcher);
-  if (options.fetches_refs) {
-    run_due_maintenance(repository, fetcher);
-  }
+  run_due_maintenance(repository, fetcher);
   return {std::move(result), matches_remote};
 }
 

@@ -9,10 +9,15 @@
 #include "client/store/lock_file.h"
 #include "client/store/pack_writer.h"
 #include "util/process_info.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
 namespace {
+
+// Maintenance in the background holds the lock for a shorter time.
+constexpr Milliseconds kSilentWaitTime{500};
+constexpr Milliseconds kPollInterval{2};
 
 // For a workspace of an earlier release. A full or read-only disk must not fail the command.
 void add_missing_settings(LocalRepository& repository, ObjectFetcher& fetcher) {
@@ -42,7 +47,9 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
                   "this command cannot run in a hook or filter of another weir command that is "
                   "changing the workspace; use the post-checkout or post-merge hook");
     }
-    fetcher.get_progress().warn("waiting for another weir command in this workspace");
+    if (!poll_until([&] { return file_.try_lock(); }, kSilentWaitTime, kPollInterval)) {
+      fetcher.get_progress().warn("waiting for another weir command in this workspace");
+    }
     if (TEMP_FAILURE_RETRY(::flock(file_.get_descriptor(), LOCK_EX)) != 0) {
       throw_system_error("lock", quote_text(file_.get_path().native()));
     }
@@ -63,6 +70,11 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
     }
     fetcher.get_progress().warn(error.what());
   }
+}
+
+std::optional<File> try_lock_workspace(const GitDirectory& directory) {
+  File file = File::open(directory.git_dir, O_RDONLY | O_DIRECTORY);
+  return file.try_lock() ? std::optional(std::move(file)) : std::nullopt;
 }
 
 }  // namespace weir::client

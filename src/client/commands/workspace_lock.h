@@ -25,4 +25,7 @@ class WorkspaceLock {
   File file_;
 };
 
+// The same lock, with no wait and no cleanup. Returns nullopt if another command holds it.
+std::optional<File> try_lock_workspace(const GitDirectory& directory);
+
 }  // namespace weir::client

@@ -1,5 +1,7 @@
 #include "client/fetch/blob_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "git/delta.h"
@@ -40,17 +42,10 @@ BlobCache::BlobCache(const ObjectStore& objects, HostStore* host_store)
       pack_reader_(objects.get_algorithm(), kBaseCacheBytes),
       memory_entries_(kMemoryBytes, /*shard_count=*/1) {}
 
-bool BlobCache::contains_all(std::span<const git::ObjectId> ids) const {
+void BlobCache::remove_present_blobs(std::vector<wire::RequestedObject>& blobs) const {
   const std::unique_ptr<StoredBundles> bundles = open_bundles();
-  return std::ranges::all_of(ids, [&](const git::ObjectId& id) {
-    return is_within_depth(bundles.get(), id, kMaxDeltaDepth);
-  });
-}
-
-void BlobCache::remove_present_ids(std::vector<git::ObjectId>& ids) const {
-  const std::unique_ptr<StoredBundles> bundles = open_bundles();
-  std::erase_if(ids, [&](const git::ObjectId& id) {
-    return is_within_depth(bundles.get(), id, kMaxDeltaDepth);
+  std::erase_if(blobs, [&](const wire::RequestedObject& blob) {
+    return is_within_depth(bundles.get(), blob.id, kMaxDeltaDepth);
   });
 }
 
@@ -58,8 +53,15 @@ bool BlobCache::is_usable_base(const git::ObjectId& id) const {
   return is_within_depth(open_bundles().get(), id, kMaxDeltaDepth - 1);
 }
 
+uint64_t BlobCache::get_capacity_bytes() const {
+  return host_store_ == nullptr
+             ? kMemoryBytes
+             : std::max(kMemoryBytes, host_store_->get_directory().get_options().max_bytes / 2);
+}
+
 void BlobCache::refresh_packs() {
-  if (host_store_ != nullptr) {
+  const std::scoped_lock refresh_lock(refresh_mutex_);
+  if (host_store_ != nullptr && host_store_->get_packs().check_for_change(pack_changes_)) {
     auto packs =
         std::make_shared<const PackList>(host_store_->get_packs().open_other_packs(objects_));
     const std::scoped_lock lock(mutex_);
@@ -67,14 +69,57 @@ void BlobCache::refresh_packs() {
   }
 }
 
-Clock::duration BlobCache::download(Remote& remote, std::vector<wire::RequestedObject> blobs,
-                                    bool is_shared) {
+bool BlobCache::fetch(Remote& remote, std::vector<wire::RequestedObject> blobs) {
+  std::vector<git::ObjectId> ids;
+  std::promise<void> result;  // It is set after the ids are released.
+  std::unique_lock lock(mutex_);
+  const std::shared_future<void> future = result.get_future().share();
+  std::erase_if(blobs, [&](const wire::RequestedObject& blob) {
+    return !running_fetches_.try_emplace(blob.id, future).second;
+  });
+  lock.unlock();
+  std::ranges::transform(blobs, std::back_inserter(ids), &wire::RequestedObject::id);
+  try {
+    const absl::Cleanup release_ids = [&] {
+      const std::scoped_lock release_lock(mutex_);
+      std::ranges::for_each(ids, [&](const git::ObjectId& id) { running_fetches_.erase(id); });
+    };
+    const std::optional<File> download_lock =
+        host_store_ != nullptr && !ids.empty()
+            ? host_store_->get_locks().lock_ids(ids, kReadTimeouts, remote.get_stop_token())
+            : std::nullopt;
+    refresh_packs();
+    remove_present_blobs(blobs);
+    download(remote, blobs, /*is_shared=*/true);
+  } catch (const std::exception&) {
+    if (remote.get_stop_token().stop_requested()) {
+      result.set_value();
+    } else {
+      result.set_exception(std::current_exception());
+    }
+    throw;
+  }
+  result.set_value();
+  return !blobs.empty();
+}
+
+bool BlobCache::wait_for_fetch(const git::ObjectId& id) const {
+  std::unique_lock lock(mutex_);
+  const auto running = running_fetches_.find(id);
+  if (running == running_fetches_.end()) {
+    return false;
+  }
+  const std::shared_future<void> result = running->second;
+  lock.unlock();
+  result.get();
+  return true;
+}
+
+void BlobCache::download(Remote& remote, std::vector<wire::RequestedObject> blobs, bool is_shared) {
   wire::ObjectsRequest request{objects_.get_algorithm(), std::move(blobs)};
-  Clock::duration network_time{};
   for (Bytes response; !request.objects.empty();) {
     const Bytes body = request.encode();
     size_t count = 0;
-    const Clock::time_point start_time = Clock::now();
     remote.download({.endpoint = std::string(wire::kObjectsEndpoint),
                      .body = body,
                      .affinity = compute_checksum(request.objects.front().id.get_bytes()),
@@ -82,12 +127,10 @@ Clock::duration BlobCache::download(Remote& remote, std::vector<wire::RequestedO
                      .is_shared = is_shared},
                     response,
                     [&](ByteView records) { count = count_answers(records, request.objects); });
-    network_time += Clock::now() - start_time;
     add_records(response);
     request.objects.erase(request.objects.begin(),
                           request.objects.begin() + static_cast<ptrdiff_t>(count));
   }
-  return network_time;
 }
 
 std::optional<BlobCache::Blob> BlobCache::try_read(const git::ObjectId& id, size_t max_depth) {

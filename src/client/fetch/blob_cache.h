@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "client/host_store/host_store.h"
 #include "client/host_store/stored_bundles.h"
 #include "client/store/pack_reader.h"
@@ -23,19 +25,25 @@ class BlobCache {
 
   // Returns verified content, without the network. A damaged copy counts as absent.
   std::optional<Blob> try_read(const git::ObjectId& id) { return try_read(id, kMaxDeltaDepth); }
-  // These three read no content, so try_read() may still fail.
-  bool contains_all(std::span<const git::ObjectId> ids) const;
-  void remove_present_ids(std::vector<git::ObjectId>& ids) const;
+  // These two read no content, so try_read() may still fail.
+  void remove_present_blobs(std::vector<wire::RequestedObject>& blobs) const;
   bool is_usable_base(const git::ObjectId& id) const;
+  // How many bytes of downloads it can keep.
+  uint64_t get_capacity_bytes() const;
 
   // Finds the packs that other workspaces have added to the host store, and unmaps evicted ones.
   void refresh_packs();
 
+  // As download(), for those of `blobs` that this host lacks and that no other thread fetches. It
+  // takes turns with other processes. Returns whether it made a request.
+  bool fetch(Remote& remote, std::vector<wire::RequestedObject> blobs);
+  // Waits for the fetch() that has `id`, if any, and throws its error unless it was cancelled.
+  // Returns whether there was one.
+  bool wait_for_fetch(const git::ObjectId& id) const;
   // Makes one request for `blobs`, whose base ids pass is_usable_base(), unless the response is
   // cut at the server's size target. Blobs that the remote lacks are left out. `is_shared` is
-  // RemoteRequest's. Returns how long the network took.
-  Clock::duration download(Remote& remote, std::vector<wire::RequestedObject> blobs,
-                           bool is_shared);
+  // RemoteRequest's.
+  void download(Remote& remote, std::vector<wire::RequestedObject> blobs, bool is_shared);
 
  private:
   // Each delta of a chain is one more read and one more pass over the content.
@@ -61,6 +69,10 @@ class BlobCache {
 
   mutable std::mutex mutex_;
   std::shared_ptr<const PackList> store_packs_ = std::make_shared<const PackList>();
+  absl::flat_hash_map<git::ObjectId, std::shared_future<void>> running_fetches_;
+
+  std::mutex refresh_mutex_;  // Taken before `mutex_`.
+  ChangeDetector pack_changes_;
 };
 
 }  // namespace weir::client

@@ -291,10 +291,10 @@ class StoredBlobCopier {
   std::atomic<uint64_t> content_bytes_ = 0;
 };
 
-std::optional<File> lock_blobs(const HostStore& host_store, const BlobRequest& request) {
+std::optional<File> lock_blobs(HostStore& host_store, const BlobRequest& request) {
   std::vector<git::ObjectId> ids(request.blobs.size());
   std::ranges::transform(request.blobs, ids.begin(), &RequestedBlob::id);
-  return request.uses_only_host_store ? std::nullopt : host_store.lock_download(ids);
+  return request.uses_only_host_store ? std::nullopt : host_store.get_locks().lock_ids(ids);
 }
 
 }  // namespace

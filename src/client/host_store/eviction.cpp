@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -14,6 +15,8 @@
 namespace weir::client {
 namespace {
 
+constexpr char kCounterFileName[] = "added-bytes";
+constexpr size_t kCounterDigitCount = 20;
 constexpr uint64_t kMaxFileCount = 200'000;
 // Eviction frees this part of the bound too, so that the next scan is that many bytes away.
 constexpr uint64_t kSlackDivisor = 8;
@@ -52,6 +55,12 @@ void add_file_groups(const Path& directory, uint64_t max_bytes, std::vector<File
   }
 }
 
+uint64_t read_added_bytes(const Path& user_directory, uint64_t default_bytes) {
+  uint64_t byte_count = 0;
+  const Bytes text = read_file_if_exists(user_directory / kCounterFileName).value_or("");
+  return absl::SimpleAtoi(text, &byte_count) ? byte_count : default_bytes;
+}
+
 void evict_least_recently_used(const Path& user_directory, uint64_t max_bytes) {
   std::vector<FileGroup> groups;
   for (const Path& path : list_directory(user_directory)) {
@@ -60,6 +69,11 @@ void evict_least_recently_used(const Path& user_directory, uint64_t max_bytes) {
     }
   }
   std::ranges::sort(groups, std::greater(), &FileGroup::last_use_time);
+  uint64_t usable_bytes = space(user_directory).available;
+  for (const FileGroup& group : groups) {
+    usable_bytes += group.charged_bytes;
+  }
+  max_bytes = std::min(max_bytes, usable_bytes);
   uint64_t kept_bytes = 0;
   for (const FileGroup& group : groups) {
     if (kept_bytes + group.charged_bytes <= max_bytes - (max_bytes / kSlackDivisor)) {
@@ -76,20 +90,18 @@ uint64_t get_charged_bytes(uint64_t file_size, uint64_t max_bytes) {
   return std::max(file_size, max_bytes / kMaxFileCount);
 }
 
-void report_added_bytes(const Path& user_directory, uint64_t added_bytes,
-                        uint64_t max_bytes) noexcept {
+void report_added_bytes(const Path& user_directory, uint64_t added_bytes, uint64_t max_bytes,
+                        EvictionTrigger trigger) noexcept {
   try {
-    const Path path = user_directory / "added-bytes";
-    uint64_t total_bytes = 0;
     {
       const File lock = lock_directory(user_directory, LOCK_EX);
-      const File file = File::open(path, O_RDWR | O_CREAT);
-      if (!absl::SimpleAtoi(read_file(path), &total_bytes)) {
-        total_bytes = max_bytes;
-      }
-      total_bytes += added_bytes;
-      const bool is_scan_due = total_bytes >= max_bytes / kSlackDivisor;
-      file.write_at(0, fmt::format("{:020}", is_scan_due ? 0 : total_bytes));
+      const File file = File::open(user_directory / kCounterFileName, O_RDWR | O_CREAT);
+      const uint64_t total_bytes = read_added_bytes(user_directory, max_bytes) + added_bytes;
+      const bool is_scan_due = total_bytes >= max_bytes / static_cast<uint64_t>(trigger);
+      // On a full file system it may fail, and the scan frees space.
+      std::ignore = ::pwrite(file.get_descriptor(),
+                             fmt::format("{:020}", is_scan_due ? 0 : total_bytes).data(),
+                             kCounterDigitCount, 0);
       if (!is_scan_due) {
         return;
       }
@@ -97,6 +109,16 @@ void report_added_bytes(const Path& user_directory, uint64_t added_bytes,
     evict_least_recently_used(user_directory, max_bytes);
   } catch (const std::exception&) {
     return;  // The next command that adds a file tries again.
+  }
+}
+
+bool is_background_eviction_due(const Path& user_directory, uint64_t added_bytes,
+                                uint64_t max_bytes) noexcept {
+  try {
+    return read_added_bytes(user_directory, /*default_bytes=*/0) + added_bytes >=
+           max_bytes / static_cast<uint64_t>(EvictionTrigger::background);
+  } catch (const std::exception&) {
+    return false;
   }
 }
 

@@ -1,16 +1,13 @@
 #include "client/host_store/host_store.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "git/hasher.h"
 #include "net/address.h"
-#include "util/clock.h"
 #include "util/codec.h"
 #include "util/environment.h"
-#include "util/retry.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -21,13 +18,6 @@ constexpr uint64_t kDefaultMaxBytes = 20 * kGibibyte;
 // By default the store takes at most this part of its file system.
 constexpr uint64_t kDefaultCapacityDivisor = 10;
 constexpr uint64_t kMaxUncopiedHistoryBytes = 64 * kMebibyte;
-constexpr Milliseconds kFirstLockPollInterval{1};
-constexpr Milliseconds kMaxLockPollInterval{10};
-// Two downloads then repeat at most 1.2% of the larger one, on average.
-constexpr size_t kMaxLockedIdCount = 32;
-// The kernel compares each new lock with all others, so a small download takes fewer.
-constexpr size_t kMinLockedIdCount = 2;
-constexpr size_t kIdsPerLock = 8;
 
 std::string hash_key(ByteView key) {
   return git::hash_bytes(git::HashAlgorithm::sha256, key).to_hex();
@@ -60,13 +50,9 @@ git::EntryHeader read_first_entry(const Pack& pack) {
 
 }  // namespace
 
-std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_view url,
-                                           StoreUse use) {
-  const std::optional<int64_t> max_bytes = config.get_integer("weir.cachesize");
+std::optional<StoreOptions> prepare_host_store(const Config& config) {
+  const int64_t max_bytes = config.get_integer("weir.cachesize").value_or(0);
   const Path configured_root = config.get_path("weir.cachedirectory").value_or("");
-  if (max_bytes && *max_bytes <= 0) {
-    return nullptr;
-  }
   const bool is_configured = !configured_root.empty();
   const Path root = is_configured ? configured_root : get_user_cache_directory() / "weir";
   const Path directory = root / fmt::format("v2-{}", ::geteuid());
@@ -78,77 +64,38 @@ std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_vie
     create_private_directory(directory);
   } catch (const Error& error) {
     if (!is_configured) {
-      return nullptr;
+      return std::nullopt;
     }
     throw Error(error.get_code(), "weir.cacheDirectory: {}", error.what());
   }
   std::error_code error;
   const uint64_t default_max_bytes =
       std::min(kDefaultMaxBytes, space(directory, error).capacity / kDefaultCapacityDivisor);
+  return StoreOptions{
+      .user_directory = directory,
+      .max_bytes = max_bytes > 0 ? static_cast<uint64_t>(max_bytes) : default_max_bytes,
+      .keeps_copies = is_configured};
+}
+
+std::shared_ptr<HostStore> HostStore::open(const Config& config, std::string_view url,
+                                           StoreUse use) {
+  const bool is_enabled = config.get_integer("weir.cachesize").value_or(1) > 0;
+  std::optional<StoreOptions> options = is_enabled ? prepare_host_store(config) : std::nullopt;
+  if (!options) {
+    return nullptr;
+  }
+  options->use = use;
   const net::Url parsed = net::Url::parse(url);
-  return std::make_shared<HostStore>(
-      StoreOptions{.user_directory = directory,
-                   .max_bytes = max_bytes ? static_cast<uint64_t>(*max_bytes) : default_max_bytes,
-                   .keeps_copies = is_configured,
-                   .use = use},
-      parsed.get_origin() + parsed.path);
+  return std::make_shared<HostStore>(std::move(*options), parsed.get_origin() + parsed.path);
 }
 
 HostStore::HostStore(StoreOptions options, std::string_view repository_key)
-    : directory_(std::move(options), hash_key(repository_key)),
-      hash_seed_(compute_checksum(repository_key)) {}
-
-std::optional<File> HostStore::lock_download(ByteView key) const {
-  return lock_hashes(std::array{compute_checksum(key, hash_seed_)}, kLockTimeout);
-}
-
-std::optional<File> HostStore::lock_download(std::span<const git::ObjectId> ids,
-                                             Milliseconds timeout) const {
-  std::vector<uint64_t> hashes;
-  hashes.reserve(ids.size());
-  for (const git::ObjectId& id : ids) {
-    hashes.push_back(compute_checksum(id.get_bytes(), hash_seed_));
-  }
-  const size_t count = std::min(
-      ids.size(), std::clamp(ids.size() / kIdsPerLock, kMinLockedIdCount, kMaxLockedIdCount));
-  std::ranges::partial_sort(hashes, hashes.begin() + static_cast<ptrdiff_t>(count));
-  return lock_hashes(std::span(hashes).first(count), timeout);
-}
-
-// Each hash locks one byte of an empty file, so no lock leaves a file behind. The ascending order
-// excludes a deadlock.
-std::optional<File> HostStore::lock_hashes(std::span<const uint64_t> sorted_hashes,
-                                           Milliseconds timeout) const {
-  try {
-    File file = File::open(directory_.get_options().user_directory / "locks", O_RDWR | O_CREAT);
-    const auto try_lock_rest = [&] {
-      for (; !sorted_hashes.empty(); sorted_hashes = sorted_hashes.subspan(1)) {
-        struct flock range{.l_type = F_WRLCK,
-                           .l_whence = SEEK_SET,
-                           .l_start = static_cast<off_t>(sorted_hashes.front() >> 2),
-                           .l_len = 1};
-        if (::fcntl(file.get_descriptor(), F_OFD_SETLK, &range) != 0 && errno == EAGAIN) {
-          return false;
-        }
-      }
-      return true;
-    };
-    poll_until(try_lock_rest, {.timeout = timeout,
-                               .first_delay = kFirstLockPollInterval,
-                               .max_delay = kMaxLockPollInterval});
-    if (directory_.get_options().use == StoreUse::following) {
-      return std::nullopt;
-    }
-    return file;
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
+    : directory_(std::move(options), hash_key(repository_key)) {}
 
 void HostStore::read_or_download(ByteView key, Bytes& buffer,
                                  absl::FunctionRef<void(ByteView)> accept,
                                  absl::FunctionRef<void()> download) {
-  std::optional<File> lock = lock_download(key);
+  std::optional<File> lock = locks_.lock_key(key);
   if (try_read_response(key, buffer)) {
     lock.reset();
     try {

@@ -7,18 +7,20 @@
 
 #include <memory>
 
+#include "client/host_store/download_locks.h"
 #include "client/host_store/stored_chunks.h"
 #include "client/host_store/stored_packs.h"
 #include "client/store/config.h"
-#include "util/clock.h"
 
 namespace weir::client {
+
+// Creates the user's directory. If weir.cacheSize is 0, the result has the default bound. It
+// returns nullopt and throws as HostStore::open() does for a directory that cannot be used.
+std::optional<StoreOptions> prepare_host_store(const Config& config);
 
 // The part of the host store that belongs to one repository URL. Thread-safe.
 class HostStore {
  public:
-  static constexpr Milliseconds kLockTimeout = std::chrono::seconds(60);
-
   // Returns null if weir.cacheSize is 0, or if the default directory cannot be used. For a
   // weir.cacheDirectory that cannot be used it throws invalid_input or permission_denied.
   static std::shared_ptr<HostStore> open(const Config& config, std::string_view url,
@@ -29,15 +31,7 @@ class HostStore {
   StoreDirectory& get_directory() { return directory_; }
   StoredPacks& get_packs() { return packs_; }
   StoredChunks& get_chunks() { return chunks_; }
-
-  // Waits until no other process or thread downloads `key`, but not for a stuck one. Closing the
-  // result, or the death of the process, lets the next one go on.
-  std::optional<File> lock_download(ByteView key) const;
-  // The same for a set of objects or chunks, with `timeout` for the wait. It locks only the ids
-  // with the smallest hashes. So equal sets always take turns, disjoint ones never do, and others
-  // do with a probability that grows with their overlap (journal/content-layer.md).
-  std::optional<File> lock_download(std::span<const git::ObjectId> ids,
-                                    Milliseconds timeout = kLockTimeout) const;
+  DownloadLocks& get_locks() { return locks_; }
 
   // Calls `accept` with the stored response to `key`. If there is none, or `accept` throws
   // corruption, calls `download` instead, which leaves an accepted response in `buffer`.
@@ -55,11 +49,8 @@ class HostStore {
   void update_packs(const PackList& old_packs, const ObjectStore& objects);
 
  private:
-  std::optional<File> lock_hashes(std::span<const uint64_t> sorted_hashes,
-                                  Milliseconds timeout) const;
-
   StoreDirectory directory_;
-  const uint64_t hash_seed_;  // Separates the locks of repositories.
+  DownloadLocks locks_{directory_};
   StoredPacks packs_{directory_};
   StoredChunks chunks_{directory_};
 };

@@ -15,6 +15,10 @@ namespace {
 
 // A process that runs for long reports each time that it has added this part of the bound.
 constexpr uint64_t kReportDivisor = 64;
+// Two changes within this time may give a directory the same mtime.
+constexpr Milliseconds kFileTimeResolution{20};
+// No file that the store writes by itself is larger, but for copies of packs.
+constexpr uint64_t kMinFreeBytes = 16 * kMebibyte;
 constexpr mode_t kPrivateMode = 0700;
 // The evictor orders files by mtime, and a followed file's lies this far in the past.
 constexpr std::chrono::seconds kFollowedFileAge = std::chrono::years(20);
@@ -35,6 +39,14 @@ void create_private_directory(const Path& path) {
                 "the host store {} must be a directory of this user with mode 700",
                 quote_text(path.native()));
   }
+}
+
+bool ChangeDetector::check_for_change(const Path& directory) {
+  const auto now = std::chrono::file_clock::now();
+  std::error_code absent;
+  const auto time = last_write_time(directory, absent);
+  const bool is_final = time < now - kFileTimeResolution;
+  return std::exchange(write_time_, is_final ? std::optional(time) : std::nullopt) != time;
 }
 
 StoreDirectory::StoreDirectory(StoreOptions options, const Path& name)
@@ -96,6 +108,7 @@ bool StoreDirectory::add_file(const Path& name, absl::FunctionRef<void(File&)> w
     count_added_file(file.get_file().get_size());
     return true;
   } catch (const std::runtime_error&) {
+    evict_if_disk_full();
     return false;
   }
 }
@@ -138,6 +151,26 @@ bool StoreDirectory::is_shared(const Path& name) const {
   const Path path = get_path(name);
   std::error_code error;
   return exists(path, error) && (is_symlink(path, error) || hard_link_count(path, error) > 1);
+}
+
+bool StoreDirectory::is_eviction_due() const {
+  return is_background_eviction_due(options_.user_directory, unreported_bytes_, options_.max_bytes);
+}
+
+void StoreDirectory::evict_if_due() {
+  if (is_eviction_due()) {
+    report_added_bytes(options_.user_directory, unreported_bytes_.exchange(0), options_.max_bytes,
+                       EvictionTrigger::background);
+  }
+}
+
+void StoreDirectory::evict_if_disk_full() {
+  std::error_code error;
+  const int64_t now = get_unix_time();
+  if (space(options_.user_directory, error).available < kMinFreeBytes &&
+      full_disk_time_.exchange(now) != now) {
+    report_added_bytes(options_.user_directory, options_.max_bytes, options_.max_bytes);
+  }
 }
 
 // The store may have been deleted since it was opened, and must come back private.

@@ -30,6 +30,16 @@ struct StoreOptions {
 // Throws permission_denied if `path` exists with another owner or mode.
 void create_private_directory(const Path& path);
 
+// Saves the listing of a directory whose entries have not changed. Not thread-safe.
+class ChangeDetector {
+ public:
+  // Returns false only if `directory` is as it was at the previous call.
+  bool check_for_change(const Path& directory);
+
+ private:
+  std::optional<std::filesystem::file_time_type> write_time_;
+};
+
 // The files of one repository in the host store, and their share of its bound. Nothing is synced,
 // and a file that cannot be added is left out. Files with one stem are evicted together.
 // Thread-safe.
@@ -59,13 +69,19 @@ class StoreDirectory {
   // Whether the file takes no space of its own, since a workspace has it too.
   bool is_shared(const Path& name) const;
 
+  // For callers that no user waits for. They evict early, so that add_file() rarely has to.
+  bool is_eviction_due() const;
+  void evict_if_due();
+
  private:
   void create_parent_directories(const Path& path) const;
   void count_added_file(uint64_t size);
+  void evict_if_disk_full();
 
   const StoreOptions options_;
   const Path path_;
   std::atomic<uint64_t> unreported_bytes_ = 0;
+  std::atomic<int64_t> full_disk_time_ = 0;  // The Unix time of the last eviction for that cause.
 };
 
 }  // namespace weir::client

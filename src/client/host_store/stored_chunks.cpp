@@ -34,12 +34,21 @@ bool StoredChunks::try_read_chunk(const git::ObjectId& id, Bytes& encoded) const
          });
 }
 
+bool StoredChunks::has_chunks(std::span<const git::ChunkReference> chunks) const {
+  return std::ranges::all_of(chunks, [&](const git::ChunkReference& chunk) {
+    return !find_locations(chunk.id).empty() || directory_.has_file(get_chunk_file_name(chunk.id));
+  });
+}
+
 void StoredChunks::add_chunk(const git::ObjectId& id, ByteView encoded) {
   directory_.add_file(get_chunk_file_name(id), encoded);
 }
 
 void StoredChunks::refresh_packs(git::HashAlgorithm algorithm) {
   const std::scoped_lock lock(mutex_);
+  if (!blob_changes_.check_for_change(directory_.get_path(kBlobDirectoryName))) {
+    return;
+  }
   absl::flat_hash_set<git::ObjectId> blob_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_.get_path(kBlobDirectoryName), error);

@@ -22,6 +22,7 @@ class StoredChunks {
   // Appends the encoded chunk to `encoded`. Returns false, and appends nothing, if it is absent.
   // It knows the packs that existed at the last refresh_packs().
   bool try_read_chunk(const git::ObjectId& id, Bytes& encoded) const;
+  bool has_chunks(std::span<const git::ChunkReference> chunks) const;
   void add_chunk(const git::ObjectId& id, ByteView encoded);
   void refresh_packs(git::HashAlgorithm algorithm);
 
@@ -62,6 +63,7 @@ class StoredChunks {
   StoreDirectory& directory_;
 
   mutable std::mutex mutex_;
+  ChangeDetector blob_changes_;
   absl::flat_hash_set<git::ObjectId> indexed_blobs_;
   absl::flat_hash_map<git::ObjectId, std::vector<Location>> locations_;  // By chunk.
 };

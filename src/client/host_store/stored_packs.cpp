@@ -105,6 +105,10 @@ PackList StoredPacks::open_other_packs(const ObjectStore& objects) {
   return packs;
 }
 
+bool StoredPacks::check_for_change(ChangeDetector& detector) const {
+  return detector.check_for_change(directory_.get_path(kDirectoryName));
+}
+
 void StoredPacks::add_pack(const Pack& pack) {
   const Path& path = pack.get_path();
   if (directory_.is_shared(get_file_name(path, ".idx"))) {

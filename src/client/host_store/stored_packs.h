@@ -17,6 +17,8 @@ class StoredPacks {
 
   // Returns the packs that `objects` does not have as well.
   PackList open_other_packs(const ObjectStore& objects);
+  // Returns false if the store has the same packs as at the previous call with `detector`.
+  bool check_for_change(ChangeDetector& detector) const;
   // `pack` is a workspace's.
   void add_pack(const Pack& pack);
   // Takes a pack of the store, or a workspace's of the same name.

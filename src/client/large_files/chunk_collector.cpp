@@ -1,5 +1,7 @@
 #include "client/large_files/chunk_collector.h"
 
+#include <algorithm>
+
 #include "client/host_store/host_store.h"
 #include "git/chunking/chunk.h"
 #include "wire/large_files.h"
@@ -28,6 +30,20 @@ StoredChunks* get_stored_chunks(const Remote& remote) {
   return host_store == nullptr ? nullptr : &host_store->get_chunks();
 }
 
+std::optional<File> lock_chunks(const Remote& remote, std::span<const git::ChunkReference> chunks,
+                                const DownloadTimeouts& timeouts) {
+  HostStore* host_store = remote.get_host_store();
+  if (host_store == nullptr || chunks.empty()) {
+    return std::nullopt;
+  }
+  std::vector<git::ObjectId> ids(chunks.size());
+  std::ranges::transform(chunks, ids.begin(), &git::ChunkReference::id);
+  std::optional<File> lock =
+      host_store->get_locks().lock_ids(ids, timeouts, remote.get_stop_token());
+  host_store->get_chunks().refresh_packs(ids.front().get_algorithm());
+  return lock;
+}
+
 // One chunk of a batch.
 struct ChunkCollector::Slot {
   git::ObjectId id;
@@ -53,6 +69,10 @@ void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const
   batch.content.resize(size);
   batch.encoded.clear();
 
+  const bool needs_lock =
+      sources_.adds_to_stored && sources_.stored != nullptr && !sources_.stored->has_chunks(chunks);
+  const std::optional<File> lock =
+      needs_lock ? lock_chunks(remote_, chunks, kReadTimeouts) : std::nullopt;
   std::vector<Slot> slots;
   MutableByteView rest = batch.content;
   for (const git::ChunkReference& chunk : chunks) {

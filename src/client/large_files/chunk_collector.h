@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/host_store/download_locks.h"
 #include "client/host_store/stored_chunks.h"
 #include "client/large_files/local_chunks.h"
 #include "client/transport/progress.h"
@@ -18,6 +19,10 @@ std::vector<size_t> find_batch_boundaries(const git::Manifest& manifest);
 
 // Null if `remote` has no host store.
 StoredChunks* get_stored_chunks(const Remote& remote);
+
+// Takes the host store's download lock for `chunks`, and finds the packs that were added meanwhile.
+std::optional<File> lock_chunks(const Remote& remote, std::span<const git::ChunkReference> chunks,
+                                const DownloadTimeouts& timeouts);
 
 // Where chunks are sought before they are downloaded, in this order. Each may be null.
 struct LocalChunkSources {

@@ -101,6 +101,9 @@ bool download_chunks(Remote& remote, const ObjectStore* store, const LargeBlobRe
   const std::optional<PreviousVersion> previous = open_previous_version(remote, request);
   const std::unique_ptr<BlobStream> stream = open_stream(remote, request);
   StoredChunks* stored = get_stored_chunks(remote);
+  // Without a pack, the collector locks and stores each batch.
+  const std::optional<File> chunk_lock =
+      store != nullptr ? lock_chunks(remote, manifest.chunks, {}) : std::nullopt;
   std::optional<PartialDownload> partial;
   std::optional<BlobPack> pack;
   if (store != nullptr) {
@@ -214,7 +217,7 @@ void LargeBlobDownloader::download(const LargeBlobRequest& request) {
   const std::optional<File> download_lock =
       remote_.get_host_store() == nullptr
           ? std::nullopt
-          : remote_.get_host_store()->lock_download("blob " + request.blob.id.to_hex());
+          : remote_.get_host_store()->get_locks().lock_key("blob " + request.blob.id.to_hex());
   if (try_use_host_store(request)) {
     return;
   }

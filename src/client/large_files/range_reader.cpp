@@ -4,6 +4,7 @@
 
 #include "client/large_files/manifest_download.h"
 #include "git/chunking/chunk.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -147,6 +148,24 @@ void LargeBlobReader::drop_old_batches() {
     batches_.erase(std::ranges::min_element(
         batches_, {}, [](const Batches::value_type& entry) { return entry.second.last_use; }));
   }
+}
+
+void prefetch_large_blob(Remote& remote, const git::ObjectId& id, size_t thread_count) {
+  const git::Manifest manifest = download_verified_manifest(remote, id);
+  StoredChunks& stored = *get_stored_chunks(remote);
+  stored.refresh_packs(id.get_algorithm());
+  TransferProgress progress;
+  const ChunkCollector collector(remote, manifest, {.stored = &stored, .adds_to_stored = true},
+                                 progress);
+  const std::vector<size_t> boundaries = find_batch_boundaries(manifest);
+  run_on_threads(boundaries.size() - 1, thread_count, [&](size_t index) {
+    const size_t begin = boundaries[index];
+    const size_t end = boundaries[index + 1];
+    if (!stored.has_chunks(std::span(manifest.chunks).subspan(begin, end - begin))) {
+      ChunkCollector::Batch batch;
+      collector.collect_batch(begin, end, batch);
+    }
+  });
 }
 
 }  // namespace weir::client

@@ -62,4 +62,7 @@ class LargeBlobReader {
   Batches batches_;  // Last: its destructor waits for the threads that use the other members.
 };
 
+// Gives the host store all that a LargeBlobReader of the blob `id` needs. `remote` has a store.
+void prefetch_large_blob(Remote& remote, const git::ObjectId& id, size_t thread_count);
+
 }  // namespace weir::client

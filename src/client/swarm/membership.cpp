@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include "client/daemon/daemon_client.h"
-#include "client/store/staged_file.h"
 #include "client/swarm/piece_directory.h"
 #include "client/swarm/piece_server.h"
 #include "net/address.h"
@@ -26,11 +25,12 @@ constexpr Milliseconds kMinRoundDuration{100};
 constexpr size_t kMaxIdleConnectionCount = 64;
 
 proto::ListenResponse start_listener(const std::string& address, uint16_t port,
-                                     const Bytes& store_name) {
+                                     const Bytes& store_name, const StoreOptions& store) {
   proto::ListenRequest request;
   request.set_address(address);
   request.set_port(port);
   request.set_store_name(store_name);
+  request.set_host_store_directory(store.user_directory);
   return parse_message<proto::ListenResponse>(
       call_daemon(kListenMethod, request.SerializeAsString(), kDaemonTimeout));
 }
@@ -47,13 +47,18 @@ uint64_t get_tracker_affinity(const Site& site) {
   return compute_checksum(site.name);
 }
 
-SwarmMembership::SwarmMembership(SitePosition position, uint16_t port,
+SwarmMembership::SwarmMembership(SitePosition position, uint16_t port, StoreOptions store,
                                  std::string_view repository_url, SourcePolicy& policy,
                                  std::atomic<uint64_t>& received_bytes)
     : position_(std::move(position)),
       store_name_(
           compute_sha256(net::strip_credentials(repository_url)).substr(0, wire::kStoreNameBytes)),
-      listener_(start_listener(position_.address, port, store_name_)),
+      store_(std::move(store)),
+      listener_(start_listener(position_.address, port, store_name_, store_)),
+      // The first command has chosen the daemon's directory.
+      pieces_({.user_directory = Path(listener_.piece_directory()).parent_path(),
+               .max_bytes = store_.max_bytes},
+              Path(listener_.piece_directory()).filename()),
       daemon_socket_(get_daemon_socket_path()),
       policy_(policy),
       received_bytes_(received_bytes),
@@ -61,7 +66,8 @@ SwarmMembership::SwarmMembership(SitePosition position, uint16_t port,
              .max_idle_connection_count = kMaxIdleConnectionCount}) {}
 
 bool SwarmMembership::is_current() const {
-  return start_listener(position_.address, static_cast<uint16_t>(listener_.port()), store_name_)
+  return start_listener(position_.address, static_cast<uint16_t>(listener_.port()), store_name_,
+                        store_)
              .key_digest() == listener_.key_digest();
 }
 
@@ -231,10 +237,10 @@ void SwarmMembership::update_connected_hosts(const wire::proto::Host& host, bool
   }
 }
 
-void SwarmMembership::store_piece(const Path& path, ByteView bytes) const {
-  StagedFile staged(listener_.piece_directory());
-  staged.get_file().write(bytes);
-  staged.rename_to(path);
+void SwarmMembership::store_piece(const Path& path, ByteView bytes) {
+  if (!pieces_.add_file(path.filename(), bytes)) {
+    throw Error(ErrorCode::io_failure, "cannot write the piece {}", quote_text(path.native()));
+  }
   try_notify(daemon_socket_, kPieceStoredMethod, path.filename().native());
 }
 

@@ -24,10 +24,12 @@ class SwarmMembership {
  public:
   // Starts the daemon if necessary, and makes it listen. `received_bytes` counts what other hosts
   // send, and must outlive this object, as must `policy`.
-  SwarmMembership(SitePosition position, uint16_t port, std::string_view repository_url,
-                  SourcePolicy& policy, std::atomic<uint64_t>& received_bytes);
+  SwarmMembership(SitePosition position, uint16_t port, StoreOptions store,
+                  std::string_view repository_url, SourcePolicy& policy,
+                  std::atomic<uint64_t>& received_bytes);
 
   const SitePosition& get_position() const { return position_; }
+  uint64_t get_store_bytes() const { return store_.max_bytes; }
   // Whether the daemon still has the key and the directory that this object uses.
   bool is_current() const;
 
@@ -49,11 +51,13 @@ class SwarmMembership {
   Outcome ask_host(const wire::proto::Host& host, const ClaimedPiece& piece, Milliseconds wait,
                    int scale, const std::stop_token& stop_token, Bytes& bytes);
   void update_connected_hosts(const wire::proto::Host& host, bool is_connected);
-  void store_piece(const Path& path, ByteView bytes) const;
+  void store_piece(const Path& path, ByteView bytes);
 
   const SitePosition position_;
   const Bytes store_name_;
+  const StoreOptions store_;
   const proto::ListenResponse listener_;
+  StoreDirectory pieces_;
   const Path daemon_socket_;
   SourcePolicy& policy_;
   std::atomic<uint64_t>& received_bytes_;

@@ -4,20 +4,21 @@
 
 namespace weir::client {
 
-// A private directory for a daemon's TLS key and pieces. It starts empty, and the destructor
-// removes it. Nothing in it is synced, since nothing in it outlives the daemon.
+// A daemon's TLS key, and its pieces, which are in the host store and count towards its bound. Both
+// directories start empty, and the destructor removes them. Nothing in them is synced.
 class PieceDirectory {
  public:
-  explicit PieceDirectory(Path path);
+  PieceDirectory(const Path& daemon_directory, const Path& host_store_directory);
   PieceDirectory(PieceDirectory&&) = delete;
   ~PieceDirectory();
 
-  const Path& get_key_path() const { return path_; }
+  const Path& get_key_path() const { return key_path_; }
   const Path& get_piece_path() const { return piece_path_; }
 
-  // Removes the pieces that no tracker names any more, and then the oldest, down to a bound that
-  // follows the free space.
-  void evict_pieces() const;
+  // The host store may have been deleted.
+  void create_piece_directory() const;
+  // Removes the pieces that no tracker names any more.
+  void remove_expired_pieces() const;
 
   // A process has a marker open while it downloads pieces into `piece_path`. It is a read lock on
   // that directory, so the kernel removes it when the process dies.
@@ -25,8 +26,8 @@ class PieceDirectory {
   static bool has_download_marker(const Path& piece_path);
 
  private:
-  const Path path_;
-  const Path piece_path_ = path_ / "pieces";
+  const Path key_path_;
+  const Path piece_path_;
 };
 
 }  // namespace weir::client

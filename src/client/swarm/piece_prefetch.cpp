@@ -1,5 +1,7 @@
 #include "client/swarm/piece_prefetch.h"
 
+#include <algorithm>
+
 #include "wire/large_files.h"
 #include "wire/swarm.h"
 
@@ -12,7 +14,8 @@ constexpr size_t kMaxWorkerCount = 8;
 constexpr size_t kPiecesPerWorker = 12;
 constexpr size_t kMinBulkPieceCount = 32;
 // Pieces that are stored further ahead of their use might be evicted before it.
-constexpr size_t kMaxLookahead = 512;
+constexpr uint64_t kMaxLookahead = 512;
+constexpr uint64_t kStoreBytesPerLookaheadPiece = 4 * kMebibyte;
 
 }  // namespace
 
@@ -82,9 +85,11 @@ void PiecePrefetch::run_worker() {
 std::optional<size_t> PiecePrefetch::take_next_index() {
   std::unique_lock lock(mutex_);
   const auto is_at_end = [&] { return next_index_ == items_.size() || outage_; };
-  changed_.wait(lock, stop_source_.get_token(), [&] {
-    return is_at_end() || next_index_ <= highest_awaited_index_ + kMaxLookahead;
-  });
+  const uint64_t lookahead =
+      std::clamp<uint64_t>(membership_->get_store_bytes() / kStoreBytesPerLookaheadPiece,
+                           kMaxWorkerCount, kMaxLookahead);
+  changed_.wait(lock, stop_source_.get_token(),
+                [&] { return is_at_end() || next_index_ <= highest_awaited_index_ + lookahead; });
   if (is_at_end() || stop_source_.stop_requested()) {
     return std::nullopt;
   }

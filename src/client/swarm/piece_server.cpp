@@ -10,7 +10,6 @@
 #include "client/swarm/piece_server.pb.h"
 #include "net/certificate_authority.h"
 #include "net/server/http_server.h"
-#include "util/environment.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "util/threads.h"
@@ -105,9 +104,10 @@ class PieceServer final : public DaemonService {
  private:
   // Exists while a store does.
   struct Listener {
-    PieceDirectory directory{
-        get_user_cache_directory() / "weir" / "pieces" /
-        encode_hex(compute_sha256(get_daemon_directory().native()).substr(0, 8))};
+    explicit Listener(const Path& host_store_directory)
+        : directory(get_daemon_directory(), host_store_directory) {}
+
+    PieceDirectory directory;
     net::SelfSignedIdentity identity = net::create_self_signed_identity(directory.get_key_path());
     std::map<std::string, net::HttpServer> servers;  // By IP address.
   };
@@ -117,9 +117,13 @@ class PieceServer final : public DaemonService {
     if (!cleanup_task_) {
       cleanup_task_.emplace("piece cleanup", kCleanupInterval, [this](const auto&) { clean_up(); });
     }
-    if (!listener_) {
-      listener_ = std::make_unique<Listener>();
+    if (request.host_store_directory().empty()) {
+      throw Error(ErrorCode::invalid_input, "the command is of an earlier release than the daemon");
     }
+    if (!listener_) {
+      listener_ = std::make_unique<Listener>(request.host_store_directory());
+    }
+    listener_->directory.create_piece_directory();
     const net::HttpServerOptions options{
         .address = {request.address(), static_cast<uint16_t>(request.port())},
         .tls = listener_->identity.files,
@@ -159,7 +163,7 @@ class PieceServer final : public DaemonService {
     if (is_idle) {
       listener_.reset();
     } else if (listener_) {
-      listener_->directory.evict_pieces();
+      listener_->directory.remove_expired_pieces();
     }
   }
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "client/host_store/host_store.h"
 #include "util/c_pointer.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -94,6 +95,7 @@ SwarmSettings SwarmSettings::load(const Config& config) {
     throw Error(ErrorCode::invalid_input, "weir.peerPort is {}; expected 0 to 65535", port);
   }
   settings.port = static_cast<uint16_t>(port);
+  settings.store = settings.sites.empty() ? std::nullopt : prepare_host_store(config);
   return settings;
 }
 

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "client/host_store/store_directory.h"
 #include "client/store/config.h"
 
 namespace weir::client {
@@ -35,9 +36,11 @@ struct SitePosition {
 
 struct SwarmSettings {
   std::vector<Site> sites;
-  uint16_t port = 0;  // 0 selects a free one.
+  uint16_t port = 0;                  // 0 selects a free one.
+  std::optional<StoreOptions> store;  // For the pieces. Unset if its directory cannot be used.
 
-  // Reads weir.peerNetwork, weir.peerSite and weir.peerPort. Throws invalid_input.
+  // Reads weir.peerNetwork, weir.peerSite, weir.peerPort and the host store's settings.
+  // Throws invalid_input.
   static SwarmSettings load(const Config& config);
 
   // Returns the first site in which this host has an address now.

@@ -77,10 +77,12 @@ class Swarm final : public PieceSource {
       const std::optional<SitePosition> position = settings_.find_position();
       if (!position) {
         membership_.reset();
+      } else if (!settings_.store) {
+        throw Error(ErrorCode::io_failure, "the directory of the host store cannot be used");
       } else if (!membership_ || membership_->get_position().address != position->address ||
                  !membership_->is_current()) {
-        membership_ = std::make_shared<SwarmMembership>(*position, settings_.port, repository_url_,
-                                                        policy_, received_bytes_);
+        membership_ = std::make_shared<SwarmMembership>(*position, settings_.port, *settings_.store,
+                                                        repository_url_, policy_, received_bytes_);
       }
     } catch (const std::runtime_error& error) {
       membership_.reset();

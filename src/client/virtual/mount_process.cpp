@@ -1,6 +1,7 @@
 #include "client/virtual/mount_process.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,7 @@
 
 #include "client/auth/token_variable.h"
 #include "client/daemon/local_socket.h"
+#include "client/host_store/host_store.h"
 #include "client/promises/local_work.h"
 #include "client/virtual/fuse/control_file_system.h"
 #include "client/virtual/fuse/tree_file_system.h"
@@ -140,6 +142,17 @@ class Mount {
       tree_file_system_->invalidate_caches({.stale_directories = files_.mark_changed_ancestors()});
       return files_.list_changes(token);
     });
+    add(kPrefetchPathsMethod, [this](ByteView paths) {
+      prefetcher_.start_read_list(absl::StrSplit(Bytes(paths), '\0', absl::SkipEmpty()));
+      return Bytes();
+    });
+    add(kListReadsMethod, [this](ByteView) {
+      Bytes paths;
+      for (const std::string& path : history_.list_job_paths()) {
+        paths.append(path).push_back('\0');
+      }
+      return paths;
+    });
     add(kUnmountMethod, [this](ByteView) { return unmount(false); });
     add(kDetachMethod, [this](ByteView) { return unmount(true); });
   }
@@ -182,6 +195,8 @@ class Mount {
         if (!notifies_watchers_) {
           plan.changed_names.clear();
         }
+        history_.start_job();
+        std::ranges::copy(files_.take_read_files(), std::back_inserter(plan.stale_files));
         tree_file_system_->invalidate_caches(plan);
         wait_for_file_clock(time);
       }
@@ -224,6 +239,9 @@ class Mount {
     objects_.refresh();
     alternate_.release_if_idle();
     blobs_.close_idle_blobs();
+    if (HostStore* host_store = fetcher_.get_remote().get_host_store()) {
+      host_store->get_directory().evict_if_due();
+    }
     nodes_.compact_journal();
     ::malloc_trim(0);
   }
@@ -240,7 +258,7 @@ class Mount {
   TreeCatalog catalog_{objects_, fetcher_, *storage_};
   ReadHistory history_{paths_.root / "reads", get_shared_history_path(repository_)};
   const bool prefetches_ = repository_.get_config().get_integer("weir.prefetchlimit") != 0;
-  BundleCache bundles_{objects_, fetcher_, catalog_, prefetches_};
+  BundleCache bundles_{objects_, fetcher_, catalog_, history_, prefetches_};
   Prefetcher prefetcher_{fetcher_, catalog_, bundles_, history_, prefetches_};
   MountedBlobReader blobs_{objects_, fetcher_, bundles_, prefetcher_, history_, paths_.root};
 

@@ -17,8 +17,11 @@ inline constexpr char kOfferTokenMethod[] = "offer-token";
 inline constexpr char kSwitchTreeMethod[] = "switch";  // Takes a SwitchRequest.
 inline constexpr char kFinishHeadMoveMethod[] = "finish-head-move";
 inline constexpr char kListChangesMethod[] = "list-changes";  // As Git's fsmonitor hook.
-inline constexpr char kUnmountMethod[] = "unmount";           // Fails if the mount is busy.
-inline constexpr char kDetachMethod[] = "detach";             // Unmounts it in any case.
+// These two take and return paths, each of which ends with a null byte.
+inline constexpr char kPrefetchPathsMethod[] = "prefetch-paths";
+inline constexpr char kListReadsMethod[] = "list-reads";
+inline constexpr char kUnmountMethod[] = "unmount";  // Fails if the mount is busy.
+inline constexpr char kDetachMethod[] = "detach";    // Unmounts it in any case.
 
 // Removes what a killed process has left, mounts, and calls `report_ready`. After an unmount, a
 // stop signal or the deletion of its socket it exits the process. It returns only if another

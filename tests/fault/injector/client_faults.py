@@ -1,4 +1,4 @@
-"""Power losses of a client host, under a workspace of real files and under a mount."""
+"""Power losses of a client host, under real files and under a mount, and full host stores."""
 
 import contextlib
 import os
@@ -19,6 +19,7 @@ from support.programs import find_program, run_command
 from support.waiting import wait_until
 
 _ROUND_COUNT = 3
+_SMALL_DISK_SIZES = ["4k", "256k", "4m"]
 _UNTRACKED_PATH = "notes"
 
 
@@ -34,6 +35,16 @@ def cut_client_power(injector: FaultInjector) -> None:
         client.cut_power_after_edit()
         client.shut_down()
         disk.format()
+
+
+def fill_host_stores(injector: FaultInjector) -> None:
+    """Covers each host's store with a small file system, which is full after a few files."""
+    with contextlib.ExitStack() as stack:
+        for path in sorted(injector.context.options.scratch_directory.glob("host-*/cache")):
+            size = injector.random.choice(_SMALL_DISK_SIZES)
+            run_command(["mount", "--types=tmpfs", f"--options=size={size}", "small", path])
+            stack.callback(run_command, ["umount", "--lazy", path])
+        injector.hold()
 
 
 class _PowerLossClient(WeirClient):

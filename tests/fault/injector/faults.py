@@ -39,6 +39,7 @@ FAULTS: dict[str, Fault] = {
     "cluster-power-loss": process_faults.cut_cluster_power,
     "cluster-power-and-disk-loss": process_faults.cut_cluster_power_and_lose_disk,
     "client-power-loss": client_faults.cut_client_power,
+    "full-host-store": client_faults.fill_host_stores,
     "kill-majority": process_faults.kill_majority,
     "partition": network_faults.make_partition(blocks_incoming=True, blocks_outgoing=True),
     "partition-incoming": network_faults.make_partition(

@@ -23,6 +23,7 @@ class ClientHost:
         self.store_directory = directory / "cache" / "weir"
         self.environment = {
             "GIT_CONFIG_GLOBAL": str(directory / "config"),
+            "GIT_CONFIG_PARAMETERS": "",  # Maintenance runs detached, as it does for users.
             "XDG_CACHE_HOME": str(directory / "cache"),
             "XDG_STATE_HOME": str(directory / "state"),
         }

@@ -1,5 +1,6 @@
 #include "client/commands/clone.h"
 
+#include "cli/weir/read_list_option.h"
 #include "cli/weir/reports.h"
 #include "cli/weir/selection_options.h"
 #include "client/daemon/workspace_registry.h"
@@ -19,6 +20,7 @@ struct Arguments {
   client::CloneOptions clone;
   std::optional<std::string> directory;
   SelectionOptions selection;
+  std::optional<std::string> read_list;
 };
 
 void run_clone(Arguments& arguments, Console& console) {
@@ -30,7 +32,13 @@ void run_clone(Arguments& arguments, Console& console) {
   if (options.filter == "none") {
     options.filter.clear();
   }
+  const std::optional<client::ReadList> read_list(arguments.read_list);
   const client::CloneResult result = client::clone(options, console.get_progress());
+  if (read_list && options.is_virtual) {
+    client::LocalRepository repository(client::GitDirectory::open(options.destination));
+    client::ObjectFetcher fetcher(repository, console.get_progress());
+    read_list->start_prefetch(repository, fetcher);
+  }
   client::WorkspaceRegistry::open_workspaces().add_workspace(canonical(options.destination));
   if (!options.follow_patterns.empty() ||
       !client::Config::load_global().list("weir.follow").empty()) {
@@ -62,6 +70,7 @@ void add_clone_command(CLI::App& app, Console& console) {
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));
   arguments->selection.add_to(*command);
+  add_read_list_option(*command, arguments->read_list);
   command
       ->add_option("--follow", arguments->clone.follow_patterns,
                    "Fetch this ref, or a pattern such as 'topic/*', ahead in the background; "

@@ -21,9 +21,6 @@ void run_evict(const client::EvictOptions& options, Console& console) {
   client::ObjectFetcher fetcher(repository, console.get_progress());
   const client::WorkspaceLock lock(repository, fetcher);
   const client::EvictResult result = client::evict(repository, fetcher, options);
-  if (!options.is_dry_run) {
-    client::set_eviction_suspended(repository.get_directory(), false);
-  }
   const std::string blobs = fmt::format("{} ({})", format_count(result.blob_count, "blob"),
                                         format_byte_count(result.content_bytes));
   console.print_result({{"blobs", result.blob_count},
@@ -52,6 +49,10 @@ void add_evict_command(CLI::App& app, Console& console) {
   command->add_flag("-n,--dry-run", options->is_dry_run, "Only print how much would be evicted");
   command->footer(kExamples);
   command->callback([options, &console] { run_evict(*options, console); });
+
+  app.add_subcommand(client::kMaintenanceCommand)->group("")->callback([&console] {
+    client::run_detached_maintenance(console.get_progress());
+  });
 }
 
 }  // namespace weir::cli

@@ -4,7 +4,8 @@
 
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
-#include "client/commands/evict.h"
+#include "client/commands/maintenance.h"
+#include "client/commands/workspace_lock.h"
 #include "client/store/paths.h"
 #include "util/text.h"
 
@@ -37,9 +38,11 @@ void run_push(Console& console, client::PushCommand command) {
   if (has_rejection) {
     throw Error(ErrorCode::conflict, "the push was rejected:\n  {}", fmt::join(lines, "\n  "));
   }
-  client::Progress progress;
-  client::ObjectFetcher fetcher(repository, progress);
-  client::evict_replaced_large_blobs(repository, fetcher);
+  if (const std::optional<File> lock = client::try_lock_workspace(repository.get_directory())) {
+    client::Progress progress;
+    client::ObjectFetcher fetcher(repository, progress);
+    client::run_due_maintenance(repository, fetcher);
+  }
   const client::RemoteStatistics& statistics = result.report.statistics;
   console.print_result(
       {{"refs", refs},

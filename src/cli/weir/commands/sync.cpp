@@ -1,5 +1,6 @@
 #include "client/commands/sync.h"
 
+#include "cli/weir/read_list_option.h"
 #include "cli/weir/reports.h"
 #include "cli/weir/selection_options.h"
 #include "client/commands/after_checkout.h"
@@ -24,6 +25,7 @@ Examples:
 struct Arguments {
   client::SyncOptions sync;
   SelectionOptions selection;
+  std::optional<std::string> read_list;
   bool cleans = false;
   bool cleans_ignored = false;
   std::optional<bool> recurses_submodules;
@@ -31,6 +33,7 @@ struct Arguments {
 
 void run_sync(Arguments& arguments, Console& console) {
   arguments.sync.selection = arguments.selection.read_selection();
+  const std::optional<client::ReadList> read_list(arguments.read_list);
   if (arguments.cleans) {
     arguments.sync.clean_mode =
         arguments.cleans_ignored ? client::CleanMode::ignored_too : client::CleanMode::untracked;
@@ -48,6 +51,9 @@ void run_sync(Arguments& arguments, Console& console) {
                                                               : client::LockPurpose::change);
     return client::sync(repository, fetcher, arguments.sync);
   }();
+  if (read_list) {
+    read_list->start_prefetch(repository, fetcher);
+  }
   client::finish_sync(repository, result, arguments.sync, arguments.recurses_submodules);
   client::request_following(repository, console.get_progress());
   print_checkout(console, result, fetcher.get_remote_statistics(), result.matches_remote);
@@ -62,6 +68,7 @@ void add_sync_command(CLI::App& app, Console& console) {
   command->add_option("revision", arguments->sync.revision,
                       "Branch, tag, other ref or commit; default: the current branch");
   arguments->selection.add_to(*command);
+  add_read_list_option(*command, arguments->read_list);
   CLI::Option* no_fetch = command->add_flag_callback(
       "--no-fetch", [arguments] { arguments->sync.fetches_refs = false; },
       "Use the branches and tags as they were last fetched");

@@ -1,5 +1,6 @@
 #include "client/virtual/content/blob_reader.h"
 
+#include "client/store/paths.h"
 #include "client/virtual/content/cancellation.h"
 #include "git/hasher.h"
 #include "wire/protocol.h"
@@ -13,8 +14,9 @@ void check_size(const MountedBlob& blob, ByteView verified_content) {
   check_mounted_blob(blob.id, blob.size, blob.id, verified_content.size());
 }
 
-git::ObjectId get_directory_tree(const MountedBlob& blob) {
-  return blob.enclosing_trees.empty() ? git::ObjectId() : blob.enclosing_trees.front();
+BundleDirectory get_directory(const MountedBlob& blob) {
+  return {blob.enclosing_trees.empty() ? git::ObjectId() : blob.enclosing_trees.front(),
+          std::string(get_parent_prefix(blob.path))};
 }
 
 }  // namespace
@@ -43,6 +45,10 @@ Bytes MountedBlobReader::read_range(const MountedBlob& blob, uint64_t offset, si
   return run_cancellably(std::bind_front(&MountedBlobReader::load_range, this, blob, offset, size));
 }
 
+void MountedBlobReader::record_cached_read(const MountedBlob& blob) {
+  history_.record_read(blob.path, blob.id);
+}
+
 void MountedBlobReader::close_idle_blobs() {
   large_blobs_.close_idle_blobs();
   bundles_.refresh_packs();
@@ -52,7 +58,7 @@ std::optional<Bytes> MountedBlobReader::try_read_locally(const MountedBlob& blob
   std::optional<Bytes> content = bundles_.try_read_blob(blob.id);
   if (content) {
     check_size(blob, *content);
-    record_read(blob, std::nullopt);
+    record_read(blob, /*was_missed=*/false);
   }
   return content;
 }
@@ -61,6 +67,7 @@ Bytes MountedBlobReader::load_range(const MountedBlob& blob, uint64_t offset, si
   if (blob.size < wire::kLargeBlobBytes) {
     return size == blob.size ? load_small_blob(blob) : read_small_range(blob, offset, size);
   }
+  history_.record_read(blob.path, blob.id);
   Bytes data(size, '\0');
   large_blobs_.read_at(blob.id, blob.size, offset, data);
   return data;
@@ -75,6 +82,7 @@ Bytes MountedBlobReader::read_small_range(const MountedBlob& blob, uint64_t offs
     }
     return cached;
   });
+  history_.record_read(blob.path, blob.id);  // Another path may have loaded the blob.
   check_size(blob, loaded->content);
   if (loaded->served_bytes.fetch_add(size) + size >= blob.size) {
     small_blobs_.erase(blob.id);
@@ -89,11 +97,9 @@ Bytes MountedBlobReader::load_small_blob(const MountedBlob& blob) {
   LoadedBlob loaded;
   // This also finds an object that Git has just written.
   if (!objects_.try_read_header(blob.id)) {
-    loaded =
-        bundles_.load_blob(blob.id, find_bundle_key(blob),
-                           {get_directory_tree(blob), prefetcher_.find_previous_tree(blob.path)});
+    loaded = bundles_.load_blob(blob.id, find_bundle_key(blob), get_directory(blob));
   }
-  record_read(blob, loaded.network_time);
+  record_read(blob, loaded.was_missed);
   if (loaded.content) {
     check_size(blob, *loaded.content);
     return std::move(*loaded.content);
@@ -107,14 +113,13 @@ Bytes MountedBlobReader::load_small_blob(const MountedBlob& blob) {
 }
 
 BundleKey MountedBlobReader::find_bundle_key(const MountedBlob& blob) {
-  return bundles_.find_key(get_directory_tree(blob), blob.id);
+  return bundles_.find_key(get_directory(blob).tree, blob.id);
 }
 
-void MountedBlobReader::record_read(const MountedBlob& blob,
-                                    std::optional<Clock::duration> network_time) {
-  const bool was_read_before = !blob.path.empty() && history_.record_read(blob.path);
+void MountedBlobReader::record_read(const MountedBlob& blob, bool was_missed) {
+  const bool was_read_before = history_.record_read(blob.path, blob.id);
   prefetcher_.record_use(
-      {find_bundle_key(blob), blob.enclosing_trees, network_time, was_read_before});
+      {find_bundle_key(blob), blob.path, blob.enclosing_trees, was_missed, was_read_before});
 }
 
 }  // namespace weir::client

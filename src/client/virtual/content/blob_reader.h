@@ -25,6 +25,9 @@ class MountedBlobReader {
   // blob does not have the size that the server has stated. It may throw RequestCancelled.
   Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size);
 
+  // Notes that a program has used a file whose content the kernel has cached.
+  void record_cached_read(const MountedBlob& blob);
+
   // Frees the buffers and files of idle large blobs, and the packs that the host store has evicted.
   void close_idle_blobs();
 
@@ -42,7 +45,7 @@ class MountedBlobReader {
   Bytes read_small_range(const MountedBlob& blob, uint64_t offset, size_t size);
   Bytes load_small_blob(const MountedBlob& blob);
   BundleKey find_bundle_key(const MountedBlob& blob);
-  void record_read(const MountedBlob& blob, std::optional<Clock::duration> network_time);
+  void record_read(const MountedBlob& blob, bool was_missed);
 
   const ObjectStore& objects_;
   ObjectFetcher& fetcher_;

@@ -14,9 +14,6 @@ constexpr size_t kMaxBundleBlobs = 256;
 
 constexpr uint64_t kLayoutCacheBytes = 16 * kMebibyte;
 constexpr uint64_t kBytesPerLayoutEntry = 128;
-constexpr std::chrono::seconds kPackListingInterval{1};
-// The holder of a lock may be a clone that runs for minutes.
-constexpr std::chrono::seconds kLockTimeout{2};
 constexpr size_t kMaxRememberedKeyCount = 100'000;
 
 void remember_key(absl::flat_hash_set<uint64_t>& checksums, uint64_t checksum) {
@@ -29,9 +26,10 @@ void remember_key(absl::flat_hash_set<uint64_t>& checksums, uint64_t checksum) {
 }  // namespace
 
 BundleCache::BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, TreeCatalog& catalog,
-                         bool joins_blobs)
+                         const ReadHistory& history, bool joins_blobs)
     : fetcher_(fetcher),
       catalog_(catalog),
+      history_(history),
       joins_blobs_(joins_blobs),
       blobs_(std::make_unique<BlobCache>(objects, fetcher.get_remote().get_host_store())),
       layouts_(kLayoutCacheBytes, /*shard_count=*/1) {}
@@ -89,109 +87,125 @@ std::optional<Bytes> BundleCache::try_read_blob(const git::ObjectId& id) {
 }
 
 LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
-                                  const DirectoryVersions& directory) {
+                                  const BundleDirectory& directory) {
+  if (std::optional<Bytes> content =
+          blobs_->wait_for_fetch(id) ? try_read_blob(id) : std::nullopt) {
+    return {std::move(content), /*was_missed=*/true};
+  }
   const uint64_t checksum = compute_checksum(key);
-  LoadedBlob loaded;
   std::unique_lock lock(mutex_);
-  if (!missed_keys_.contains(checksum)) {
-    lock.unlock();
-    loaded.network_time = fetch_bundle(key, directory, {});
-    lock.lock();
-    remember_key(missed_keys_, checksum);
+  const bool is_first_miss = !missed_keys_.contains(checksum);
+  if (complete_keys_.contains(checksum)) {
+    complete_keys_.clear();
   }
   lock.unlock();
+  LoadedBlob loaded;
+  if (is_first_miss) {
+    loaded.was_missed = fetch_blobs(plan_request(key, directory), {});
+    loaded.was_missed |= blobs_->wait_for_fetch(id);
+    lock.lock();
+    remember_key(missed_keys_, checksum);
+    lock.unlock();
+  }
   loaded.content = try_read_blob(id);
   if (!loaded.content) {
-    loaded.network_time = blobs_->download(fetcher_.get_remote(), {{id}}, key == id.get_bytes());
-    loaded.content = try_read_blob(id);
+    blobs_->download(fetcher_.get_remote(), {{id}}, key == id.get_bytes());
+    loaded = {try_read_blob(id), /*was_missed=*/true};
   }
   return loaded;
 }
 
-void BundleCache::forget_misses() {
+void BundleCache::start_tree(const git::ObjectId& root_tree) {
   const std::scoped_lock lock(mutex_);
   missed_keys_.clear();
+  if (root_tree != root_tree_) {
+    previous_root_tree_ = std::exchange(root_tree_, root_tree);
+  }
 }
 
-bool BundleCache::needs_prefetch(const BundleKey& key) {
+std::vector<RequestedBlob> BundleCache::list_absent_blobs(const BundleKey& key,
+                                                          const BundleDirectory& directory) {
   const uint64_t checksum = compute_checksum(key);
   std::unique_lock lock(mutex_);
   if (complete_keys_.contains(checksum) || missed_keys_.contains(checksum)) {
-    return false;
+    return {};
   }
   lock.unlock();
-  refresh_packs();
-  if (!blobs_->contains_all(wire::split_ids(catalog_.get_algorithm(), key))) {
-    return true;
+  std::vector<RequestedBlob> blobs = plan_request(key, directory);
+  if (blobs.empty()) {
+    lock.lock();
+    remember_key(complete_keys_, checksum);
   }
-  lock.lock();
-  remember_key(complete_keys_, checksum);
-  return false;
+  return blobs;
 }
 
-std::optional<Clock::duration> BundleCache::fetch_bundle(const BundleKey& key,
-                                                         const DirectoryVersions& directory,
-                                                         const std::stop_token& stop_token) {
-  return fetches_.run(key, [&] {
-    Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
-    std::vector<git::ObjectId> ids = wire::split_ids(catalog_.get_algorithm(), key);
-    blobs_->remove_present_ids(ids);
-    std::optional<File> download_lock;
-    if (const HostStore* host_store = remote.get_host_store()) {
-      download_lock = host_store->lock_download(ids, kLockTimeout);
-      refresh_packs();
-      blobs_->remove_present_ids(ids);
-    }
-    std::optional<Clock::duration> network_time;
-    if (!ids.empty()) {
-      // Hosts serve each other only equal requests, and their bases differ.
-      const bool has_peers = remote.find_tracker_affinity().has_value();
-      network_time =
-          blobs_->download(remote, choose_bases(ids, has_peers ? DirectoryVersions() : directory),
-                           /*is_shared=*/true);
-    }
-    const uint64_t checksum = compute_checksum(key);
-    const std::scoped_lock lock(mutex_);
-    if (network_time && complete_keys_.contains(checksum)) {
-      complete_keys_.clear();
-    }
-    remember_key(complete_keys_, checksum);
-    return network_time;
-  });
+bool BundleCache::fetch_blobs(std::vector<RequestedBlob> blobs, const std::stop_token& stop_token) {
+  Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
+  return !blobs.empty() && blobs_->fetch(remote, std::move(blobs));
+}
+
+uint64_t BundleCache::get_capacity_bytes() const {
+  return blobs_->get_capacity_bytes();
 }
 
 void BundleCache::refresh_packs() {
-  const std::scoped_lock lock(listing_mutex_);
-  if (Clock::now() >= next_listing_time_) {
-    blobs_->refresh_packs();
-    next_listing_time_ = get_deadline_after(kPackListingInterval);
+  blobs_->refresh_packs();
+}
+
+bool BundleCache::has_peers() const {
+  return fetcher_.get_remote().find_tracker_affinity().has_value();
+}
+
+std::vector<RequestedBlob> BundleCache::plan_request(const BundleKey& key,
+                                                     const BundleDirectory& directory) {
+  std::vector<RequestedBlob> blobs;
+  for (const git::ObjectId& id : wire::split_ids(catalog_.get_algorithm(), key)) {
+    blobs.push_back({id});
+  }
+  blobs_->refresh_packs();
+  blobs_->remove_present_blobs(blobs);
+  if (!blobs.empty() && !has_peers()) {
+    choose_bases(blobs, directory);
+  }
+  return blobs;
+}
+
+// The version that was last read may be many syncs old, or another workspace's.
+void BundleCache::choose_bases(std::vector<RequestedBlob>& blobs,
+                               const BundleDirectory& directory) {
+  absl::flat_hash_map<git::ObjectId, RequestedBlob*> blobs_by_id;
+  for (RequestedBlob& blob : blobs) {
+    blobs_by_id.emplace(blob.id, &blob);
+  }
+  const ListingPointer listing = catalog_.get_listing(directory.tree);
+  const ListingPointer previous_listing = find_previous_listing(directory.prefix);
+  for (const ListedEntry& entry : listing->get_entries()) {
+    const auto blob = blobs_by_id.find(entry.id);
+    if (blob == blobs_by_id.end()) {
+      continue;
+    }
+    const auto try_base = [&](const git::ObjectId& id) {
+      if (!id.is_zero() && id != entry.id && blobs_->is_usable_base(id)) {
+        blob->second->base_id = id;
+      }
+      return blob->second->base_id.has_value();
+    };
+    const ListedEntry* previous = previous_listing->find(entry.name);
+    if (previous == nullptr || !previous->is_blob() || !try_base(previous->id)) {
+      try_base(history_.find_read_blob(directory.prefix + std::string(entry.name)));
+    }
   }
 }
 
-std::vector<wire::RequestedObject> BundleCache::choose_bases(const std::vector<git::ObjectId>& ids,
-                                                             const DirectoryVersions& directory) {
-  absl::flat_hash_map<git::ObjectId, std::optional<git::ObjectId>> bases;
-  for (const git::ObjectId& id : ids) {
-    bases.try_emplace(id);
+ListingPointer BundleCache::find_previous_listing(std::string_view prefix) {
+  std::unique_lock lock(mutex_);
+  const git::ObjectId root_tree = previous_root_tree_;
+  lock.unlock();
+  try {
+    return catalog_.get_listing(catalog_.resolve_directory(root_tree, prefix));
+  } catch (const Error&) {
+    return catalog_.get_listing({});  // Git has removed a local commit.
   }
-  if (!directory.previous_tree.is_zero() && directory.previous_tree != directory.tree) {
-    const ListingPointer listing = catalog_.get_listing(directory.tree);
-    const ListingPointer previous_listing = catalog_.get_listing(directory.previous_tree);
-    for (const ListedEntry& entry : listing->get_entries()) {
-      const ListedEntry* previous =
-          bases.contains(entry.id) ? previous_listing->find(entry.name) : nullptr;
-      if (previous != nullptr && previous->is_blob() && previous->id != entry.id &&
-          blobs_->is_usable_base(previous->id)) {
-        bases[entry.id] = previous->id;
-      }
-    }
-  }
-  std::vector<wire::RequestedObject> blobs;
-  blobs.reserve(ids.size());
-  for (const git::ObjectId& id : ids) {
-    blobs.push_back({id, bases[id]});
-  }
-  return blobs;
 }
 
 }  // namespace weir::client

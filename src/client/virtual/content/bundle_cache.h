@@ -9,8 +9,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/virtual/content/read_history.h"
 #include "client/virtual/content/tree_catalog.h"
-#include "util/single_flight.h"
 
 namespace weir::client {
 
@@ -30,15 +30,15 @@ struct BundleLayout {
   absl::flat_hash_map<git::ObjectId, uint32_t> part_indexes;
 };
 
-// The directory of a bundle. With a zero id, no delta is requested.
-struct DirectoryVersions {
+// The directory of a bundle.
+struct BundleDirectory {
   git::ObjectId tree;
-  git::ObjectId previous_tree;
+  std::string prefix;
 };
 
 struct LoadedBlob {
-  std::optional<Bytes> content;                 // Verified.
-  std::optional<Clock::duration> network_time;  // Unset if the host had the blob.
+  std::optional<Bytes> content;  // Verified.
+  bool was_missed = false;       // Whether the caller has waited for the network.
 };
 
 // Thread-safe.
@@ -46,7 +46,7 @@ class BundleCache {
  public:
   // The references must outlive it. Without `joins_blobs`, each blob is a bundle of its own.
   BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, TreeCatalog& catalog,
-              bool joins_blobs);
+              const ReadHistory& history, bool joins_blobs);
   ~BundleCache();
 
   // Returns null if the sizes of `tree` have not been fetched. Large blobs are in no bundle.
@@ -57,40 +57,43 @@ class BundleCache {
   // Returns verified content if this host has it.
   std::optional<Bytes> try_read_blob(const git::ObjectId& id);
   // Downloads the blob `id`. The rest of its bundle `key` comes with it only at the first miss
-  // since forget_misses(), so a store that cannot hold the working set costs one more copy at most.
+  // since start_tree(), so a store that cannot hold the working set costs one more copy at most.
   // The result has no content if the response lacks the blob or has wrong bytes.
   LoadedBlob load_blob(const git::ObjectId& id, const BundleKey& key,
-                       const DirectoryVersions& directory);
-  void forget_misses();
+                       const BundleDirectory& directory);
+  // Call it after each sync. The files of the previous root become delta bases.
+  void start_tree(const git::ObjectId& root_tree);
 
-  bool needs_prefetch(const BundleKey& key);
-  // Downloads the blobs of `key` that this host lacks. Returns how long the network took, if it was
-  // needed.
-  std::optional<Clock::duration> fetch_bundle(const BundleKey& key,
-                                              const DirectoryVersions& directory,
-                                              const std::stop_token& stop_token);
-  // As BlobCache::refresh_packs(), once a second at most.
+  // For a prefetch: returns the blobs of `key` that this host lacks, with their delta bases.
+  std::vector<RequestedBlob> list_absent_blobs(const BundleKey& key,
+                                               const BundleDirectory& directory);
+  // As BlobCache::fetch().
+  bool fetch_blobs(std::vector<RequestedBlob> blobs, const std::stop_token& stop_token);
+  // As BlobCache's.
+  uint64_t get_capacity_bytes() const;
   void refresh_packs();
+  // Hosts serve each other only equal requests: those for one whole bundle, with no base.
+  bool has_peers() const;
 
  private:
   using KeySet = absl::flat_hash_set<uint64_t>;  // Of checksums.
 
-  std::vector<wire::RequestedObject> choose_bases(const std::vector<git::ObjectId>& ids,
-                                                  const DirectoryVersions& directory);
+  std::vector<RequestedBlob> plan_request(const BundleKey& key, const BundleDirectory& directory);
+  void choose_bases(std::vector<RequestedBlob>& blobs, const BundleDirectory& directory);
+  ListingPointer find_previous_listing(std::string_view prefix);
 
   ObjectFetcher& fetcher_;
   TreeCatalog& catalog_;
+  const ReadHistory& history_;
   const bool joins_blobs_;
   const std::unique_ptr<BlobCache> blobs_;
   LruCache<git::ObjectId, BundleLayout> layouts_;
-  SingleFlight<BundleKey, std::optional<Clock::duration>> fetches_;
 
   std::mutex mutex_;
+  git::ObjectId root_tree_;
+  git::ObjectId previous_root_tree_;
   KeySet missed_keys_;
   KeySet complete_keys_;  // Saves the prefetch its lookups, until a read shows an eviction.
-
-  std::mutex listing_mutex_;
-  Deadline next_listing_time_;
 };
 
 }  // namespace weir::client

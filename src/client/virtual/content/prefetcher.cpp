@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "client/large_files/range_reader.h"
+#include "client/store/paths.h"
+#include "client/virtual/content/path_batches.h"
+
 namespace weir::client {
 namespace {
 
@@ -9,7 +13,7 @@ namespace {
 constexpr std::chrono::microseconds kBundleCpuTime{1500};
 // The content that is worth a guess for each second that a miss has waited.
 constexpr double kBytesPerSecond = 5e6;
-// Even a miss that was quick earns this much, so that a scan is noticed.
+// The least budget of a miss. Without one, a scan near the server would prefetch nothing.
 constexpr int64_t kMinBudgetBytes = 8 * kKibibyte;
 constexpr int64_t kBudgetPerUsedByte = 2;
 // A request costs this much besides its bytes.
@@ -30,6 +34,7 @@ constexpr Milliseconds kServiceTime{2};
 constexpr size_t kMinParallelRequests = 6;
 constexpr size_t kMaxParallelRequests = 48;
 constexpr Milliseconds kRoundTripTimePerRequest{2};
+constexpr size_t kMaxParallelChunkRequests = 12;  // Each holds several megabytes.
 constexpr std::chrono::hours kNever{24 * 365};
 
 int64_t compute_miss_budget(Clock::duration round_trip_time) {
@@ -56,15 +61,25 @@ void Prefetcher::start_checkout(Checkout checkout) {
   if (next_checkout_) {
     checkout.new_trees.reset();  // The sizes for the skipped one are absent too.
   }
-  if (checkout.selection.id != root_tree_) {
-    previous_root_tree_ = std::exchange(root_tree_, checkout.selection.id);
-  }
+  root_tree_ = checkout.selection.id;
+  bundles_.start_tree(root_tree_);
   next_checkout_ = std::move(checkout);
+  next_read_list_.reset();
+  listed_paths_ = {};
   neighbour_requests_.clear();
   used_bundles_.clear();
-  bundles_.forget_misses();
-  round_trip_time_.reset();  // The machine may have moved.
   history_hit_rate_ = 1;
+  paths_stop_source_.request_stop();
+  checkout_task_.wake();
+}
+
+void Prefetcher::start_read_list(std::vector<std::string> paths) {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& path : paths) {
+    listed_paths_.insert(compute_checksum(path));
+  }
+  next_read_list_ = std::move(paths);
+  paths_stop_source_.request_stop();
   checkout_task_.wake();
 }
 
@@ -82,15 +97,16 @@ void Prefetcher::record_use(const BundleUse& use) {
   }
   last_use_time_ = Clock::now();
   history_hit_rate_ += ((use.was_read_before ? 1 : 0) - history_hit_rate_) * kHitRateWeight;
-  record_network_time(use.network_time);
-  // A miss that the history knows has only overtaken its prefetch.
+  // A miss of a predicted file has only overtaken its prefetch.
+  const bool is_predicted =
+      use.was_read_before || listed_paths_.contains(compute_checksum(use.path));
   int64_t budget_bytes =
-      use.network_time && !use.was_read_before ? compute_miss_budget(*round_trip_time_) : 0;
+      use.was_missed && !is_predicted ? compute_miss_budget(estimate_miss_time()) : 0;
   if (const auto neighbour = unused_neighbours_.extract(checksum)) {
     budget_bytes += kBudgetPerUsedByte * neighbour.mapped();
   }
   if (budget_bytes > 0) {
-    neighbour_requests_.push_back({use.trees, budget_bytes});
+    neighbour_requests_.push_back({use.trees, std::string(use.path), budget_bytes});
     if (neighbour_requests_.size() > kMaxQueuedRequests) {
       neighbour_requests_.pop_front();
     }
@@ -98,76 +114,76 @@ void Prefetcher::record_use(const BundleUse& use) {
   }
 }
 
-git::ObjectId Prefetcher::find_previous_tree(std::string_view path) {
-  std::unique_lock lock(mutex_);
-  const git::ObjectId root_tree = previous_root_tree_;
-  lock.unlock();
-  try {
-    return catalog_.resolve_file(root_tree, path).value_or(ResolvedFile()).tree;
-  } catch (const Error&) {
-    return {};  // Git has removed a local commit.
-  }
-}
-
 void Prefetcher::prefetch_checkout(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   const std::optional<Checkout> checkout = std::exchange(next_checkout_, std::nullopt);
   lock.unlock();
-  if (!checkout) {
+  if (checkout) {
+    prepare_checkout(*checkout, stop_token);
+  }
+  lock.lock();
+  if (next_checkout_) {
     return;
   }
-  if (checkout->new_trees) {
-    catalog_.fetch_sizes(*checkout->new_trees);
-  } else {
-    catalog_.fetch_all_sizes(checkout->selection);
+  const auto read_list = std::exchange(next_read_list_, std::nullopt);
+  const git::ObjectId root_tree = root_tree_;
+  std::stop_source stop_source = paths_stop_source_ = {};
+  lock.unlock();
+  const std::stop_callback forward_stop(stop_token, [&] { stop_source.request_stop(); });
+  try {
+    if (read_list || (checkout && is_enabled_)) {
+      prefetch_paths(root_tree, read_list ? *read_list : history_.list_paths(),
+                     read_list.has_value(), stop_source.get_token());
+    }
+  } catch (const Error&) {
+    if (!stop_source.stop_requested()) {
+      throw;
+    }
   }
-  fetcher_.get_remote().with_stop_token(stop_token).discover_nodes();
-  std::vector<RequestedBlob> blobs;
-  for (const git::ObjectId& id : checkout->control_files) {
-    blobs.push_back({id});
-  }
-  fetcher_.fetch_objects(std::move(blobs), stop_token);
-  if (is_enabled_) {
-    prefetch_recorded_files(checkout->selection.id, stop_token);
-  }
-  if (catalog_.has_surplus_sizes()) {
+  if (checkout && catalog_.has_surplus_sizes()) {
     catalog_.fetch_all_sizes(checkout->selection);
   }
 }
 
-void Prefetcher::prefetch_recorded_files(const git::ObjectId& tree,
-                                         const std::stop_token& stop_token) {
-  const std::vector<std::string> paths = history_.list_paths();
-  std::mutex cursor_mutex;
-  auto path = paths.begin();
-  absl::flat_hash_set<std::pair<git::ObjectId, uint32_t>> visited_parts;
-  // Returns false at the end of the list.
-  const auto fetch_next_bundle = [&] {
-    std::unique_lock lock(cursor_mutex);
-    for (; path != paths.end() && wait_until_history_useful(stop_token); ++path) {
-      const std::optional<ResolvedFile> file = catalog_.resolve_file(tree, *path);
-      const auto layout = file ? bundles_.find_layout(file->tree) : nullptr;
-      if (!layout || !layout->part_indexes.contains(file->id)) {
-        continue;
-      }
-      const uint32_t index = layout->part_indexes.at(file->id);
-      const BundleKey& key = layout->parts[index].key;
-      if (visited_parts.emplace(file->tree, index).second && bundles_.needs_prefetch(key)) {
-        const std::string& file_path = *path++;
-        lock.unlock();
-        fetch_bundle(key, {file->tree, find_previous_tree(file_path)}, stop_token);
-        return true;
-      }
-    }
-    return false;
+void Prefetcher::prepare_checkout(const Checkout& checkout, const std::stop_token& stop_token) {
+  if (checkout.new_trees) {
+    catalog_.fetch_sizes(*checkout.new_trees);
+  } else {
+    catalog_.fetch_all_sizes(checkout.selection);
+  }
+  fetcher_.get_remote().with_stop_token(stop_token).discover_nodes();
+  std::vector<RequestedBlob> blobs;
+  for (const git::ObjectId& id : checkout.control_files) {
+    blobs.push_back({id});
+  }
+  fetcher_.fetch_objects(std::move(blobs), stop_token);
+}
+
+void Prefetcher::prefetch_paths(const git::ObjectId& root_tree,
+                                const std::vector<std::string>& paths, bool is_read_list,
+                                const std::stop_token& stop_token) {
+  PathBatches batches(catalog_, bundles_, root_tree, paths);
+  std::mutex batches_mutex;
+  const auto take_batch = [&] {
+    const std::scoped_lock lock(batches_mutex);
+    const bool is_useful =
+        is_read_list ? !stop_token.stop_requested() : wait_until_history_useful(stop_token);
+    return is_useful ? batches.take_batch() : Batch();
   };
-  // The first one shows the round trip time.
-  if (fetch_next_bundle()) {
-    const size_t thread_count = choose_request_count();
-    run_on_threads(thread_count, thread_count, [&](size_t) {
-      while (fetch_next_bundle()) {
-      }
-    });
+  Batch first_batch = take_batch();
+  const size_t thread_count = first_batch.empty() ? 0 : choose_request_count();
+  run_on_threads(thread_count, thread_count, [&](size_t index) {
+    for (Batch batch = index == 0 ? std::move(first_batch) : take_batch(); !batch.empty();
+         batch = take_batch()) {
+      bundles_.fetch_blobs(std::move(batch), stop_token);
+    }
+  });
+  // The history does not say how much of a large file was read.
+  Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
+  if (is_read_list && remote.get_host_store() != nullptr) {
+    for (const git::ObjectId& id : batches.get_large_blobs()) {
+      prefetch_large_blob(remote, id, std::min(choose_request_count(), kMaxParallelChunkRequests));
+    }
   }
 }
 
@@ -175,12 +191,8 @@ void Prefetcher::prefetch_recorded_files(const git::ObjectId& tree,
 bool Prefetcher::wait_until_history_useful(const std::stop_token& stop_token) {
   do {
     const std::scoped_lock lock(mutex_);
-    if (next_checkout_) {
-      return false;
-    }
     if (Clock::now() - last_use_time_ > kIdleTime ||
-        history_hit_rate_ * round_trip_time_.value_or(kMaxRoundTripTime) >=
-            (1 - history_hit_rate_) * kBundleCpuTime) {
+        history_hit_rate_ * estimate_miss_time() >= (1 - history_hit_rate_) * kBundleCpuTime) {
       return !stop_token.stop_requested();
     }
   } while (sleep_unless_stopped(stop_token, kPausePollInterval));
@@ -195,19 +207,23 @@ void Prefetcher::prefetch_neighbours(const std::stop_token& stop_token) {
     unused_neighbours_.clear();
   }
   lock.unlock();
-  std::vector<BundleKey> keys;
-  for (const auto& [trees, budget_bytes] : requests) {
+  std::vector<Batch> batches;
+  for (const auto& [trees, path, budget_bytes] : requests) {
     // Bytes above the budget are deducted from later requests; unused budget expires.
     budget_bytes_ = std::min<int64_t>(budget_bytes_, 0) + budget_bytes;
+    std::string_view prefix = path;
     for (auto tree = trees.begin(); tree != trees.end() && budget_bytes_ > 0; ++tree) {
-      collect_bundles(*tree, keys);
+      prefix = get_parent_prefix(prefix);
+      collect_bundles({*tree, std::string(prefix)}, batches);
     }
   }
-  run_on_threads(keys.size(), choose_request_count(),
-                 [&](size_t index) { fetch_bundle(keys[index], {}, stop_token); });
+  run_on_threads(batches.size(), choose_request_count(), [&](size_t index) {
+    bundles_.fetch_blobs(std::move(batches[index]), stop_token);
+  });
 }
 
-bool Prefetcher::collect_bundles(const git::ObjectId& tree, std::vector<BundleKey>& keys) {
+bool Prefetcher::collect_bundles(const BundleDirectory& directory, std::vector<Batch>& batches) {
+  const git::ObjectId& tree = directory.tree;
   // A directory outside the profile has no sizes, and so no layout.
   const auto layout = complete_trees_.contains(tree) ? nullptr : bundles_.find_layout(tree);
   if (!layout) {
@@ -217,19 +233,19 @@ bool Prefetcher::collect_bundles(const git::ObjectId& tree, std::vector<BundleKe
     if (budget_bytes_ <= 0) {
       return false;
     }
-    if (part.is_single_blob || !bundles_.needs_prefetch(part.key)) {
-      continue;
-    }
+    Batch batch = part.is_single_blob ? Batch() : bundles_.list_absent_blobs(part.key, directory);
     const int64_t cost_bytes = static_cast<int64_t>(part.content_bytes) + kBundleOverheadBytes;
     const std::scoped_lock lock(mutex_);
-    if (unused_neighbours_.emplace(compute_checksum(part.key), cost_bytes).second) {
-      keys.push_back(part.key);
+    if (!batch.empty() &&
+        unused_neighbours_.emplace(compute_checksum(part.key), cost_bytes).second) {
+      batches.push_back(std::move(batch));
       budget_bytes_ -= cost_bytes;
     }
   }
   const ListingPointer listing = catalog_.get_listing(tree);
   for (const ListedEntry& entry : listing->get_entries()) {
-    if (entry.is_tree() && !collect_bundles(entry.id, keys)) {
+    if (entry.is_tree() &&
+        !collect_bundles({entry.id, directory.prefix + std::string(entry.name) + '/'}, batches)) {
       return false;
     }
   }
@@ -237,28 +253,14 @@ bool Prefetcher::collect_bundles(const git::ObjectId& tree, std::vector<BundleKe
   return true;
 }
 
-void Prefetcher::fetch_bundle(const BundleKey& key, const DirectoryVersions& directory,
-                              const std::stop_token& stop_token) {
-  const std::optional<Clock::duration> time = bundles_.fetch_bundle(key, directory, stop_token);
-  const std::scoped_lock lock(mutex_);
-  record_network_time(time);
+Clock::duration Prefetcher::estimate_miss_time() const {
+  return std::min<Clock::duration>(fetcher_.get_remote().get_round_trip_time(), kMaxRoundTripTime) +
+         kServiceTime;
 }
 
-size_t Prefetcher::choose_request_count() {
-  const std::scoped_lock lock(mutex_);
-  return std::clamp<size_t>(round_trip_time_.value_or(kMaxRoundTripTime) / kRoundTripTimePerRequest,
-                            kMinParallelRequests, kMaxParallelRequests);
-}
-
-// In a storm a request is slow because machines are busy, and more guesses on more connections
-// would slow them further. So only what the network explains counts.
-void Prefetcher::record_network_time(std::optional<Clock::duration> time) {
-  if (time) {
-    const Clock::duration network_time =
-        std::min<Clock::duration>(fetcher_.get_remote().get_round_trip_time(), kMaxRoundTripTime);
-    round_trip_time_ = std::min(
-        {*time, 2 * network_time + kServiceTime, round_trip_time_.value_or(kMaxRoundTripTime)});
-  }
+size_t Prefetcher::choose_request_count() const {
+  return std::clamp<size_t>(estimate_miss_time() / kRoundTripTimePerRequest, kMinParallelRequests,
+                            kMaxParallelRequests);
 }
 
 }  // namespace weir::client

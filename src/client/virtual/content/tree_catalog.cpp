@@ -96,21 +96,24 @@ ListingPointer TreeCatalog::read_listing(const git::ObjectId& tree) const {
       get_algorithm(), is_empty ? Bytes() : objects_.read(tree, git::ObjectType::tree));
 }
 
-std::optional<ResolvedFile> TreeCatalog::resolve_file(git::ObjectId tree, std::string_view path) {
-  while (true) {
-    const size_t end = path.find('/');
+git::ObjectId TreeCatalog::resolve_directory(git::ObjectId tree, std::string_view prefix) {
+  for (size_t end = 0; !prefix.empty() && !tree.is_zero(); prefix.remove_prefix(end + 1)) {
+    end = prefix.find('/');
     const ListingPointer listing = get_listing(tree);
-    const ListedEntry* entry = listing->find(path.substr(0, end));
-    if (entry == nullptr ||
-        (end == std::string_view::npos ? !entry->is_blob() : !entry->is_tree())) {
-      return std::nullopt;
-    }
-    if (entry->is_blob()) {
-      return ResolvedFile{entry->id, tree, entry->blob_index};
-    }
-    tree = entry->id;
-    path.remove_prefix(end + 1);
+    const ListedEntry* entry = listing->find(prefix.substr(0, end));
+    tree = entry != nullptr && entry->is_tree() ? entry->id : git::ObjectId();
   }
+  return tree;
+}
+
+std::optional<ResolvedFile> TreeCatalog::resolve_file(git::ObjectId tree, std::string_view path) {
+  const size_t name_start = path.rfind('/') + 1;
+  tree = resolve_directory(tree, path.substr(0, name_start));
+  const ListingPointer listing = get_listing(tree);
+  const ListedEntry* entry = listing->find(path.substr(name_start));
+  return entry != nullptr && entry->is_blob()
+             ? std::optional(ResolvedFile{entry->id, tree, entry->blob_index})
+             : std::nullopt;
 }
 
 SizesPointer TreeCatalog::find_sizes(const git::ObjectId& tree) {

@@ -60,6 +60,8 @@ class TreeCatalog {
   // For a walk over many trees, which would flush the cache.
   ListingPointer read_listing(const git::ObjectId& tree) const;
 
+  // Returns zero if `tree` has no directory `prefix`, which is empty or ends with a slash.
+  git::ObjectId resolve_directory(git::ObjectId tree, std::string_view prefix);
   std::optional<ResolvedFile> resolve_file(git::ObjectId tree, std::string_view path);
 
   // Returns null if the sizes have not been fetched.

@@ -68,7 +68,7 @@ void serve_and_confirm(fuse_req_t request, absl::FunctionRef<void(FileTree&)> op
 fuse_entry_param to_entry(const NodeStatus& node) {
   return {.ino = node.id,
           .attr = node.status,
-          .attr_timeout = kCacheSeconds,
+          .attr_timeout = node.is_cacheable ? kCacheSeconds : 0,
           .entry_timeout = kCacheSeconds};
 }
 

@@ -88,6 +88,7 @@ std::optional<MountedBlob> FileTree::find_blob(NodeId id) {
     if (node.object_id.is_zero()) {
       return std::nullopt;
     }
+    read_files_.insert(id);
     MountedBlob blob{node.object_id, node.size, node.get_path().value_or("")};
     for (const VirtualNode* child = &node; !child->links.empty();) {
       child = child->links.front().directory;

@@ -77,12 +77,35 @@ void FileTree::forget_node(NodeId id, uint64_t reference_count) {
   nodes_.run_locked([&] {
     VirtualNode& node = nodes_.get_node(id);
     node.kernel_reference_count -= std::min(reference_count, node.kernel_reference_count);
+    if (node.kernel_reference_count == 0) {
+      read_files_.erase(id);
+      cached_files_.erase(id);
+    }
     nodes_.release_if_unused(node);
   });
 }
 
 struct stat FileTree::get_status(NodeId id) {
-  return nodes_.run_locked([&] { return nodes_.get_status(nodes_.get_node(id)); });
+  const auto [status, is_cached] = nodes_.run_locked([&] {
+    return std::pair(nodes_.get_status(nodes_.get_node(id)), cached_files_.erase(id) > 0);
+  });
+  if (const std::optional<MountedBlob> blob = is_cached ? find_blob(id) : std::nullopt) {
+    source_.record_cached_read(*blob);
+  }
+  return status;
+}
+
+std::vector<NodeId> FileTree::take_read_files() {
+  return nodes_.run_locked([&] {
+    std::vector<NodeId> ids;
+    for (const NodeId id : std::exchange(read_files_, {})) {
+      if (const VirtualNode* node = nodes_.find_node(id); node != nullptr && !node->is_removed()) {
+        ids.push_back(id);
+        cached_files_.insert(id);
+      }
+    }
+    return ids;
+  });
 }
 
 void FileTree::list_directory(NodeId directory, uint64_t offset, bool adds_references,
@@ -106,7 +129,7 @@ void FileTree::list_directory(NodeId directory, uint64_t offset, bool adds_refer
       if (child == nullptr) {
         continue;
       }
-      const bool fits = visit(entry->second, {child->id, nodes_.get_status(*child)}, entry->first);
+      const bool fits = visit(entry->second, describe_node(*child), entry->first);
       child->kernel_reference_count += fits && adds_references ? 1 : 0;
       nodes_.release_if_unused(*child);
       if (!fits) {
@@ -247,8 +270,12 @@ std::vector<NodeId> FileTree::mark_changed_ancestors() {
   });
 }
 
+NodeStatus FileTree::describe_node(const VirtualNode& node) const {
+  return {node.id, nodes_.get_status(node), !cached_files_.contains(node.id)};
+}
+
 NodeStatus FileTree::add_reference(VirtualNode& node) {
-  const NodeStatus result{node.id, nodes_.get_status(node)};
+  const NodeStatus result = describe_node(node);
   ++node.kernel_reference_count;
   node.last_lookup_time = Clock::now();
   return result;

@@ -11,6 +11,7 @@ namespace weir::client {
 struct NodeStatus {
   NodeId id = 0;
   struct stat status{};
+  bool is_cacheable = true;  // If not, the kernel must ask for `status` again before it uses it.
 };
 
 struct StatusChange {
@@ -79,12 +80,16 @@ class FileTree {
   // and returns them. A Git without a token, as after each write of a sparse index, would keep
   // showing a subdirectory that has lost its last untracked file.
   std::vector<NodeId> mark_changed_ancestors();
+  // Returns the unchanged files that were read since the last call. The kernel would serve them
+  // from its cache without a request. So the caller invalidates their attributes, and the next
+  // get_status() of one counts as a read.
+  std::vector<NodeId> take_read_files();
 
  private:
   // The names of a directory by their offsets, which are hashes.
   using NameOrder = std::vector<std::pair<uint32_t, std::string>>;
 
-  // Returns nullopt for a node with local content.
+  // Starts a read. Returns nullopt for a node with local content.
   std::optional<MountedBlob> find_blob(NodeId id);
   // Gives the file a local copy of at most `max_size` bytes unless it has one, and opens that.
   std::unique_ptr<StateFile> open_for_writing(NodeId id, uint64_t max_size);
@@ -95,6 +100,7 @@ class FileTree {
 
   // These need the table's mutex.
   void record_content_change(VirtualNode& node);
+  NodeStatus describe_node(const VirtualNode& node) const;
   NodeStatus add_reference(VirtualNode& node);
   // As NodeTable::find_child(), for a name whose node the kernel must refer to.
   VirtualNode* find_known_child(VirtualNode& directory, std::string_view name);
@@ -114,6 +120,10 @@ class FileTree {
   ChangeLog& change_log_;
   const uint64_t nonce_ = generate_nonce();        // Another process may reuse the id of a node.
   absl::flat_hash_set<NodeId> changed_ancestors_;  // The lowest ones. Under the table's mutex.
+  // Files with blobs: those that were read since take_read_files(), and those that were only read
+  // before. Under the table's mutex.
+  absl::flat_hash_set<NodeId> read_files_;
+  absl::flat_hash_set<NodeId> cached_files_;
   SingleFlight<NodeId, bool> copies_;
   LruCache<NodeId, NameOrder> name_orders_;
 };

@@ -18,6 +18,9 @@ class TreeSource {
   virtual void fetch_sizes(const git::ObjectId& tree) = 0;
   // Returns verified bytes, fewer than `size` only at the end of the blob.
   virtual Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) = 0;
+
+  // Notes the use of a file whose content the kernel may have cached.
+  virtual void record_cached_read(const MountedBlob& /*blob*/) {}
 };
 
 // The TreeSource of a mount process. The arguments must outlive it.
@@ -34,6 +37,7 @@ class RepositoryTreeSource final : public TreeSource {
   Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) override {
     return blobs_.read_range(blob, offset, size);
   }
+  void record_cached_read(const MountedBlob& blob) override { blobs_.record_cached_read(blob); }
 
  private:
   TreeCatalog& catalog_;

@@ -1,0 +1,166 @@
+// The file downloads-v1/NUMBER is a sorted array of IdHash, in the host's byte order.
+
+#include "client/host_store/download_locks.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "client/store/staged_file.h"
+#include "util/algorithm.h"
+#include "util/retry.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr char kListDirectoryName[] = "downloads-v1";
+constexpr size_t kMinListedIdCount = 32;
+// The kernel compares each new lock with all others, so a small download locks only the ids with
+// the smallest hashes. Two sets then take turns with a probability that grows with their overlap.
+constexpr size_t kLockedIdCount = 3;
+constexpr size_t kRepeatedIdDivisor = 128;
+constexpr size_t kMaxRememberedListCount = 1024;
+constexpr Milliseconds kFirstPollInterval{1};
+constexpr Milliseconds kMaxPollInterval{10};
+// Its holder only reads and writes lists.
+constexpr Milliseconds kListingLockTimeout{500};
+
+struct flock make_range(int16_t type, uint64_t number) {
+  return {.l_type = type,
+          .l_whence = SEEK_SET,
+          .l_start = static_cast<off_t>(number & (INT64_MAX >> 1)),
+          .l_len = 1};
+}
+
+bool try_set_lock(const File& file, uint64_t number, int16_t type = F_WRLCK) {
+  struct flock range = make_range(type, number);
+  return ::fcntl(file.get_descriptor(), F_OFD_SETLK, &range) == 0 || errno != EAGAIN;
+}
+
+bool is_locked(const File& file, uint64_t number) {
+  struct flock range = make_range(F_RDLCK, number);
+  return ::fcntl(file.get_descriptor(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+}
+
+RetryLimits make_limits(Milliseconds timeout, const std::stop_token& stop_token = {}) {
+  return {.timeout = timeout,
+          .first_delay = kFirstPollInterval,
+          .max_delay = kMaxPollInterval,
+          .stop_token = stop_token};
+}
+
+}  // namespace
+
+DownloadLocks::DownloadLocks(StoreDirectory& directory)
+    : directory_(directory),
+      hash_seed_(compute_checksum(directory.get_path("").parent_path().filename().native())) {}
+
+std::optional<File> DownloadLocks::lock_key(ByteView key) const {
+  try {
+    File file = open_lock_file();
+    poll_until([&] { return try_set_lock(file, compute_checksum(key, hash_seed_)); },
+               make_limits(DownloadTimeouts().small_download));
+    return keep_lock(std::move(file));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<File> DownloadLocks::lock_ids(std::span<const git::ObjectId> ids,
+                                            const DownloadTimeouts& timeouts,
+                                            const std::stop_token& stop_token) {
+  std::vector<IdHash> hashes;
+  hashes.reserve(ids.size());
+  for (const git::ObjectId& id : ids) {
+    hashes.push_back(static_cast<IdHash>(compute_checksum(id.get_bytes())));
+  }
+  sort_and_deduplicate(hashes);
+  const bool is_listed =
+      hashes.size() >= kMinListedIdCount && directory_.get_options().use == StoreUse::foreground;
+  try {
+    File file = open_lock_file();
+    const auto try_start = [&] {
+      if (is_listed) {
+        poll_until([&] { return try_set_lock(file, hash_seed_); },
+                   make_limits(kListingLockTimeout));
+      }
+      const absl::Cleanup unlock = [&] { try_set_lock(file, hash_seed_, F_UNLCK); };
+      if (has_conflicting_list(file, hashes, timeouts.large_download)) {
+        return false;
+      }
+      if (is_listed) {
+        add_list(file, hashes);
+      }
+      return true;
+    };
+    poll_until(try_start, make_limits(timeouts.large_download, stop_token));
+    // The ascending order excludes a deadlock.
+    auto rest = std::span(hashes).first(is_listed ? 0 : std::min(hashes.size(), kLockedIdCount));
+    const auto try_lock_rest = [&] {
+      while (!rest.empty() && try_set_lock(file, hash_seed_ + 1 + rest.front())) {
+        rest = rest.subspan(1);
+      }
+      return rest.empty();
+    };
+    poll_until(try_lock_rest, make_limits(timeouts.small_download, stop_token));
+    return keep_lock(std::move(file));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+File DownloadLocks::open_lock_file() const {
+  return File::open(directory_.get_options().user_directory / "locks", O_RDWR | O_CREAT);
+}
+
+std::optional<File> DownloadLocks::keep_lock(File file) const {
+  return directory_.get_options().use == StoreUse::foreground ? std::optional(std::move(file))
+                                                              : std::nullopt;
+}
+
+bool DownloadLocks::has_conflicting_list(const File& file, std::span<const IdHash> hashes,
+                                         Milliseconds max_age) {
+  std::vector<std::pair<uint64_t, size_t>> overlaps;
+  const std::scoped_lock lock(mutex_);
+  for (const Path& path : list_directory(directory_.get_path(kListDirectoryName))) {
+    const std::optional<uint64_t> number = parse_unsigned(path.filename().native());
+    if (number && !is_locked(file, *number)) {
+      remove_file(path);
+    }
+    const std::optional<File> list = number ? File::open_if_exists(path, O_RDONLY) : std::nullopt;
+    std::error_code removed;
+    if (!list || last_write_time(path, removed) < std::chrono::file_clock::now() - max_age) {
+      continue;
+    }
+    const MappedFile mapping(*list);
+    const std::span listed(reinterpret_cast<const IdHash*>(mapping.get_data().data()),
+                           mapping.get_data().size() / sizeof(IdHash));
+    const size_t max_count = std::max(hashes.size(), listed.size()) / kRepeatedIdDivisor;
+    const auto repeated = repeated_counts_.find(*number);
+    size_t count = repeated == repeated_counts_.end() ? 0 : repeated->second;
+    for (const IdHash hash : hashes) {
+      if (std::ranges::binary_search(listed, hash) && ++count > max_count) {
+        return true;
+      }
+    }
+    overlaps.emplace_back(*number, count);
+  }
+  if (repeated_counts_.size() > kMaxRememberedListCount) {
+    repeated_counts_.clear();
+  }
+  for (const auto& [number, count] : overlaps) {
+    repeated_counts_[number] = count;
+  }
+  return false;
+}
+
+void DownloadLocks::add_list(const File& file, std::span<const IdHash> hashes) {
+  const uint64_t number = generate_nonce();
+  try_set_lock(file, number);
+  directory_.add_file(fmt::format("{}/{}", kListDirectoryName, number),
+                      ByteView(reinterpret_cast<const char*>(hashes.data()), hashes.size_bytes()));
+}
+
+}  // namespace weir::client
