@@ -4,19 +4,17 @@ Each test tries a seeded sample of the calls. WEIR_FAULT_POINTS sets its size; 1
 WEIR_TEST_MOUNTS=1 adds a power loss on an ext4 loop device and a full tmpfs, which need root.
 """
 
-import contextlib
-import fcntl
 import json
 import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import find_program, run_command, run_weir, wait_until
+from support import find_program, run_command, run_weir
+from support.disks import cut_power, mount, needs_mounts
 from support.fault_points import (
     EXIT_CODES,
     POINT_COUNT,
@@ -29,12 +27,6 @@ from support.programs import inject_faults, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
 ENDLESS = 10**6
-EXT4_IOC_SHUTDOWN = 0x8004587D
-EXT4_GOING_FLAGS_NOLOGFLUSH = 2
-
-needs_mounts = pytest.mark.skipif(
-    "WEIR_TEST_MOUNTS" not in os.environ, reason="set WEIR_TEST_MOUNTS=1 and run as root"
-)
 
 OLD_FILES = {
     **{f"src/{index % 3}/{index}": f"old {index}\n" * (400 + index) for index in range(9)},
@@ -200,6 +192,14 @@ def test_recovery_yields_to_a_later_git_commit(origin):
     assert workspace.resolve_revision() == commit
 
 
+def test_a_forced_sync_follows_an_interrupted_one_of_the_same_branch(origin):
+    scenario = SyncScenario(origin)
+    kill_before_index_is_replaced(scenario)
+    scenario.workspace.run_weir("sync", "--force", "main")
+    assert scenario.workspace.resolve_revision() == scenario.new_commit
+    assert scenario.workspace.get_git_status() == []
+
+
 def test_sigterm_waits_for_the_working_tree(origin):
     scenario = SyncScenario(origin)
     environment = inject_faults(
@@ -268,28 +268,6 @@ def test_each_step_is_durable_before_the_next(origin, extra_file_count):
         if position in positions:
             assert list(filter(is_essential, disk.list_paths())) == [], call
         disk.apply_call(*call)
-
-
-@contextlib.contextmanager
-def mount(source, target, *options):
-    target.mkdir(exist_ok=True)
-    run_command(["mount", *options, source, target])
-    try:
-        yield
-    finally:
-        # The kernel may release the files of a killed process a moment after its exit.
-        wait_until(lambda: run_command(["umount", target], check=False).returncode == 0, "umount")
-
-
-def cut_power(mount_point, commits_journal):
-    """Stops the ext4 file system at `mount_point` without writing back anything more."""
-    if commits_journal:
-        # As another process might. It makes names and sizes durable, but not file contents.
-        with (mount_point / "other").open("w") as other:
-            os.fsync(other.fileno())
-    descriptor = os.open(mount_point, os.O_RDONLY)
-    fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
-    os.close(descriptor)
 
 
 @needs_mounts

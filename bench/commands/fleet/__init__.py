@@ -82,6 +82,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--virtual-percent", type=int, default=0, help="of the agents")
     group.add_argument("--read-percent", type=int, default=0, help="files that a job then reads")
     group.add_argument("--earlier-job", choices=["same", "other"], help="runs at the base")
+    group.add_argument("--no-flush", action="store_true", help="also adds --force to each sync")
     group.add_argument("--depth", type=int, help="of the clones")
     group.add_argument("--config", action="append", default=[], metavar="KEY=VALUE")
     group.add_argument("--server-config", action="append", default=[], metavar="TOML_LINE")

@@ -75,6 +75,7 @@ class Agent:
         options = [f"--depth={self.scenario.depth}"] if self.scenario.depth else []
         if not self.uses_git:
             options += ["--profile", self.profile] if self.profile else []
+            options += ["--no-flush"] if self.scenario.no_flush else []
             options += ["--virtual"] if self.is_virtual else []
             options += ["--read-list", str(self.read_list)] if self.read_list else []
             options += ["--revision", revision] if revision != BRANCH else []
@@ -95,7 +96,8 @@ class Agent:
             self.programs.run_git(self.workspace, "fetch")
             self.programs.run_git(self.workspace, "checkout", revision)
         else:
-            self.report = self.query_weir("sync", revision)
+            options = ["--force", "--no-flush"] if self.scenario.no_flush else []
+            self.report = self.query_weir("sync", *options, revision)
 
     def start_following(self) -> None:
         for pattern in FOLLOWED_PATTERNS:

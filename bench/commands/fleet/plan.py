@@ -46,6 +46,7 @@ class Scenario:
     seed: int
     agent_machines: int = 0
     client: str = "weir"
+    no_flush: bool = False
     topic_seconds: float = 0
     follow: bool = False
 

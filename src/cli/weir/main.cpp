@@ -37,8 +37,9 @@ void add_commands(CLI::App& app, Console& console) {
 }
 
 bool uses_workspace(const CLI::App& app) {
-  constexpr std::array<std::string_view, 8> kOtherCommands = {
-      "admin", "clone", "completion", "daemon", "fsmonitor", "maintenance", "mount", "unmount"};
+  constexpr std::array<std::string_view, 9> kOtherCommands = {
+      "admin",     "clone",       "completion", "daemon", "flush-files",
+      "fsmonitor", "maintenance", "mount",      "unmount"};
   const std::vector<CLI::App*> commands = app.get_subcommands();
   return !commands.empty() && std::ranges::count(kOtherCommands, commands.front()->get_name()) == 0;
 }

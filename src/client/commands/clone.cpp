@@ -83,7 +83,8 @@ void clone_beside(CloneBuilder& builder, const Path& destination, const CloneOpt
   const Path staging = destination.parent_path() / fmt::format("{}-{}", kStagingName, name);
   const File lock = lock_staging_directory(staging);
   const auto build = [&] {
-    if (!holds_unfinished_clone(staging / ".git", options)) {
+    if (!holds_unfinished_clone(staging / ".git", options) ||
+        !are_files_proven({.work_tree = staging, .git_dir = staging / ".git"})) {
       remove_entries(staging);
       builder.create_repository(staging);
     }

@@ -15,6 +15,7 @@ struct CloneOptions {
   // If not zero, only this many commits of the one branch, tag or commit are fetched.
   uint32_t depth = 0;
   std::vector<std::string> follow_patterns;  // For weir.follow.
+  bool skips_flush = false;
   bool is_virtual = false;
   std::vector<std::string> output_directories;  // Of a virtual workspace.
   std::optional<bool> recurses_submodules;      // Unset follows submodule.recurse.
@@ -23,6 +24,7 @@ struct CloneOptions {
 struct CloneResult {
   CheckoutResult checkout;
   RemoteStatistics statistics;
+  std::shared_ptr<FlushMarker> flush_marker;  // A deferred flush starts when it is destroyed.
 };
 
 // Builds the workspace in a hidden directory beside the destination and renames it when it is

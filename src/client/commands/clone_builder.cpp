@@ -4,6 +4,7 @@
 #include "client/commands/fetch.h"
 #include "client/commands/sync.h"
 #include "client/commands/workspace_lock.h"
+#include "client/daemon/daemon_client.h"
 #include "client/fetch/checked_fetch.h"
 #include "client/following/follower.h"
 #include "client/host_store/host_store.h"
@@ -106,12 +107,16 @@ bool CloneBuilder::try_populate(const GitDirectory& directory, WorkTreeKind kind
   if (listing_.algorithm != directory.algorithm) {
     return false;
   }
+  result_.flush_marker = std::make_shared<FlushMarker>(
+      directory, FlushMarker::Options{.skips_flush = options_.skips_flush && !options_.is_virtual,
+                                      .weir_program = get_weir_program_path()});
   retry_if_expired(fetcher, [&](bool is_retry) {
     if (is_retry) {
       list_refs(fetcher);
     }
     result_.checkout = fetch_and_check_out(repository, fetcher, kind);
   });
+  result_.flush_marker->finish();
   record_pin_renewal(directory);
   result_.statistics += fetcher.get_remote_statistics();
   return true;
@@ -150,7 +155,8 @@ CheckoutResult CloneBuilder::fetch_and_check_out(LocalRepository& repository,
     return check_out_target(repository, fetcher);
   }
   ConcurrentCheckoutResult result = check_out_during_fetch(
-      repository.get_directory(), {branch_, target_}, options_.selection, progress_,
+      repository.get_directory(), {branch_, target_}, options_.selection,
+      result_.flush_marker->get_mode(), progress_,
       [this](LocalRepository& history_repository, ObjectFetcher& history_fetcher) {
         fetch_refs(history_repository, history_fetcher);
       });
@@ -194,8 +200,8 @@ CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
                                               ObjectFetcher& fetcher) const {
   if (target_ && !repository.read_head().commit) {
     return check_out(repository, fetcher,
-                     {{branch_, peel_to_commit(repository, fetcher, *target_)}},
-                     options_.selection);
+                     {{branch_, peel_to_commit(repository, fetcher, *target_)}}, options_.selection,
+                     /*is_forced=*/false, result_.flush_marker->get_mode());
   }
   // The branch may have been rewritten since an interrupted clone checked it out.
   const Head head = repository.read_head();

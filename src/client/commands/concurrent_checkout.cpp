@@ -112,7 +112,8 @@ std::optional<git::ObjectId> download_commit_tree(LocalRepository& repository,
 
 ConcurrentCheckoutResult check_out_during_fetch(
     const GitDirectory& directory, const Head& target, const Selection& selection,
-    Progress& progress, absl::FunctionRef<void(LocalRepository&, ObjectFetcher&)> fetch_history) {
+    FlushMode flush_mode, Progress& progress,
+    absl::FunctionRef<void(LocalRepository&, ObjectFetcher&)> fetch_history) {
   TaskCoordinator coordinator(progress);
   LocalRepository history_repository(directory);
   ObjectFetcher history_fetcher(history_repository, coordinator);
@@ -124,7 +125,7 @@ ConcurrentCheckoutResult check_out_during_fetch(
                           if (const auto tree = download_commit_tree(
                                   checkout_repository, checkout_fetcher, *target.commit)) {
                             checkout = write_first_tree(checkout_repository, checkout_fetcher,
-                                                        target, *tree, selection);
+                                                        target, *tree, selection, flush_mode);
                           }
                         });
   if (checkout) {

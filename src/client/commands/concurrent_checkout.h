@@ -23,7 +23,8 @@ struct ConcurrentCheckoutResult {
 // HEAD of `directory` is unborn, its filter keeps no blobs, and the caller holds its WorkspaceLock.
 ConcurrentCheckoutResult check_out_during_fetch(
     const GitDirectory& directory, const Head& target, const Selection& selection,
-    Progress& progress, absl::FunctionRef<void(LocalRepository&, ObjectFetcher&)> fetch_history);
+    FlushMode flush_mode, Progress& progress,
+    absl::FunctionRef<void(LocalRepository&, ObjectFetcher&)> fetch_history);
 
 // Removes the files and the index that an interrupted check_out_during_fetch() left.
 void discard_concurrent_checkout(const LocalRepository& repository);

@@ -79,7 +79,8 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
   CheckoutResult result = open_working_tree(repository, fetcher)
                               ->check_out(target, {.selection = options.selection,
                                                    .is_forced = options.is_forced,
-                                                   .clean_mode = options.clean_mode});
+                                                   .clean_mode = options.clean_mode,
+                                                   .flush_mode = options.flush_mode});
   if (branch && !target.branch_base) {
     set_upstream_of_new_branch(repository, *branch);
   }

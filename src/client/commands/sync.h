@@ -14,6 +14,7 @@ struct SyncOptions {
   // Ends at the remote's value of the revision, and discards the local work that is in the way.
   bool is_forced = false;
   CleanMode clean_mode = CleanMode::none;
+  FlushMode flush_mode = FlushMode::wait;
 };
 
 struct SyncResult : CheckoutResult {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "client/store/flush_marker.h"
 #include "client/store/staged_file.h"
 #include "git/filter.h"
 #include "util/environment.h"
@@ -59,10 +60,13 @@ LocalRepository::LocalRepository(GitDirectory directory, Config config)
       refs_(directory_, reflog_, hooks_),
       remote_name_(choose_remote_name(config_)) {}
 
-LocalRepository LocalRepository::discover() {
+LocalRepository LocalRepository::discover(bool allows_unproven_files) {
   // Each takes a Git process, so they run at once. The directory's errors are the more precise.
   std::future<Config> config = std::async(std::launch::async, Config::discover);
   GitDirectory directory = GitDirectory::discover(std::filesystem::current_path());
+  if (!allows_unproven_files) {
+    check_files_proven(directory);
+  }
   return {std::move(directory), config.get()};
 }
 

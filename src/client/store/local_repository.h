@@ -33,7 +33,8 @@ class LocalRepository {
   LocalRepository(GitDirectory directory, Config config);
 
   // Opens the repository that contains the current directory. Throws not_found.
-  static LocalRepository discover();
+  // Only a forced sync sets `allows_unproven_files` (flush_marker.h).
+  static LocalRepository discover(bool allows_unproven_files = false);
 
   const GitDirectory& get_directory() const { return directory_; }
   git::HashAlgorithm get_algorithm() const { return directory_.algorithm; }

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "client/store/flush_marker.h"
 #include "client/store/local_repository.h"
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/sparse/selection.h"
@@ -21,6 +22,7 @@ struct CheckoutOptions {
   // untracked files that are in the way.
   bool is_forced = false;
   CleanMode clean_mode = CleanMode::none;  // Any other needs `is_forced`.
+  FlushMode flush_mode = FlushMode::wait;  // Any other needs a FlushMarker. A mount ignores it.
 };
 
 struct CheckoutResult {

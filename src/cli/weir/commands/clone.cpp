@@ -77,6 +77,8 @@ void add_clone_command(CLI::App& app, Console& console) {
                    "repeatable")
       ->type_name("REF")
       ->allow_extra_args(false);
+  command->add_flag("--no-flush", arguments->clone.skips_flush,
+                    "For build agents: return before the disk has the files");
   CLI::Option* is_virtual =
       command->add_flag("--virtual", arguments->clone.is_virtual,
                         "Mount the files, and download each when it is first read");

@@ -5,8 +5,10 @@
 #include "cli/weir/selection_options.h"
 #include "client/commands/after_checkout.h"
 #include "client/commands/workspace_lock.h"
+#include "client/daemon/daemon_client.h"
 #include "client/following/follow_client.h"
 #include "client/store/lock_file.h"
+#include "client/virtual/state/layout.h"
 
 namespace weir::cli {
 namespace {
@@ -28,6 +30,7 @@ struct Arguments {
   std::optional<std::string> read_list;
   bool cleans = false;
   bool cleans_ignored = false;
+  bool skips_flush = false;
   std::optional<bool> recurses_submodules;
 };
 
@@ -38,18 +41,33 @@ void run_sync(Arguments& arguments, Console& console) {
     arguments.sync.clean_mode =
         arguments.cleans_ignored ? client::CleanMode::ignored_too : client::CleanMode::untracked;
   }
-  client::LocalRepository repository = client::LocalRepository::discover();
+  client::LocalRepository repository =
+      client::LocalRepository::discover(/*allows_unproven_files=*/arguments.sync.is_forced);
   client::ObjectFetcher fetcher(repository, console.get_progress());
   if (arguments.sync.is_forced) {
     repository.disable_hooks();
     client::remove_abandoned_git_locks(repository.get_directory());
     repository.get_refs().remove_empty_refs();
   }
+  std::optional<client::FlushMarker> marker;  // A deferred flush starts after all other writes.
   const client::SyncResult result = [&] {
     const client::WorkspaceLock lock(repository, fetcher,
                                      arguments.sync.is_forced ? client::LockPurpose::force_checkout
                                                               : client::LockPurpose::change);
-    return client::sync(repository, fetcher, arguments.sync);
+    const client::GitDirectory& directory = repository.get_directory();
+    marker.emplace(directory, client::FlushMarker::Options{
+                                  .skips_flush = arguments.skips_flush &&
+                                                 !client::is_virtual_workspace(directory),
+                                  .is_forced = arguments.sync.is_forced,
+                                  .weir_program = client::get_weir_program_path()});
+    arguments.sync.flush_mode = marker->get_mode();
+    if (arguments.sync.flush_mode == client::FlushMode::repair) {
+      console.get_progress().warn(
+          "checking every file, since a sync with --no-flush may not have reached the disk");
+    }
+    client::SyncResult synced = client::sync(repository, fetcher, arguments.sync);
+    marker->finish();
+    return synced;
   }();
   if (read_list) {
     read_list->start_prefetch(repository, fetcher);
@@ -86,12 +104,24 @@ void add_sync_command(CLI::App& app, Console& console) {
       ->add_flag("--clean-ignored", arguments->cleans_ignored,
                  "Also remove the ignored files, and empty the output directories")
       ->needs(clean);
+  command
+      ->add_flag("--no-flush", arguments->skips_flush,
+                 "Return before the disk has the files. After a power loss, only another forced "
+                 "sync repairs them")
+      ->needs(force);
   command->add_flag_function(
       "--recurse-submodules,!--no-recurse-submodules",
       [arguments](int64_t count) { arguments->recurses_submodules = count > 0; },
       "Initialize and update the submodules; default: submodule.recurse");
   command->footer(kExamples);
   command->callback([arguments, &console] { run_sync(*arguments, console); });
+
+  const auto marker_size = std::make_shared<uint64_t>();
+  CLI::App* flusher =
+      app.add_subcommand(std::string(client::kFileFlusherCommand), "The flush after --no-flush")
+          ->group("");
+  flusher->add_option("marker-size", *marker_size)->required();
+  flusher->callback([marker_size] { client::run_file_flusher(*marker_size); });
 }
 
 }  // namespace weir::cli

@@ -62,13 +62,15 @@ class AbandonedCheckoutError final : public Error {
 class Checkout {
  public:
   Checkout(LocalRepository& repository, ObjectFetcher& fetcher, CheckoutIntent intent,
-           const git::ObjectId& target_tree, const git::SparseProfile& old_cone)
+           const git::ObjectId& target_tree, const git::SparseProfile& old_cone,
+           FlushMode flush_mode = FlushMode::wait)
       : repository_(repository),
         fetcher_(fetcher),
         progress_(fetcher.get_progress()),
         directory_(repository.get_directory()),
         intent_(std::move(intent)),
         target_tree_(target_tree),
+        flush_mode_(flush_mode),
         keeps_blobs_(repository.get_config().get_bool("weir.keepblobs").value_or(true)),
         tree_(repository, intent_.is_forced),
         lockable_(repository),
@@ -210,7 +212,8 @@ class Checkout {
       progress_.warn(fmt::format("replacing the index, because {}", error.what()));
       old_index_ = {.algorithm = directory_.algorithm};
     }
-    mark_dirty_records(tree_, options_.assumes_unchanged, old_index_);
+    mark_dirty_records(tree_, options_.assumes_unchanged,
+                       /*trusts_stat_data=*/flush_mode_ != FlushMode::repair, old_index_);
   }
 
   // Marks the files that stay, but that the new attributes give other bytes, as dirty.
@@ -335,7 +338,7 @@ class Checkout {
   }
 
   void write_files(const CheckoutContext& context) {
-    FileWriter writer(context, plan_, progress_, initial_dirty_bytes_);
+    FileWriter writer(context, plan_, progress_, initial_dirty_bytes_, flush_mode_);
     if (is_streamed_) {
       blobs_.stream_files(plan_.changes, writer, keeps_blobs_);
       progress_.finish_phase("blobs");
@@ -432,6 +435,7 @@ class Checkout {
   const GitDirectory& directory_;
   CheckoutIntent intent_;
   const git::ObjectId target_tree_;
+  const FlushMode flush_mode_;
   const bool keeps_blobs_;
   const uint64_t initial_dirty_bytes_ = read_dirty_bytes();
   const WorkingDirectory tree_;
@@ -469,11 +473,11 @@ void undo_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
 
 CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
                          const CheckoutTarget& target, const std::optional<Selection>& selection,
-                         bool is_forced) {
+                         bool is_forced, FlushMode flush_mode) {
   const auto [intent, tree, cone] =
       prepare_checkout(repository, fetcher, target, selection, is_forced);
   try {
-    return Checkout(repository, fetcher, intent, tree, cone).run();
+    return Checkout(repository, fetcher, intent, tree, cone, flush_mode).run();
   } catch (const AbandonedCheckoutError& error) {
     undo_checkout(repository, fetcher, read_intent(repository.get_directory()).value());
     throw Error(error.get_code(), "the checkout was undone, because {}", error.what());
@@ -482,13 +486,14 @@ CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
 
 CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetcher,
                                 const Head& target, const git::ObjectId& tree,
-                                const Selection& selection) {
+                                const Selection& selection, FlushMode flush_mode) {
   CheckoutIntent intent{
       .old_head = repository.read_head(),
       .new_head = target,
       .sparse = resolve_sparse_state(repository, fetcher, tree, std::nullopt, selection)};
   intent.changes_sparse_state = intent.sparse != SparseState();
-  return Checkout(repository, fetcher, std::move(intent), tree, {}).run_without_intent();
+  return Checkout(repository, fetcher, std::move(intent), tree, {}, flush_mode)
+      .run_without_intent();
 }
 
 void complete_interrupted_checkout(LocalRepository& repository, ObjectFetcher& fetcher) {

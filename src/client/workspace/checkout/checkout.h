@@ -11,6 +11,8 @@
 // else is the user's and stays. If the index is the new one, the plan is empty. Git's index lock is
 // held from the conflict check on, so stock Git cannot change a half-updated working tree.
 //
+// With FlushMode::defer, step 3 is not durable before step 4; flush_marker.h covers that.
+//
 // Step 3 is ordered with the writes of other programs by file_writer.h and file_remover.h.
 //
 // Two kinds of checkout fetch most blobs in step 3 and write each file as its blob arrives: a large
@@ -31,14 +33,14 @@ namespace weir::client {
 // As WorkingTree::check_out(), for real files.
 CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
                          const CheckoutTarget& target, const std::optional<Selection>& selection,
-                         bool is_forced = false);
+                         bool is_forced = false, FlushMode flush_mode = FlushMode::wait);
 
 // Writes the files and the index of `tree`, the tree of `target`, into an empty working tree. The
 // commit need not be stored. It writes no intent log and does not move HEAD, so after a crash the
 // caller must discard the files.
 CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetcher,
                                 const Head& target, const git::ObjectId& tree,
-                                const Selection& selection);
+                                const Selection& selection, FlushMode flush_mode);
 
 // Does nothing unless an intent log exists. The caller holds the workspace lock.
 void complete_interrupted_checkout(LocalRepository& repository, ObjectFetcher& fetcher);

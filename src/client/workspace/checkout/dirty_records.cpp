@@ -49,9 +49,28 @@ bool reset_file_permissions(const Directory& directory, const char* name, const 
          reset_permissions(directory, name, status, permissions);
 }
 
+// After a writeback error, the page cache may hold clean pages that the disk lacks.
+bool has_version_on_disk(const FileComparator& comparator, const DiskEntry& entry,
+                         const IndexRecord& record) {
+  try {
+    if (const auto file = S_ISREG(entry.status.st_mode)
+                              ? entry.directory.try_open_for_reading(entry.name)
+                              : std::nullopt) {
+      ::posix_fadvise(file->get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    return comparator.has_version(entry, record);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::io_failure) {
+      throw;
+    }
+    return false;
+  }
+}
+
 }  // namespace
 
-void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, EncodedIndex& index) {
+void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bool trusts_stat_data,
+                        EncodedIndex& index) {
   // An edited .gitattributes file could hide other edits, so those of the index count.
   const Attributes attributes = tree.get_checkout_attributes(index, index);
   const FileComparator comparator(tree, attributes, ContentMatch::exact);
@@ -61,6 +80,10 @@ void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, En
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
+  const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
+    return trusts_stat_data ? comparator.is_unmodified(entry, record)
+                            : has_version_on_disk(comparator, entry, record);
+  };
   const auto compare_batch = [&](const DirectoryBatch<IndexRecord>& batch) {
     const std::optional<Directory> directory = tree.root.open_below(batch.prefix);
     for (IndexRecord* record : batch.items) {
@@ -71,7 +94,7 @@ void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, En
         status = directory->get_status(name);
       }
       if (!status || record->is_unmerged() || record->is_intent_to_add() ||
-          !comparator.is_unmodified({*directory, record->get_path(), name, *status}, *record)) {
+          !is_unmodified({*directory, record->get_path(), name, *status}, *record)) {
         const std::scoped_lock lock(mutex);
         dirty.push_back(record);
       } else if (record->is_assumed_unchanged() != assumes_unchanged ||

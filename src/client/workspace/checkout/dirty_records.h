@@ -9,6 +9,8 @@ namespace weir::client {
 // Marks as dirty each record of `index` that is unmerged, or whose file is absent or differs from
 // what a checkout writes. It refreshes the stat data of the others, and sets their assume-unchanged
 // bit to `assumes_unchanged`. First it resets the permissions of the tracked files and directories.
-void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, EncodedIndex& index);
+// Unless `trusts_stat_data`, every file is read from the disk.
+void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bool trusts_stat_data,
+                        EncodedIndex& index);
 
 }  // namespace weir::client

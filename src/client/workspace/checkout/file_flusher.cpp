@@ -44,12 +44,13 @@ uint64_t read_dirty_bytes() {
 }
 
 FileFlusher::FileFlusher(const Directory& root, std::span<const FileChange> changes,
-                         uint64_t initial_dirty_bytes)
+                         uint64_t initial_dirty_bytes, FlushMode mode)
     : root_(root),
       changes_(changes),
+      is_deferred_(mode == FlushMode::defer),
       had_foreign_dirty_data_(initial_dirty_bytes > changes.size() * kSyncCostBytes),
-      syncs_separately_(changes.size() <= kMaxSeparatelySyncedChanges) {
-  if (!syncs_separately_ && !root.is_in_memory()) {
+      syncs_separately_(!is_deferred_ && changes.size() <= kMaxSeparatelySyncedChanges) {
+  if (!is_deferred_ && !syncs_separately_ && !root.is_in_memory()) {
     writeback_.emplace("writeback", kWritebackInterval,
                        [this](const std::stop_token&) { write_back(); });
   }
@@ -65,7 +66,10 @@ void FileFlusher::add_written_file(const File& file, uint64_t byte_count) {
 void FileFlusher::flush() {
   const bool was_watching = writeback_.has_value();
   writeback_.reset();
-  if (syncs_separately_ || (was_watching && had_foreign_dirty_data_ && has_foreign_dirty_data())) {
+  if (is_deferred_) {
+    sync_directories(list_ancestors(changes_, &FileChange::is_removal));
+  } else if (syncs_separately_ ||
+             (was_watching && had_foreign_dirty_data_ && has_foreign_dirty_data())) {
     sync_separately();
   } else {
     root_.sync_file_system();
@@ -104,8 +108,10 @@ void FileFlusher::sync_separately() const {
   });
 
   // A file that was overwritten in place is reachable as durably as it was before.
-  const std::vector<std::string_view> prefixes =
-      list_ancestors(changes_, std::not_fn(&FileChange::is_rewritten));
+  sync_directories(list_ancestors(changes_, std::not_fn(&FileChange::is_rewritten)));
+}
+
+void FileFlusher::sync_directories(const std::vector<std::string_view>& prefixes) const {
   run_syncs(prefixes.size(), [&](size_t index) {
     if (const std::optional<Directory> directory = root_.open_below(prefixes[index])) {
       directory->sync();

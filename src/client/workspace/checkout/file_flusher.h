@@ -10,6 +10,7 @@
 
 #include <atomic>
 
+#include "client/store/flush_marker.h"
 #include "client/workspace/checkout/file_change.h"
 #include "client/workspace/files/directory.h"
 #include "util/threads.h"
@@ -24,21 +25,24 @@ class FileFlusher {
   // `initial_dirty_bytes` is from before the checkout's download. The other arguments must outlive
   // the flusher.
   FileFlusher(const Directory& root, std::span<const FileChange> changes,
-              uint64_t initial_dirty_bytes);
+              uint64_t initial_dirty_bytes, FlushMode mode);
 
   // Reports that `byte_count` bytes were written to `file`. Thread-safe.
   void add_written_file(const File& file, uint64_t byte_count);
 
-  // Returns when the files and the directories of all changes are on disk.
+  // Returns when the files and the directories of all changes are on disk. With FlushMode::defer
+  // it waits only for the removals, since a repair would take such a file for an untracked one.
   void flush();
 
  private:
   void write_back();
   bool has_foreign_dirty_data() const;
   void sync_separately() const;
+  void sync_directories(const std::vector<std::string_view>& prefixes) const;
 
   const Directory& root_;
   const std::span<const FileChange> changes_;
+  const bool is_deferred_;
   const bool had_foreign_dirty_data_;
   std::atomic<bool> syncs_separately_;  // Once set, it stays set.
   std::atomic<uint64_t> written_bytes_ = 0;

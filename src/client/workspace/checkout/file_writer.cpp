@@ -52,13 +52,13 @@ std::pair<size_t, size_t> find_changed_range(ByteView old_content, ByteView cont
 }  // namespace
 
 FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress,
-                       uint64_t initial_dirty_bytes)
+                       uint64_t initial_dirty_bytes, FlushMode flush_mode)
     : context_(context),
       root_(context.tree.root),
       plan_(plan),
       progress_(progress),
       remover_(context, progress),
-      flusher_(root_, plan.changes, initial_dirty_bytes) {
+      flusher_(root_, plan.changes, initial_dirty_bytes, flush_mode) {
   progress_.add_expected_files(plan.changes.size());
   remover_.remove_files(plan.changes);
   progress_.add_finished_files(std::ranges::count_if(plan.changes, &FileChange::is_removal), 0);

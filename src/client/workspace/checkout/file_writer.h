@@ -23,9 +23,9 @@ namespace weir::client {
 class FileWriter {
  public:
   // Carries out the removals. The references must outlive the writer. The FileFlusher gets
-  // `initial_dirty_bytes`.
+  // `initial_dirty_bytes` and `flush_mode`.
   FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress,
-             uint64_t initial_dirty_bytes);
+             uint64_t initial_dirty_bytes, FlushMode flush_mode);
 
   // Writes the file of `change` now, from the verified `blob`, unless Git has to write it.
   // `resembles_old_file` makes it look for pages that need no write. Thread-safe.

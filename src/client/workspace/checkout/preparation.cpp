@@ -37,6 +37,9 @@ PreparedCheckout prepare_checkout(LocalRepository& repository, ObjectFetcher& fe
                         .is_forced = is_forced};
   if (!is_forced) {
     check_no_operation_in_progress(repository.get_directory());
+  } else if (target.head.branch) {
+    // Completing an interrupted checkout may have moved it since `target` was chosen.
+    intent.branch_base = repository.get_refs().resolve(*target.head.branch);
   }
   if (target.head.branch) {
     check_branch_unused(repository.get_directory(), *target.head.branch);

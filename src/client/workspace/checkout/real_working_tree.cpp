@@ -18,8 +18,8 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
           fmt::format("abandoning the interrupted checkout: {}", error.what()));
     }
   }
-  CheckoutResult result =
-      client::check_out(repository_, fetcher_, target, options.selection, options.is_forced);
+  CheckoutResult result = client::check_out(repository_, fetcher_, target, options.selection,
+                                            options.is_forced, options.flush_mode);
   if (options.clean_mode != CleanMode::none) {
     remove_untracked_files(
         repository_.get_directory(), options.clean_mode, result.sparse.cone,
