@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
 
+#include <mutex>
+
 #include "client/location/virtual_workspace.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
@@ -14,6 +16,7 @@
 #include "util/error.h"
 #include "util/path_text.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -22,6 +25,7 @@ namespace fs = std::filesystem;
 
 // Bounds the command line, and Git's matching of each file against each path.
 constexpr size_t kMaxScopePathCount = 1000;
+constexpr size_t kListedFilesPerThread = 8192;
 
 struct CleanScope {
   CleanMode mode = CleanMode::untracked;
@@ -205,10 +209,15 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
   clean_scope(directory, cone, {.mode = mode});
   const std::vector<std::string_view> prefixes =
       list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  std::mutex mutex;
   std::vector<std::string> paths;
-  for (const std::string_view prefix : prefixes) {
-    collect_special_paths(directory.work_tree, prefix, paths);
-  }
+  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
+  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
+    std::vector<std::string> found_paths;
+    collect_special_paths(directory.work_tree, prefixes[prefix_index], found_paths);
+    const std::scoped_lock lock(mutex);
+    std::ranges::move(found_paths, std::back_inserter(paths));
+  });
   std::erase_if(paths, [&](const std::string& path) {
     return path == ".git" || std::ranges::binary_search(prefixes, path + '/', std::greater<>()) ||
            index.find(path) != nullptr;
