@@ -14,7 +14,13 @@ import pytest
 from support import wait_until
 from support.mounts import list_mount_points, list_stored_blobs, read_bundles
 from support.programs import run_command, run_weir
-from support.workspaces import make_executable, make_link, make_submodule, read_working_tree
+from support.workspaces import (
+    Workspace,
+    make_executable,
+    make_link,
+    make_submodule,
+    read_working_tree,
+)
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -373,3 +379,18 @@ def test_git_sees_an_edit_of_equal_size_while_the_index_is_written(origin):
         time.sleep(0.2)
         (workspace.path / "file").write_text("version 3")
     assert workspace.get_output("diff", "--name-only") == "file"
+
+
+def test_mount_follows_a_new_url_of_its_remote(origin, git, start_cluster, tmp_path):
+    files = {"small/file": b"content", "large/file": os.urandom(9 << 20)}
+    origin.commit(files)
+    old_cluster = start_cluster(voters=1)
+    old_url = old_cluster.get_url(old_cluster.create_repository())
+    origin.source.run("push", "-q", old_url, "main")
+    run_weir("clone", "--virtual", old_url, tmp_path / "workspace")
+    workspace = Workspace(git, tmp_path / "workspace")
+    with open(workspace.path / "large/file", "rb") as file:
+        file.read(1)
+    old_cluster.nodes[0].kill()
+    workspace.run("remote", "set-url", "origin", origin.url)
+    assert {path: (workspace.path / path).read_bytes() for path in files} == files

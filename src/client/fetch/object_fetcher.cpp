@@ -81,16 +81,32 @@ ObjectFetcher::ObjectFetcher(LocalRepository& repository, Progress& progress)
 
 Remote& ObjectFetcher::get_remote() {
   const std::scoped_lock lock(remote_mutex_);
-  if (!remote_) {
-    RemoteOptions options = load_workspace_remote_options(repository_, progress_);
-    if (updates_node_file_) {
-      create_directories_durably(repository_.get_directory().get_weir_directory());
+  try {
+    if (const auto changed = config_monitor_ ? config_monitor_->open_if_changed() : nullptr) {
+      add_remote(*changed);
     }
-    options.nodes.updates_node_file = updates_node_file_;
-    options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
-    remote_.emplace(repository_.get_remote_url(), std::move(options));
+  } catch (const Error& error) {
+    progress_.warn(fmt::format("cannot apply the remote's new settings: {}", error.what()));
   }
-  return *remote_;
+  if (remotes_.empty()) {
+    add_remote(repository_);
+  }
+  return remotes_.back();
+}
+
+void ObjectFetcher::follow_config_changes() {
+  const std::scoped_lock lock(remote_mutex_);
+  config_monitor_.emplace(repository_);
+}
+
+void ObjectFetcher::add_remote(const LocalRepository& configured_repository) {
+  RemoteOptions options = load_workspace_remote_options(configured_repository, progress_);
+  if (updates_node_file_) {
+    create_directories_durably(repository_.get_directory().get_weir_directory());
+  }
+  options.nodes.updates_node_file = updates_node_file_;
+  options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
+  remotes_.emplace_back(configured_repository.get_remote_url(), std::move(options));
 }
 
 wire::RefList ObjectFetcher::list_remote_refs(const wire::RefsRequest& request) {
@@ -105,7 +121,7 @@ wire::RefList ObjectFetcher::list_remote_refs(const wire::RefsRequest& request) 
 
 RemoteStatistics ObjectFetcher::get_remote_statistics() const {
   const std::scoped_lock lock(remote_mutex_);
-  return remote_ ? remote_->get_statistics() : RemoteStatistics();
+  return remotes_.empty() ? RemoteStatistics() : remotes_.back().get_statistics();
 }
 
 std::vector<MissingObject> ObjectFetcher::fetch_objects(std::vector<RequestedBlob> objects,
@@ -255,7 +271,7 @@ void ObjectFetcher::merge_packs() {
     progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
   }
   const std::scoped_lock remote_lock(remote_mutex_);
-  if (HostStore* host_store = remote_ ? remote_->get_host_store() : nullptr) {
+  if (HostStore* host_store = remotes_.empty() ? nullptr : remotes_.back().get_host_store()) {
     host_store->update_packs(old_packs, repository_.get_objects());
   }
 }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <list>
+
 #include "client/auth/http_settings.h"
 #include "client/fetch/miss_batcher.h"
+#include "client/fetch/remote_config_monitor.h"
 #include "client/store/git_command.h"
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
@@ -36,7 +39,8 @@ class ObjectFetcher {
 
   Progress& get_progress() const { return progress_; }
 
-  // For requests that fetch no object. Throws invalid_input if no remote is configured.
+  // For requests that fetch no object. Throws invalid_input if no remote is configured. The
+  // result lives as long as the fetcher.
   Remote& get_remote();
   // As Remote::list_refs(). Throws invalid_input if the remote has another object format.
   wire::RefList list_remote_refs(const wire::RefsRequest& request);
@@ -44,6 +48,9 @@ class ObjectFetcher {
   void limit_retry_timeout(Milliseconds timeout) { max_retry_timeout_ = timeout; }
   // Makes get_remote() write nothing in the repository. Call it before any other method.
   void disable_node_file_updates() { updates_node_file_ = false; }
+  // Makes later requests use the remote that is configured by then, as after `git remote set-url`.
+  // An invalid configuration is a warning, and the previous remote stays.
+  void follow_config_changes();
   // All zero if the remote was not used.
   RemoteStatistics get_remote_statistics() const;
 
@@ -73,6 +80,7 @@ class ObjectFetcher {
   void merge_packs();
 
  private:
+  void add_remote(const LocalRepository& configured_repository);
   std::vector<MissingObject> fetch_batch(std::vector<RequestedBlob> objects,
                                          const std::stop_token& stop_token);
 
@@ -84,7 +92,8 @@ class ObjectFetcher {
   std::mutex merge_mutex_;
 
   mutable std::mutex remote_mutex_;
-  std::optional<Remote> remote_;  // Set on first use, and constant from then on.
+  std::list<Remote> remotes_;  // Empty until the first use. The last one is current.
+  std::optional<RemoteConfigMonitor> config_monitor_;
 };
 
 // Runs a Git command that fetches other repositories, such as submodules. Those on the remote's

@@ -78,6 +78,7 @@ class Mount {
   explicit Mount(LockedWorkspace& workspace) : workspace_(workspace) {}
 
   void start() {
+    fetcher_.follow_config_changes();
     const proto::CheckoutState checkout = get_checkout();
     ReadOnlyPolicy policy =
         create_read_only_policy(repository_, catalog_, decode_id(checkout.selection().tree_id()));

@@ -1,0 +1,37 @@
+#include "client/fetch/remote_config_monitor.h"
+
+#include <algorithm>
+
+namespace weir::client {
+
+RemoteConfigMonitor::RemoteConfigMonitor(const LocalRepository& repository)
+    : directory_(repository.get_directory()), settings_(list_settings(repository.get_config())) {}
+
+std::unique_ptr<LocalRepository> RemoteConfigMonitor::open_if_changed() {
+  struct stat status{};
+  if (::stat((directory_.common_dir / "config").c_str(), &status) != 0) {
+    return nullptr;
+  }
+  const std::tuple version(status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  if (std::exchange(file_version_, version) == version) {
+    return nullptr;
+  }
+  Config config = Config::load(directory_);
+  const Settings settings = list_settings(config);
+  if (std::exchange(settings_, settings) == settings) {
+    return nullptr;
+  }
+  return std::make_unique<LocalRepository>(directory_, std::move(config));
+}
+
+RemoteConfigMonitor::Settings RemoteConfigMonitor::list_settings(const Config& config) {
+  const std::string remote = fmt::format("remote.{}.", choose_remote_name(config));
+  Settings settings;
+  for (const std::string& prefix : std::vector<std::string>{
+           remote + "url", remote + "proxy", "url.", "http.", "credential.", "weir.cluster"}) {
+    std::ranges::copy(config.list(prefix), std::back_inserter(settings));
+  }
+  return settings;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "client/store/local_repository.h"
+
+namespace weir::client {
+
+// Tells a process that runs for weeks when the settings of its remote have changed, as by `git
+// remote set-url`. It reads every scope again, but only once the repository's own file has changed.
+// Not thread-safe.
+class RemoteConfigMonitor {
+ public:
+  explicit RemoteConfigMonitor(const LocalRepository& repository);
+
+  // Returns the repository with its present configuration if the remote's name, URL or connection
+  // settings differ from those at the previous call, and null otherwise. Usually it costs one
+  // stat(2). Throws as LocalRepository's constructor does, once for each change of the file.
+  std::unique_ptr<LocalRepository> open_if_changed();
+
+ private:
+  using Settings = std::vector<std::pair<std::string, std::string>>;
+
+  static Settings list_settings(const Config& config);
+
+  const GitDirectory directory_;
+  Settings settings_;
+  // The inode number and ctime. Unset at first, since the file may be newer than `settings_`.
+  std::optional<std::tuple<ino_t, time_t, int64_t>> file_version_;
+};
+
+}  // namespace weir::client
