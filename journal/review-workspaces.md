@@ -1,0 +1,85 @@
+# Reviews of the workspaces
+
+Two models that had not written the code reviewed the client. One listed the promises of docs/users and put an event between the steps
+of each operation. The other had only the docs, and used the product as a programmer, an artist, a build agent and an operator.
+This record was put together from the fixes and their tests, so it does not say which of the two found a fault, and it lacks
+anything that was reported and judged to be no fault.
+
+## Pass 1
+
+34 faults: 17 losses, 12 wrong answers, 2 leaks and 3 outages. Tests are in tests/integration unless they end in `.cpp`.
+
+| # | Loss | Fix | Test |
+|---|---|---|---|
+| 1 | A sync compared a file through the kernel's cache, and replaced the save that had just been renamed over it | It reads the state directory ([virtual-write-order.md](virtual-write-order.md)) | `test_virtual_writes.py` |
+| 2 | A forced sync that had waited for its lock discarded the edits of the workspace that had its path by then | A command holds its Git directory open, and checks the path before each lock and each Git process | `test_workspace_identity.py` |
+| 3 | `git clean` took the index for absent if the parent was renamed while it started, and deleted every file | The mount refuses that process's removals ([workspace-identity.md](workspace-identity.md)) | `test_workspace_identity.py` |
+| 4 | An outer repository cleaned or staged the Git directory beside a mount | That directory has a `.gitignore` and a `.git` | `test_workspace_identity.py` |
+| 5 | An outer repository's clean deleted an unmounted workspace | The same files for an inner Git directory, and the marker is restored from its hard link | `test_workspace_identity.py` |
+| 6 | After a rename, a submodule's `core.worktree` named the workspace that had the old path | Each mount corrects it | `test_forced_sync.py` |
+| 7 | In a copy of a mount, a submodule or a linked worktree led to the original's repository | A submodule's `.git` file uses the unlisted parent link, and `weir` refuses both. See below | `test_forced_sync.py`, `test_workspace_identity.py` |
+| 8 | A copy by `cp -al` shared its journal with the original | A journal with a second link is rewritten at the mount | `test_workspace_identity.py` |
+| 9 | A copy without symbolic links had no index | The mount creates the pending link again | `test_workspace_identity.py` |
+| 10 | A lost saved index was replaced by that of the last sync, so the next commit reverted earlier ones | The journal records that an index file exists | `test_virtual_writes.py` |
+| 11 | The loss of the journal and of every edited file gave a new, empty mount | The list of mounted commits shows that a journal is expected | `test_virtual_writes.py` |
+| 12 | Files that a restored, older journal did not name were deleted | They go to `lost+found` | `test_virtual_writes.py` |
+| 13 | After a power loss, damage to the last confirmed records read as a torn tail | `fsync` also flushes the header | `file_tree_test.cpp` |
+| 14 | `SIGTERM` to the mount dropped stores to shared mappings | They are written back first | `test_virtual_writes.py` |
+| 15 | `--clean` removed an output directory inside a submodule | It is excluded in the submodule too | `test_forced_sync.py` |
+| 16 | The migration of linked outputs removed a file that a build still wrote | It is kept and reported | `test_output_directories.py` |
+| 17 | `backup create --keep` against a rebuilt, empty cluster removed the only snapshots | Snapshots of another history are kept | `test_backup.py` |
+
+| # | Wrong answer | Fix | Test |
+|---|---|---|---|
+| 18 | A commit that an administrator had removed landed again through the merge of a `git pull` | A submit also checks what its merges bring | `test_submit.py` |
+| 19 | A push released the lock of a file that was saved again after the commit | The push is refused | `test_locks.py` |
+| 20 | A submit with nothing committed succeeded without a word | It names the uncommitted files | `test_locks.py` |
+| 21 | `weir status` omitted a changed submodule | It lists it | `test_forced_sync.py` |
+| 22 | A forced sync wrote files by an untracked `.gitattributes` | It reads only tracked ones | `test_forced_sync.py` |
+| 23 | A forced sync kept changed permissions | It resets them | `test_forced_sync.py` |
+| 24 | `--clean` left pipes, sockets and nested `.git` entries | It removes them | `test_forced_sync.py` |
+| 25 | A lockable file with `eol=crlf` was writable in a mount | Every new node gets its mode from the policy | `test_forced_sync.py` |
+| 26 | A watcher missed a change once the kernel had forgotten the name | Each directory remembers the requested names | `test_virtual_watchers.py` |
+| 27 | `tar` said "file changed as we read it" in a mount | A lookup no longer changes its directory's size | `test_virtual_writes.py` |
+| 28 | The parent link hid a tracked file of its name | The name has the workspace's random id | `test_workspace_identity.py` |
+| 29 | A mistyped default branch was accepted, and ended the protection of the real one | It is refused | `test_server.py` |
+
+| # | Leak or outage | Fix | Test |
+|---|---|---|---|
+| 30 | Leak: a URL in the position of another argument was printed with its token | Every error is filtered | `test_json_errors.py` |
+| 31 | Leak: other users could read the Git directory beside a workspace of mode 700 | It has mode 700 | `test_workspace_identity.py` |
+| 32 | Outage: after `git remote set-url`, a mount still read from the old server | It follows the configuration | `test_virtual_workspace.py` |
+| 33 | Outage: a damaged blob that only a filter driver read failed every sync | It is read first and fetched again, as is a converted file's in a mount | `test_workspace_filters.py` |
+| 34 | Outage: an output directory in a submodule made the submodule's clone fail | It is created after the submodule | `test_forced_sync.py` |
+
+Losses 2 to 9 come from moving, copying or nesting a workspace. The random saves and the simulation could find none of them, since
+they do none of that.
+
+### What remains
+
+| Report | Judgement |
+|---|---|
+| Stock Git in a copy of a mount reaches the original from a linked worktree | Git writes an absolute path there, so a copy of any repository does the same. A relative one would break `mv` of the worktree |
+| The same from a submodule that Git has initialized since the last sync or mount | Open. The mount would have to change what Git writes to the `.git` file |
+| `git_workarounds.cpp` reads `/proc` | It stays ([workspace-identity.md](workspace-identity.md#recognising-git)), and events do not use it. Under `strace`, a sync with events opened nothing in `/proc` but the mount's own descriptors |
+
+### Faults of the fixes
+
+- The fix of 19 failed an unlocking push from a bare clone, which has no working tree to check.
+- An earlier fix, the refusal of `weir unlock`, printed a path with its line feeds. Each caller of `format_list` had to escape its items, and
+  several did not. The function now does.
+- The first fix of 23 reset a mount's modes in a second transaction. The simulation failed with seed 3, on a kill between the two.
+  No write was lost, but its checker rightly assumes that a switch is atomic, so the modes became part of the switch.
+
+### Cost
+
+A tree of 40,000 small files in 2,040 directories and a local server, on a 32-core machine with a load average near 35. The versions alternated.
+
+| | 0.2.0 | With the fixes |
+|---|---|---|
+| Virtual sync of all files, none looked up, s; 8 runs | 0.038 to 0.047 | 0.039 to 0.055 |
+| `sync --force` of unchanged real files, s; 4 runs | 0.066 to 0.081 | 0.087 to 0.104 |
+| The same with `--clean`, s | 0.153 to 0.178 | 0.204 to 0.224 |
+| The same with `--clean` and a serial listing, s; another run | | 0.277 to 0.304 |
+| `git rev-parse` in a mount, ms; 4 means of 100 | 2.5 to 3.1 | 3.5 to 3.9 |
+| Create, write and `fsync` in a mount, ms; 4 means of 200 | 1.8 to 2.9 | 2.2 to 3.1 |
