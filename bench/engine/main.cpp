@@ -36,6 +36,7 @@ struct GenerateOptions {
   std::optional<uint32_t> file_count;
   std::optional<uint32_t> ref_count;
   uint32_t extra_merge_count = 0;
+  bool ends_before_merge = false;
   std::optional<std::string> size;
 };
 
@@ -46,6 +47,7 @@ Json run_generate(const GenerateOptions& options) {
   shape.file_count = options.file_count.value_or(shape.file_count);
   shape.ref_count = options.ref_count.value_or(shape.ref_count);
   shape.extra_merge_count = options.extra_merge_count;
+  shape.ends_before_merge = options.ends_before_merge;
   if (options.size) {
     if (shape.art_file_fraction == 0) {
       throw Error(ErrorCode::invalid_input, "--size scales art, and preset {} has none",
@@ -79,7 +81,12 @@ void add_generate_command(CLI::App& app, Json& result) {
   command.add_option("--refs", options->ref_count)->check(CLI::Range(kMaxRefCount));
   command.add_option("--extra-merges", options->extra_merge_count, "Repeats the final merge")
       ->check(CLI::Range(100));
-  command.add_option("--size", options->size, "Total size of all blob versions, such as 5GiB");
+  CLI::Option* size =
+      command.add_option("--size", options->size, "Total size of all blob versions, such as 5GiB");
+  command
+      .add_flag("--before-merge", options->ends_before_merge,
+                "Omit the final merge and its parents")
+      ->excludes(size);
   command.callback([options, &result] { result = run_generate(*options); });
 }
 

@@ -93,6 +93,16 @@ def test_studio_preset_has_the_documented_shape(git, tmp_path):
     assert first_directories != last_directories
 
 
+def test_a_history_that_ends_before_the_merge_keeps_its_ids(git, tmp_path):
+    options = ["--preset=studio", "--commits=300", "--files=2000", "--refs=10"]
+    generate(tmp_path / "whole.git", *options, "--extra-merges=1")
+    generate(tmp_path / "part.git", *options, "--before-merge")
+    whole, part = git.open(tmp_path / "whole.git"), git.open(tmp_path / "part.git")
+    merge = whole.get_output("rev-list", "--first-parent", "--merges", "-2", "main").split()[1]
+    assert part.resolve_revision("main") == whole.resolve_revision(f"{merge}~2")
+    part.run("fsck", "--unreachable")
+
+
 def test_size_option_scales_the_art(tmp_path):
     options = ["--preset=standin", "--commits=100", "--files=200", "--size=32MiB"]
     result = generate(tmp_path / "r.git", *options)

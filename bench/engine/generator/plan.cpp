@@ -22,7 +22,6 @@ constexpr size_t kMaxTopicCommitCount = 5;
 constexpr uint32_t kReleaseCommitDivisor = 100;
 // The topic's commit, a concurrent commit on main, and the merge.
 constexpr uint32_t kFinalMergeCommitCount = 3;
-constexpr int kCommitsBeforeExtraMerge = 300;
 constexpr uint32_t kAnnotatedTagInterval = 10;
 constexpr int kArtScalingPassCount = 20;
 
@@ -52,7 +51,15 @@ class HistoryPlanner {
       plan_step(limit - plan_.commits.size());
     }
     add_refs();
-    if (has_final_merge) {
+    if (!shape_.ends_before_merge) {
+      plan_last_commits();
+    }
+    plan_.refs.push_back({.name = "refs/heads/main", .commit = main_});
+  }
+
+ private:
+  void plan_last_commits() {
+    if (shape_.final_merge_fraction > 0) {
       plan_final_merge();
     } else {
       edit_main();
@@ -61,15 +68,13 @@ class HistoryPlanner {
       file.chained_version_count = file.version_count;
     }
     for (uint32_t merge = 0; merge < shape_.extra_merge_count; ++merge) {
-      for (int commit = 0; commit < kCommitsBeforeExtraMerge; ++commit) {
+      for (uint32_t commit = 0; commit < shape_.commits_before_extra_merge; ++commit) {
         edit_main();
       }
       plan_final_merge();
     }
-    plan_.refs.push_back({.name = "refs/heads/main", .commit = main_});
   }
 
- private:
   void plan_step(size_t max_commit_count) {
     if (is_release_due()) {
       const Topic release = draw_topic(

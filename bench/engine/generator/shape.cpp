@@ -68,6 +68,7 @@ constexpr Shape kStudio{
     .art_file_fraction = 0.002,
     .art_commit_fraction = 0.005,
     .final_merge_fraction = 0.02,
+    .commits_before_extra_merge = 1000,
 };
 
 }  // namespace

@@ -42,6 +42,9 @@ struct Shape {
   uint64_t blob_bytes = 0;
   // Further merges like the last commit, each after 300 small commits. They add to `commit_count`.
   uint32_t extra_merge_count = 0;
+  uint32_t commits_before_extra_merge = 300;
+  // Omits the final merge and the two commits that it joins. All other objects keep their ids.
+  bool ends_before_merge = false;
 };
 
 // Returns the presets by name: small, standin, storm, deep and studio.
