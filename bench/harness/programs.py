@@ -2,8 +2,9 @@
 
 import resource
 import subprocess
+import time
 from pathlib import Path
-from typing import Any, Mapping
+from typing import Any, Mapping, Optional
 
 from support.programs import get_binary_directory, make_environment
 
@@ -35,6 +36,7 @@ class Programs:
     def __init__(self, git: str, settings: Mapping[str, str] = {}, **variables: str) -> None:
         """`settings` are Git's configuration, and `variables` are added to the environment."""
         self.git = git
+        self.deadline: Optional[float] = None  # A Unix time at which commands are killed.
         self.weir = get_binary_directory() / "weir"
         self.environment = make_environment({"GIT_CONFIG_PARAMETERS": ""} | variables)
         if Path(git).is_absolute():
@@ -46,6 +48,9 @@ class Programs:
 
     def run(self, *command: Any, stdin: bytes = b"", **variables: str) -> bytes:
         environment = self.environment | variables
+        if self.deadline:
+            seconds = max(self.deadline - time.time(), 0.001)
+            command = ("timeout", "--signal=KILL", f"{seconds:.3f}", *command)
         result = subprocess.run(command, input=stdin, env=environment, capture_output=True)
         if result.returncode != 0:
             output = (result.stderr + result.stdout[-2000:]).decode(errors="replace")

@@ -8,11 +8,11 @@ import pytest
 from support.programs import PROJECT_ROOT, run_command
 
 
-def run_fleet(tmp_path, *options, source="--generator=--preset small"):
+def run_fleet(tmp_path, *options, source="--generator=--preset small", plan_options=()):
     # In a network namespace of its own, fixed ports are free.
     command = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && "$@"', "-"]
     command += [PROJECT_ROOT / "bench" / "run", "fleet", "--git=git", "--plan", tmp_path / "plan"]
-    run_command([*command, "plan", "--servers=127.0.0.1:7443", source])
+    run_command([*command, "plan", "--servers=127.0.0.1:7443", source, *plan_options])
 
     command += ["local", "--runs=1", "--load-seconds=1", "--topic-seconds=1", *options]
     result = run_command([*command, "--work-dir", tmp_path / "work", "--output", tmp_path / "out"])
@@ -25,6 +25,21 @@ def test_fleet_verifies_every_agent_on_both_sides(tmp_path):
     outcomes = [(sample["side"], sample["agents"], sample["failures"]) for sample in samples]
     assert outcomes == [("weir", 2, 0), ("peer", 2, 0)], log
     assert all(sample["push_to_tree_p99_seconds"] > 0 for sample in samples)
+
+
+def test_fleet_runs_the_script_of_shallow_agents_on_a_large_plan(tmp_path):
+    source = "--generator=--preset studio --commits 600 --files 10000 --refs 100"
+    options = ["--agents=3", "--profiles=team-", "--depth=1", "--force", "--filter=tree:0"]
+    plan_options = ["--large", "--bases=400"]
+    samples, log = run_fleet(tmp_path, *options, source=source, plan_options=plan_options)
+
+    assert [(sample["agents"], sample["failures"]) for sample in samples] == [(3, 0)] * 2, log
+
+
+def test_fleet_counts_the_agents_that_it_stops(tmp_path):
+    samples, log = run_fleet(tmp_path, "--agents=2", "--timeout=0.001")
+
+    assert [(sample["failures"], sample["timeouts"]) for sample in samples] == [(2, 2)] * 2, log
 
 
 def test_fleet_reports_what_followers_spend_ahead(tmp_path):

@@ -14,7 +14,7 @@ from typing import Any, Callable, Optional
 from commands.fleet.faults import pause_processes, start_daemon
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS, Machine, Record
 from commands.fleet.machine import read_usage, read_usage_since
-from commands.fleet.plan import BRANCH, ExpectedFile
+from commands.fleet.plan import BRANCH, ExpectedFile, list_cone_files
 from harness.programs import BenchmarkError, check_equal
 
 SYMLINK_MODE = "120000"
@@ -48,7 +48,7 @@ class Agent:
         self.plan, self.scenario = machine.plan, machine.scenario
         self.uses_git = machine.is_peer or machine.scenario.client == "git"
         self.generator = random.Random(f"{self.scenario.seed} {machine.index} {index}")
-        self.base = draw_skewed(self.generator, self.plan.bases)
+        self.base = draw_skewed(self.generator, self.plan.bases[:: self.scenario.base_step])
         names = [name for name in self.plan.profiles if name.startswith(self.scenario.profiles)]
         if self.scenario.profiles and not names:
             raise BenchmarkError(f"no profile's name starts with {self.scenario.profiles!r}")
@@ -76,6 +76,7 @@ class Agent:
         if not self.uses_git:
             options += ["--profile", self.profile] if self.profile else []
             options += ["--no-flush"] if self.scenario.no_flush else []
+            options += ["--filter", self.scenario.filter] if self.scenario.filter else []
             options += ["--virtual"] if self.is_virtual else []
             options += ["--read-list", str(self.read_list)] if self.read_list else []
             options += ["--revision", revision] if revision != BRANCH else []
@@ -84,20 +85,40 @@ class Agent:
         # A clone that needs every blob is faster without a filter. A storm's clone is partial.
         is_filtered = self.profile or not (self.scenario.depth or revision == BRANCH)
         options += ["--filter=blob:none"] if is_filtered else []
-        options += ["--no-checkout", "--single-branch", "--no-tags", "--template="]
-        self.programs.run_git(self.home, "clone", *options, self.url, self.workspace)
+        if self.scenario.depth and revision != BRANCH:
+            self.programs.run_git(self.home, "init", "--template=", self.workspace)
+            command = ["remote", "add", "--no-tags", "-t", BRANCH, "origin", self.url]
+            self.programs.run_git(self.workspace, *command)
+            self.programs.run_git(self.workspace, "fetch", *options, "origin", revision)
+        else:
+            options += ["--no-checkout", "--single-branch", "--no-tags", "--template="]
+            self.programs.run_git(self.home, "clone", *options, self.url, self.workspace)
         if self.profile:
             command = ["sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--"]
             self.programs.run_git(self.workspace, *command, *self.plan.profiles[self.profile])
         self.programs.run_git(self.workspace, "checkout", revision)
 
     def sync(self, revision: str) -> None:
-        if self.uses_git:
+        if self.scenario.force:
+            self.force_sync(revision)
+        elif self.uses_git:
             self.programs.run_git(self.workspace, "fetch")
             self.programs.run_git(self.workspace, "checkout", revision)
         else:
             options = ["--force", "--no-flush"] if self.scenario.no_flush else []
             self.report = self.query_weir("sync", *options, revision)
+
+    def force_sync(self, commit: str) -> None:
+        """Runs the last line of checkout.sh in docs/users/build-agents.md, or Git's equivalent."""
+        if self.uses_git:
+            options = [f"--depth={self.scenario.depth}"] if self.scenario.depth else []
+            self.programs.run_git(self.workspace, "fetch", *options, "origin", commit)
+            self.programs.run_git(self.workspace, "checkout", "--force", commit)
+            self.programs.run_git(self.workspace, "clean", "-ffd")
+        else:
+            options = ["--profile", self.profile] if self.profile else []
+            options += ["--no-flush"] if self.scenario.no_flush else []
+            self.report = self.query_weir("sync", "--force", "--clean", commit, *options)
 
     def start_following(self) -> None:
         for pattern in FOLLOWED_PATTERNS:
@@ -121,6 +142,10 @@ class Agent:
         return dict(json.loads(self.programs.run_weir(self.workspace, "--json", *arguments)))
 
     def list_expected_files(self) -> list[ExpectedFile]:
+        if self.plan.is_large and self.profile and not self.scenario.read_percent:
+            directories = self.plan.profiles[self.profile]
+            files = list_cone_files(self.programs, self.workspace, self.plan.target, directories)
+            return [file for file in files if file.mode != GITLINK_MODE]
         files = [file for file in self.plan.target_files if file.mode != GITLINK_MODE]
         if not self.profile:
             return files
@@ -271,7 +296,8 @@ class AgentMachine(Machine):
             agent.plan_job()
         # The machines need different times to get here, so they start at a round time.
         time.sleep(-time.time() % self.scenario.load_seconds)
-        return self.measure_agents(agents, lambda agent: agent.clone(BRANCH))
+        revision = self.plan.target if self.scenario.force else BRANCH
+        return self.measure_agents(agents, lambda agent: agent.clone(revision))
 
     def measure_agents(
         self, agents: list[Agent], update: Callable[[Agent], None], stage: str = "cloned"
@@ -279,6 +305,8 @@ class AgentMachine(Machine):
         start_time, start_usage = time.time(), read_usage()
 
         def measure_agent(agent: Agent) -> Record:
+            timeout = self.scenario.timeout
+            agent.programs.deadline = start_time + timeout if timeout else None
             try:
                 update(agent)
                 record: Record = {"tree_seconds": time.time() - start_time, "report": agent.report}
@@ -286,7 +314,10 @@ class AgentMachine(Machine):
                 agent.run_job()
                 return record | {"job_seconds": time.time() - start_time}
             except (BenchmarkError, OSError) as error:
-                return {"failure": str(error)}
+                is_timeout = bool(timeout and time.time() >= start_time + timeout)
+                return {"failure": str(error), "is_timeout": is_timeout}
+            finally:
+                agent.programs.deadline = None
 
         with ThreadPoolExecutor(len(agents)) as pool:
             records = list(pool.map(measure_agent, agents))
@@ -296,7 +327,8 @@ class AgentMachine(Machine):
         self.wait_for_stage(stage, start_time + self.scenario.load_seconds)
         for agent, record in zip(agents, records):
             try:
-                agent.verify()
+                if "failure" not in record:
+                    agent.verify()
             except (BenchmarkError, OSError) as error:
-                record.setdefault("failure", str(error))
+                record["failure"] = str(error)
         return {"start_time": start_time, "agents": records, "agent_usage": usage}

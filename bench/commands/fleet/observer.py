@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Callable
 
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, Connection, Record, SourceMachine
-from commands.fleet.plan import BRANCH
+from commands.fleet.plan import BRANCH, ExpectedFile, list_cone_files
 from harness.programs import BenchmarkError, Programs, check_equal
 from harness.servers import REPOSITORY_NAME
 
@@ -37,9 +37,15 @@ class ObserverMachine(SourceMachine):
         self.create_source()
         self.create_token()
 
+    def list_files(self) -> list[ExpectedFile]:
+        if not self.plan.is_large:
+            return self.plan.target_files
+        directories = max(self.plan.profiles.values(), key=len)
+        return list_cone_files(Programs(self.git), self.source, self.plan.target, directories)
+
     def run_storm(self) -> Record:
         """Times operations on every server, from the merge until the agents have synced."""
-        self.blob_ids = [file.object_id for file in self.plan.target_files if file.mode == "100644"]
+        self.blob_ids = [file.object_id for file in self.list_files() if file.mode == "100644"]
         self.is_finished = threading.Event()
         self.wait_for_branch(0, self.plan.bases[0], POLL_INTERVAL_SECONDS)
         loads: dict[str, Callable[[int], list[tuple[float, float]]]] = {

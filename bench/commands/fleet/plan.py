@@ -12,11 +12,11 @@ from typing import Any, NamedTuple, Optional
 from harness.context import Context
 from harness.engine import run_engine
 from harness.git_peer import create_certificate
-from harness.programs import Programs, check_equal
+from harness.programs import BenchmarkError, Programs, check_equal
 from support.programs import find_program
 
 BRANCH = "storm"
-BASE_COUNT = 300
+TREE_MODE = "040000"
 
 
 class ExpectedFile(NamedTuple):
@@ -49,6 +49,27 @@ class Scenario:
     no_flush: bool = False
     topic_seconds: float = 0
     follow: bool = False
+    filter: Optional[str] = None
+    force: bool = False
+    base_step: int = 1
+    timeout: Optional[float] = None
+
+
+def parse_files(listing: bytes) -> list[ExpectedFile]:
+    """Takes the output of `git ls-tree -z`, and leaves out its trees."""
+    rows = (row.split("\t", 1) for row in os.fsdecode(listing).split("\0")[:-1])
+    files = (ExpectedFile(header.split()[0], header.split()[2], path) for header, path in rows)
+    return [file for file in files if file.mode != TREE_MODE]
+
+
+def list_cone_files(
+    programs: Programs, repository: Path, commit: str, directories: list[str]
+) -> list[ExpectedFile]:
+    """Reads no tree outside the cone of `directories`."""
+    parents = {f"{parent}/" for directory in directories for parent in Path(directory).parents}
+    command = ["--literal-pathspecs", "ls-tree", "-z"]
+    listing = programs.run_git(repository, *command, "-r", commit, "--", *directories)
+    return parse_files(listing + programs.run_git(repository, *command, commit, "--", *parents))
 
 
 def get_merge_file(directory: Path, name: str, merge_index: int) -> Path:
@@ -65,6 +86,8 @@ class Plan:
     bases: list[str]  # The newest first. It is the branch's value before the merge.
     profiles: dict[str, list[str]]
     merge_index: int = 0
+    # If set, the plan has no `target_files`, and the generator pushes the history, with its refs.
+    is_large: bool = False
 
     @staticmethod
     def load(directory: Path, merge_index: int = 0) -> "Plan":
@@ -73,9 +96,9 @@ class Plan:
 
     @functools.cached_property
     def target_files(self) -> list[ExpectedFile]:
-        text = os.fsdecode(get_merge_file(self.directory, "files", self.merge_index).read_bytes())
-        rows = (row.split("\t", 1) for row in text.split("\0")[:-1])
-        return [ExpectedFile(header.split()[0], header.split()[2], path) for header, path in rows]
+        if self.is_large:
+            raise BenchmarkError("a plan with --large needs --profiles, and has no --read-percent")
+        return parse_files(get_merge_file(self.directory, "files", self.merge_index).read_bytes())
 
     def get_node_config(self, index: int) -> Path:
         return self.directory / "nodes" / f"server{index}" / "node.toml"
@@ -125,12 +148,13 @@ def create_plan(context: Context) -> None:
         check_equal("number of merges in the source", len(merges), options.merges)
         check_equal("length of an object id, which must be SHA-1", len(merges[0]), 40)
         for index, target in enumerate(reversed(merges)):
-            bases = list_commits(BASE_COUNT, f"{target}^")
+            bases = list_commits(options.bases, f"{target}^")
             profiles = read_profiles(programs, parent / "checkout", target)
-            files = programs.run_git(parent / "source.git", "ls-tree", "-rz", target)
-            get_merge_file(options.plan, "files", index).write_bytes(files)
-            origin = (generator, options.source)
-            plan = Plan(options.plan, options.servers, *origin, target, bases, profiles, index)
+            if not options.large:
+                files = programs.run_git(parent / "source.git", "ls-tree", "-rz", target)
+                get_merge_file(options.plan, "files", index).write_bytes(files)
+            origin = (options.servers, generator, options.source)
+            plan = Plan(options.plan, *origin, target, bases, profiles, index, options.large)
             fields = dataclasses.asdict(plan)
             del fields["directory"]
             get_merge_file(options.plan, "plan.json", index).write_text(json.dumps(fields))

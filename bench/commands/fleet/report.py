@@ -50,6 +50,7 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
     for failure in [agent["failure"] for agent in agents if "failure" in agent][:3]:
         print(failure, file=sys.stderr)
     metrics: dict[str, float] = {"agents": len(agents), "failures": len(agents) - len(verified)}
+    metrics["timeouts"] = sum(agent.get("is_timeout", False) for agent in agents)
     verified = [agent for agent in verified if not agent.get("is_paused")]
     if not verified:
         return metrics

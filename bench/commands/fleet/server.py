@@ -29,7 +29,8 @@ class ServerMachine(SourceMachine):
     def run_prepare(self) -> None:
         """Replaces the running server by a new one whose branch is just before the merge."""
         self.run_stop()
-        self.create_source()
+        if self.is_peer or self.index == 0:
+            self.create_source()
         if self.is_peer:
             self.start_peer()
         else:
@@ -39,6 +40,10 @@ class ServerMachine(SourceMachine):
             programs = self.make_programs()
             command = [programs.weir, "admin", "--url", f"https://{self.plan.servers[0]}", "repo"]
             programs.run(*command, "create", REPOSITORY_NAME, "--default-branch", BRANCH)
+            if self.plan.is_large and not self.plan.source:
+                command = [find_program("weir-bench"), "generate", *self.plan.generator]
+                command += ["--url", f"https://{self.plan.servers[0]}", "--repo", REPOSITORY_NAME]
+                programs.run(*command, "--before-merge")
             self.push_commit(self.index, self.plan.bases[0], BRANCH)
         self.wait_for_branch(self.index, self.plan.bases[0], POLL_INTERVAL_SECONDS)
 
