@@ -11,6 +11,7 @@ from support.packs import ZERO_ID, GitObject
 
 _IDENTITY_SLOT_COUNT = 768  # Of the admission class `small`, by default.
 _WAITING_FETCH_COUNT = 800
+_MAX_HANG_ATTEMPT_COUNT = 5
 
 
 def make_store_fault(attribute: str, value: object, is_outage: bool) -> Fault:
@@ -54,6 +55,12 @@ def turn_tier_off_and_on(injector: FaultInjector) -> None:
 
 def hang_store(injector: FaultInjector) -> None:
     """More fetches wait for the store than one identity has slots, and all else must go on."""
+    if not any(_try_hang_store(injector) for _ in range(_MAX_HANG_ATTEMPT_COUNT)):
+        raise AssertionError("no fetch has needed the store")
+
+
+def _try_hang_store(injector: FaultInjector) -> bool:
+    """Returns False if another client's read has put the blob in a cache, so that none waits."""
     cluster, proxy = injector.cluster, injector.cluster.store_proxy
     assert proxy is not None
     client = injector.make_client()
@@ -64,14 +71,18 @@ def hang_store(injector: FaultInjector) -> None:
         waiting_client = LightClient(injector.context, f"{client.name}-{index}")
         waiting_client.fetch_objects(commit_id, blob_id, node=node.url)
 
+    def are_fetches_waiting() -> bool:
+        return node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT
+
     with ThreadPoolExecutor(_WAITING_FETCH_COUNT) as pool:
         proxy.is_hung = True
         try:
             fetches = [pool.submit(fetch_blob, index) for index in range(_WAITING_FETCH_COUNT)]
             cluster.wait_until(
-                lambda: node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT,
+                lambda: are_fetches_waiting() or all(fetch.done() for fetch in fetches),
                 "the fetches wait for the store",
             )
+            has_waited = not all(fetch.done() for fetch in fetches)
             refs = client.read_refs([f"refs/heads/{client.name}-later"], node=node.url)
             if not refs:
                 raise AssertionError(f"a store that hangs stops the ref reads of {node.name}")
@@ -81,6 +92,7 @@ def hang_store(injector: FaultInjector) -> None:
             proxy.is_hung = False
     for fetch in fetches:
         fetch.result()
+    return has_waited
 
 
 def _offload_small_files(injector: FaultInjector, client: LightClient) -> tuple[str, str]:
