@@ -1,6 +1,7 @@
 """Good bytes are dropped only for bytes that were checked, and a push repairs a loss."""
 
 import random
+import zlib
 
 import pytest
 from support import run_weir, wait_until
@@ -187,6 +188,31 @@ def test_adding_a_voter_ends_although_an_object_is_lost(git, start_cluster, tmp_
     result = run_weir("admin", "--url", url, "member", "add", voter.url, check=False)
 
     assert result.returncode != 0 and project.segment.stem in result.stderr
+
+
+def damage_entry(segment, stored_object):
+    flip_bit(segment, segment.read_bytes().index(zlib.compress(stored_object.content, 1)) + 10)
+
+
+def test_a_lost_commit_is_pushed_again_from_a_shallow_repository(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    root = push_change(url, MAIN, b"root")[0]
+    old_files = set(node.list_segment_files())
+    commit = push_change(url, MAIN, b"lost", root.id)[0]
+    [segment] = set(node.list_segment_files()) - old_files
+    push_change(url, MAIN, b"tip", commit.id)
+    clone = git.clone(url, tmp_path / "clone")
+    damage_entry(segment, commit)
+    node.restart()
+    assert git.run("clone", url, tmp_path / "failed", check=False).returncode != 0
+
+    repair = git.init(tmp_path / "repair.git", bare=True)
+    repair.run("fetch", "--depth", "1", clone.path.as_uri(), commit.id)
+    repair.run("push", url, f"{commit.id}:refs/heads/repair")
+    repair.run("push", url, ":refs/heads/repair")
+
+    git.clone(url, tmp_path / "repaired").run("fsck", "--full")
 
 
 def test_a_cached_object_does_not_hide_its_damaged_entry_from_a_push(git, start_cluster, tmp_path):

@@ -190,13 +190,22 @@ def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git
     source.commit_files({"secret": secret})
     secret_id = source.resolve_revision("HEAD:secret")
     source.run("-c", "core.compression=0", "push", site.url, f"{kept}:{MAIN}", "main:topic")
+    # Not from the edge, whose plan would lease the segment for a tenth of the longer retention.
+    run_weir("clone", site.cluster.get_url("game"), tmp_path / "workspace")
+    run_weir("pin", source.resolve_revision(), cwd=tmp_path / "workspace")
     source.run("push", site.url, ":topic")
+
+    def list_pins():
+        return json.loads(site.run_admin("--json", "pin", "list", "game").stdout)["pins"]
 
     def fetch_secret():
         shutil.rmtree(tmp_path / "reader", ignore_errors=True)
         return git.init(tmp_path / "reader").run("fetch", site.url, secret_id, check=False)
 
     with site.traffic.run_in_background():
+        assert list_pins()
+        site.run_admin("pin", "remove", "game", "--all")
+        assert not list_pins()
         for voter in site.cluster.voters:
             assert site.get_status()["retention_ms"] == 3600_000
             site.run_admin("gc", "game", "--erase")

@@ -210,7 +210,8 @@ def test_a_lost_quorum_with_two_survivors_a_backup_and_a_store(
         return {token["identity"] for token in deployment.run_admin("token", "list")["tokens"]}
 
     def read_last_sequence(voter):
-        return int(re.search(r"up to entry (\d+)", deployment.run_server("recover", voter).stdout)[1])
+        preview = deployment.run_server("recover", voter).stdout
+        return int(re.search(r"up to entry (\d+)", preview)[1])
 
     offload_file("kept")
     deployment.run_admin("token", "create", "ada", "--read", "game")
@@ -276,7 +277,9 @@ def test_absent_segments(deployment, traffic):
 
 def test_replace_the_authority(deployment, traffic, tmp_path):
     directory = tmp_path / "new-cluster"
-    *voters, edge = [f"{n.name}={n.url.removeprefix('https://')}" for n in deployment.nodes.values()]
+    *voters, edge = [
+        node.url.replace("https://", f"{node.name}=") for node in deployment.nodes.values()
+    ]
     leaked_context = ssl.create_default_context()
     old_home = deployment.directory / "a"
     leaked_context.load_cert_chain(old_home / "node.pem", old_home / "node-key.pem")
@@ -373,6 +376,39 @@ def test_restore_from_disk_images(deployment, traffic, tmp_path):
         deployment.wait_until_healthy()
         for ref in sorted(lost_refs):
             assert traffic.push_branch(edge, ref)
+        check_watch_is_refused(deployment, lost_position)
+        traffic.wait_for_progress()
+
+
+def test_a_second_recovery_from_the_same_image(deployment, traffic, tmp_path):
+    a, b, c, edge = deployment.nodes.values()
+    deployment.wait_until_healthy()
+    for node in deployment.nodes.values():
+        node.stop()
+    image = shutil.copytree(a.data_dir, tmp_path / "image")
+    recover_voter(deployment, a)
+    add_former_voter(deployment, b)
+    edge.start()
+    # A watch from position 0 has only the changes of the current history.
+    kept_refs, traffic.acknowledged_refs = traffic.acknowledged_refs, set()
+    lost_refs, lost_position = push_branches_to_lose(deployment, traffic)
+    traffic.acknowledged_refs = kept_refs
+    for node in (a, b, edge):
+        node.stop()
+    replace_data_directory(a, image)
+
+    with traffic.run_in_background():
+        recover_voter(deployment, a)
+        deployment.start_node(edge)
+        traffic.wait_for_progress()  # The edge may refuse, but gives no wrong answer.
+        edge.stop()
+        for node in (b, edge):
+            shutil.rmtree(node.data_dir / "state")
+        add_former_voter(deployment, b)
+        edge.start()
+        deployment.wait_until_healthy()
+        for ref in sorted(lost_refs):
+            assert traffic.push_branch(b, ref)
         check_watch_is_refused(deployment, lost_position)
         traffic.wait_for_progress()
 
