@@ -15,7 +15,7 @@ had checked the copy that remains, and when.
 | A push's object | The stored object | Read for the collision check, which failed the push for good | The same read; a failure stores the object again |
 | Collection of a duplicate chunk | The oldest copy | Never | Read by the collector; if that fails, the duplicate stays |
 | Merge, rewrite | The output | Each source entry as it is read, and the output by each voter that receives it | Unchanged |
-| Deletion of a replaced or released object | Files on a majority | On receipt, or within `storage.scrub_interval` | Unchanged |
+| Deletion of a replaced or released object | Files on a majority | On receipt, or within `storage.scrub_interval` | The leader reads its copy before it releases an object |
 | Backup | The directory's file | When it was written | Read by each run |
 
 ## Eviction

@@ -29,6 +29,35 @@ Nine faults were reproduced: 5 losses, 2 wrong answers, 1 leak and 1 outage. Six
 | 14 | Outage | A new voter copies nothing of a segment that has one lost entry |
 | 15 | Outage | A copy of `files/` and `snapshots/` can be verified and restored, but `backup create` refuses it |
 
+### What fixed each
+
+Each fix has a test in the file named above, or in `test_checked_copies.py` (10, 11, 13) and `test_backup_directory.py` (15), that failed
+on the build before it. Finding 13 needed no code.
+
+| # | Fix | Rejected |
+|---|---|---|
+| 1 | A voter's stored state does not pass a catalog that it has yet to open, so `recover` replays through a complete one. It names the absent segments, and `--drop-absent-segments` takes that repository's records from there | Rolling back without being asked: a former voter may still bring the segment. Rolling back the whole log: it would also undo other repositories and revocations |
+| 2 | A voter with free space keeps files of unknown origin while it misses a segment | Reading from those files: their entries are at other positions, and no catalog names them. The bytes survive, but no command uses them yet |
+| 3 | The leader reads its copy before it releases the object | |
+| 4 | `missing` reads the voter's own copies for up to 5 s | Reading the store too: an outage would ask a partial clone for files that it does not have |
+| 5 | `--keep` ranks snapshots as complete, lacking entries or lacking files, and keeps the newest of each better rank | |
+| 6 | A log goes back only while a majority is down. An edge treats a snapshot in which a majority has restarted as another history | |
+| 7 | Manifests have a checksum. A damaged one is named and skipped, and stops pruning, since its files are unknown | |
+| 8 | `files/` and `snapshots/` get mode 700 | Changing the mode of the operator's directory |
+| 9 | Three failed passes of repair in a row end the command with their cause | A timeout: a large copy takes hours |
+| 10 | Open: the push must read the stored entry before the comparison. Blobs are not cached, which is why the first attempt passed; a tree reproduces the loss | |
+| 11 | A removal that leaves one voter first reads all of its files. With two or more left, a loss needs damage on each voter of their majority | Reading on every removal: 40 TB for each voter, for no case outside the fault model |
+| 12 | Not fixed, and stated in object-store.md. The loss is the store's and came first, and the fault model names it | Bypassing the cache: every edit of an evicted file would read the whole file from the store again |
+| 13 | Git omits only what it can reach from a ref's value that it has, so a repository with that one commit sends it. A commit that is itself a ref's value still needs a backup | |
+| 14 | Not fixed, and stated in operations.md. The voter shows `MISSING`, and `member add` and `member remove` fail with the cause | Storing the file with holes: the mark of damage is in memory, so after a restart the holes would count as a copy |
+| 15 | A directory with an intact manifest counts as a backup | |
+
+The watch checker now excuses an expiry only while the stream has no position that must be from after the recovery. The simulation
+ends with one check of the writer, and expects exactly one token for each key prefix.
+
+The fault `store-hung` failed on an unchanged build: an edge answered all 800 fetches, probably from its cache, so none waited. That failure
+has the same summary as the detection of `keep-stalled-slots`. The fault now repeats with new files until the fetches wait.
+
 ### Admitted limits
 
 | Limit | Judgement |
@@ -36,7 +65,22 @@ Nine faults were reproduced: 5 losses, 2 wrong answers, 1 leak and 1 outage. Six
 | A push that only refers to a lost file is accepted | It stays. Every commit on that branch refers to the file, so a refusal would stop all pushes for one object. The push drops no bytes |
 | An edge after an undeclared rollback | A fault (6): the edge has the evidence |
 | Backups of earlier releases were never restored | No fault: those of 0.1.0 and 0.2.0 are verified, restored and continued |
-| Every runbook is a test | Not yet. "A lost quorum" lacks the choice of the furthest voter, the restore of step 5 and the token check, and its step 7 is tested only with one voter and no traffic. Nothing follows the replacement of the authority in security.md, or adds voters after `--allow-damage` |
+| Every runbook is a test | Not at the review; the table below has today's tests. "A lost quorum" lacked the choice of the furthest voter, the restore of step 5 and the token check, and its step 7 was tested only with one voter and no traffic. Nothing followed the replacement of the authority in security.md, or added voters after `--allow-damage` |
+
+### Runbooks and their tests
+
+All run under pushes and reads. Each recovery has an edge and a voter that were ahead.
+
+| Manual | Procedures | Test |
+|---|---|---|
+| operations.md | Set-up, members, restart, reboot, a lost disk, a lost quorum (steps 1 to 7), a second recovery, absent segments, disk images, a full disk | `test_runbooks.py` |
+| | Upgrade | `test_upgrade.py` |
+| security.md | Replace the authority | `test_runbooks.py` |
+| backup.md | Create, verify, copy, restore, interruptions, repair, voters after `--allow-damage` | `test_data_runbooks.py` |
+| retention.md, security.md | Shorten the period, remove pins, erase | `test_data_runbooks.py` |
+| object-store.md | On, off, another bucket, credentials, a lost object, clones | `test_store_runbooks.py` |
+| edges.md | Add, restart, remove | `test_edge_runbooks.py` |
+| migration.md | Import, convert, keep the LFS server; it runs the page's own commands | `test_migration_runbook.py` |
 
 ### Changes to existing fault tests since release 0.2.0
 
