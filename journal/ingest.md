@@ -1,6 +1,7 @@
 # Ingest of a push
 
-Superseded in part: new objects now also pass a collision detector ([sha1-collisions.md](sha1-collisions.md)).
+Superseded in part: new objects now also pass a collision detector ([sha1-collisions.md](sha1-collisions.md)), and the steps
+of a large push overlap ([large-push.md](large-push.md)).
 
 ## Problem
 

@@ -52,6 +52,13 @@ libdeflate_decompressor* get_thread_decompressor() {
               inflated_size);
 }
 
+Bytes allocate_output(ByteView input, uint64_t inflated_size) {
+  if (inflated_size / kMaxInflationRatio > input.size()) {
+    throw_size_mismatch(inflated_size);
+  }
+  return Bytes(inflated_size, '\0');
+}
+
 }  // namespace
 
 void append_deflated(Bytes& output, ByteView data, int level) {
@@ -104,14 +111,32 @@ size_t inflate_into(ByteView input, MutableByteView output) {
 }
 
 Bytes inflate_bytes(ByteView input, uint64_t inflated_size, size_t* stream_size) {
-  if (inflated_size / kMaxInflationRatio > input.size()) {
-    throw_size_mismatch(inflated_size);
-  }
-  Bytes output(inflated_size, '\0');
+  Bytes output = allocate_output(input, inflated_size);
   const size_t consumed_size = inflate_into(input, output);
   if (stream_size != nullptr) {
     *stream_size = consumed_size;
   }
+  return output;
+}
+
+Bytes inflate_bytes_with_zlib(ByteView input, uint64_t inflated_size, size_t* stream_size) {
+  thread_local Inflater inflater;
+  inflater.reset();
+  Bytes output = allocate_output(input, inflated_size);
+  ByteView remaining = input;
+  MutableByteView unfilled = output;
+  while (!inflater.is_finished()) {
+    const size_t remaining_size = remaining.size();
+    const size_t size = inflater.inflate(remaining, unfilled);
+    unfilled = unfilled.subspan(size);
+    if (size == 0 && remaining.size() == remaining_size) {
+      break;
+    }
+  }
+  if (!inflater.is_finished() || !unfilled.empty()) {
+    throw_size_mismatch(inflated_size);
+  }
+  *stream_size = input.size() - remaining.size();
   return output;
 }
 

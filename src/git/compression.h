@@ -28,6 +28,9 @@ size_t inflate_into(ByteView input, MutableByteView output);
 // The stream's length is stored in `stream_size` unless that is null.
 Bytes inflate_bytes(ByteView input, uint64_t inflated_size, size_t* stream_size = nullptr);
 
+// As inflate_bytes(), at less than half its speed. It accepts exactly the streams that Git accepts.
+Bytes inflate_bytes_with_zlib(ByteView input, uint64_t inflated_size, size_t* stream_size);
+
 // Inflates the zlib stream at the start of `input` in constant memory and returns the stream's
 // length. Throws invalid_input unless the stream is valid and holds `inflated_size` bytes.
 size_t inflate_to_sink(ByteView input, uint64_t inflated_size, Sink& output);

@@ -27,13 +27,15 @@ constexpr uint64_t kMaxSmallDeltaBytes = kKibibyte;
 constexpr size_t kMaxReusedBufferBytes = 64 * kKibibyte;
 
 // Inflates the data of `entry`, which may be followed by other bytes.
-Bytes inflate_entry(ByteView entry, const EntryHeader& header, size_t& entry_size) {
+Bytes inflate_entry(ByteView entry, const EntryHeader& header, size_t& entry_size,
+                    bool uses_zlib = false) {
   if (header.inflated_size > kMaxDeltaObjectBytes) {
     throw Error(ErrorCode::limit_exceeded,
                 "a pack entry of {} bytes is needed in memory; the limit is {}",
                 header.inflated_size, kMaxDeltaObjectBytes);
   }
-  Bytes data = inflate_bytes(entry.substr(header.encoded_size), header.inflated_size, &entry_size);
+  const auto inflate = uses_zlib ? inflate_bytes_with_zlib : inflate_bytes;
+  Bytes data = inflate(entry.substr(header.encoded_size), header.inflated_size, &entry_size);
   entry_size += header.encoded_size;
   return data;
 }
@@ -55,11 +57,12 @@ class DeltaForest {
     uint32_t index = 0;
   };
 
-  DeltaForest(ByteView data, std::span<const uint64_t> offsets, HashAlgorithm algorithm,
+  DeltaForest(ByteView data, std::span<const uint64_t> offsets, const ResolveOptions& options,
               PreinflatedEntries& preinflated)
       : data_(data),
         offsets_(offsets),
-        algorithm_(algorithm),
+        algorithm_(options.algorithm),
+        uses_zlib_(options.inflates_with_zlib),
         preinflated_(preinflated),
         nodes_(offsets.size()) {
     for (uint32_t index = 0; index < nodes_.size(); ++index) {
@@ -106,7 +109,7 @@ class DeltaForest {
       return std::exchange(contents[object.index], {});
     }
     size_t entry_size = 0;
-    Bytes data = inflate_entry(object.entry, object.header, entry_size);
+    Bytes data = inflate_entry(object.entry, object.header, entry_size, uses_zlib_);
     if (entry_size != object.entry.size()) {
       throw Error(ErrorCode::invalid_input, "data follows the pack entry at offset {}",
                   object.offset);
@@ -176,6 +179,7 @@ class DeltaForest {
   ByteView data_;
   std::span<const uint64_t> offsets_;
   HashAlgorithm algorithm_;
+  bool uses_zlib_;
   PreinflatedEntries& preinflated_;
   std::vector<Node> nodes_;
   std::vector<RefDelta> ref_deltas_;  // Sorted by base id.
@@ -371,7 +375,7 @@ void resolve_forest(DeltaForest& forest, const ResolveOptions& options,
 void resolve_entries(ByteView data, std::span<const uint64_t> offsets,
                      const ResolveOptions& options, ResolvedObjectVisitor visit) {
   PreinflatedEntries none;
-  DeltaForest forest(data, offsets, options.algorithm, none);
+  DeltaForest forest(data, offsets, options, none);
   resolve_forest(forest, options, visit);
 }
 
@@ -399,7 +403,7 @@ uint32_t resolve_run(ByteView run, const ResolveOptions& options, ResolvedObject
     offsets.push_back(offset);
     offset += entry_size;
   }
-  DeltaForest forest(run, offsets, options.algorithm, preinflated);
+  DeltaForest forest(run, offsets, options, preinflated);
   resolve_forest(forest, options, visit);
   return offsets.size();
 }

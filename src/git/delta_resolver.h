@@ -42,6 +42,10 @@ struct ResolveOptions {
   // Resolves families as oneTBB tasks. The visitor and the callbacks must then be thread-safe.
   bool is_parallel = false;
 
+  // Makes resolve_entries() refuse every zlib stream that Git refuses. libdeflate, which is faster,
+  // accepts some of them.
+  bool inflates_with_zlib = false;
+
   // Supplies the REF_DELTA bases of a thin pack. It is asked for each base that is still unresolved
   // after the self-contained families, and returns nullopt if it does not have the object.
   std::function<std::optional<Object>(const ObjectId&)> read_external_base;

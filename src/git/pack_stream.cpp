@@ -6,6 +6,12 @@ namespace weir::git {
 namespace {
 
 constexpr size_t kBufferBytes = 128 * kKibibyte;
+constexpr uint64_t kMaxWholeEntryBytes = 4 * kMebibyte;
+
+// No usual compressor exceeds this size for a zlib stream of `inflated_size` bytes.
+size_t estimate_max_stream_size(size_t inflated_size) {
+  return inflated_size + (inflated_size / 8) + 64;
+}
 
 }  // namespace
 
@@ -54,6 +60,23 @@ void PackStreamReader::read_entry_data(Sink* raw_output, Sink* inflated_output) 
       inflated_output->write(ByteView(inflated_buffer_.data(), size));
     }
   }
+}
+
+std::optional<PackStreamReader::WholeEntry> PackStreamReader::try_read_whole_entry() {
+  if (header_.inflated_size > kMaxWholeEntryBytes) {
+    return std::nullopt;
+  }
+  input_.fill_to(header_.encoded_size + estimate_max_stream_size(header_.inflated_size));
+  inflated_buffer_.resize(std::max<size_t>(inflated_buffer_.size(), header_.inflated_size));
+  const MutableByteView inflated(inflated_buffer_.data(), header_.inflated_size);
+  ByteView stream = input_.get_available().substr(header_.encoded_size);
+  try {
+    stream = stream.substr(0, inflate_into(stream, inflated));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  consume(header_.encoded_size + stream.size(), nullptr);
+  return WholeEntry{stream, {inflated.data(), inflated.size()}};
 }
 
 void PackStreamReader::require_input(size_t size) {

@@ -33,6 +33,16 @@ class PackStreamReader {
   // included, and `inflated_output` gets the content or the delta. Either may be null.
   void read_entry_data(Sink* raw_output, Sink* inflated_output);
 
+  struct WholeEntry {
+    ByteView zlib_stream;
+    ByteView inflated;
+  };
+
+  // Consumes the started entry about three times as fast. The views are valid until the next call.
+  // Returns nullopt, and leaves the entry to read_entry_data(), if it is large or seems invalid.
+  // It accepts some zlib streams that Git refuses, which a caller that stores them must check.
+  std::optional<WholeEntry> try_read_whole_entry();
+
  private:
   void require_input(size_t size);
   void consume(size_t size, Sink* raw_output);

@@ -9,6 +9,7 @@ bool ReadBuffer::fill_to(size_t size) {
     return true;
   }
   std::ranges::copy(available_, buffer_.begin());
+  buffer_.resize(std::max(buffer_.size(), size));
   available_ = ByteView(buffer_.data(), available_.size());
   while (available_.size() < size) {
     const size_t read_size = source_.read(MutableByteView(buffer_).subspan(available_.size()));

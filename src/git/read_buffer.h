@@ -16,7 +16,7 @@ class ReadBuffer {
   ByteView get_available() const { return available_; }
   void consume(size_t size) { available_.remove_prefix(size); }
 
-  // Reads until `size` bytes are available, which must not exceed the capacity.
+  // Reads until `size` bytes are available, and raises the capacity to that if needed.
   // Returns false if the source ends first.
   bool fill_to(size_t size);
 

@@ -37,6 +37,14 @@ def test_storm_verifies_every_agent(cluster, tmp_path, client, object_format, pr
     assert result["per_checkout.requests"] >= 3
 
 
+def test_large_push_measures_both_clients(source):
+    command = [PROJECT_ROOT / "bench" / "run", "large-push", "--source", source]
+    output = run_command([*command, "--git=git", "--runs=1"]).stdout
+    samples = [json.loads(line) for line in output.splitlines()]
+    assert [sample["case"] for sample in samples] == ["git push", "weir push"]
+    assert all(sample["stored_bytes"] > 0 for sample in samples)
+
+
 def test_push_counts_the_commits_that_the_cluster_holds(cluster, repository, source, git, tmp_path):
     options = ["--source", source, "--clients=4", "--duration=300ms"]
     result = run_benchmark(cluster, repository, "push", *options)

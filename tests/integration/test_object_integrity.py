@@ -26,6 +26,20 @@ def test_simultaneous_pushes_cannot_store_two_contents_under_one_id(start_cluste
         assert (clone.path / "file").read_bytes() == good.content
 
 
+def test_distant_entries_of_a_pack_cannot_store_two_contents_under_one_id(start_cluster, git):
+    cluster = start_cluster(voters=1)
+    url = cluster.get_url(cluster.create_repository())
+    good, evil = GitObject("blob", b"good"), GitObject("blob", b"evil")
+    cluster.nodes[0].kill()
+    cluster.nodes[0].start(env=inject_faults(WEIR_SHA1_ALIAS=f"{evil.id}:{good.id}"))
+    first, second = (GitObject("blob", random.Random(seed).randbytes(3 << 20)) for seed in (1, 2))
+
+    for objects in ([good, first, evil], [first, good, second, first, evil]):
+        body = encode_push([(ZERO_ID, good.id, "refs/tags/evil")], encode_pack(objects))
+        assert "hash collision" in HeldPush(url, body).finish()
+    assert not git.list_remote_refs(url)
+
+
 def flip_bit(path, offset):
     content = bytearray(path.read_bytes())
     content[offset] ^= 16

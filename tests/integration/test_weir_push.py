@@ -1,6 +1,7 @@
 """`weir push`: which refs it changes, and which objects it sends."""
 
 import json
+import random
 
 import pytest
 from support import run_weir
@@ -29,6 +30,21 @@ def expect_failure(workspace, message, *arguments):
     result = run_weir("push", *arguments, cwd=workspace.path, check=False)
     assert result.returncode != 0
     assert message in result.stderr
+
+
+@pytest.mark.parametrize("client", ["git", "weir"])
+def test_pushes_versions_of_files_that_fill_many_batches(git, tmp_path, url, source, client):
+    contents = {f"art/{seed}": random.Random(seed).randbytes(200_000) for seed in range(100)}
+    for versions in ([b"1", b"22", b"333"], [b"4", b"55"]):
+        for version in versions:
+            source.commit_files({path: content + version for path, content in contents.items()})
+        if client == "git":
+            source.run("push", "origin", "main")
+        else:
+            push(source)
+    copy = git.clone(url, tmp_path / "copy")
+    copy.run("fsck", "--full")
+    assert copy.resolve_revision() == source.resolve_revision()
 
 
 def test_pushes_a_long_history_with_merges_reverts_and_tags(git, tmp_path, url, source):

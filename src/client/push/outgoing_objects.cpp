@@ -25,7 +25,9 @@ using IdSet = absl::flat_hash_set<ObjectId>;
 // Each query about commits looks four times as far back as the one before.
 constexpr size_t kFirstCommitQuerySize = 16;
 constexpr size_t kMaxCommitQuerySize = 65536;
-constexpr size_t kMaxPackThreadCount = 8;
+constexpr size_t kMaxPackThreadCount = 16;
+// A handoff between threads costs as much as encoding a small object.
+constexpr uint64_t kContentBytesPerTask = 2 * kMebibyte;
 
 struct CommitLinks {
   ObjectId tree;
@@ -202,21 +204,55 @@ std::optional<Bytes> try_encode_delta(const ObjectStore& store, const ObjectId& 
   return git::encode_delta(store.read(base_id, object.type), object.data, object.data.size() / 2);
 }
 
-void encode_entry(const ObjectStore& store, const OutgoingObject& outgoing, Bytes& entry) {
+// An entry whose header is not encoded yet, since that may depend on its offset.
+struct CompressedEntry {
+  const OutgoingObject* object = nullptr;
+  git::EntryHeader header;
+  Bytes zlib_stream;
+};
+
+CompressedEntry compress_entry(const ObjectStore& store, const OutgoingObject& outgoing) {
   const bool is_empty_tree = outgoing.id == git::get_empty_tree_id(store.get_algorithm());
   const std::optional<git::Object> object =
       is_empty_tree ? git::Object{ObjectType::tree} : store.try_read(outgoing.id);
   if (!object) {
     throw Error(ErrorCode::not_found, "object {} was removed during the push", outgoing.id);
   }
-  entry.clear();
   const std::optional<Bytes> delta =
       outgoing.base_id ? try_encode_delta(store, *outgoing.base_id, *object) : std::nullopt;
-  if (delta) {
-    git::append_ref_delta_entry(entry, *outgoing.base_id, *delta);
-  } else {
-    git::append_object_entry(entry, object->type, object->data);
+  CompressedEntry entry{&outgoing};
+  entry.header =
+      delta ? git::EntryHeader{git::EntryType::ref_delta, delta->size(), 0, *outgoing.base_id}
+            : git::EntryHeader{git::to_entry_type(object->type), object->data.size()};
+  git::append_deflated(entry.zlib_stream, delta ? *delta : object->data);
+  return entry;
+}
+
+// Returns `objects` with each chain of versions together, and otherwise in their order.
+std::vector<OutgoingObject> sort_by_family(std::span<const OutgoingObject> objects) {
+  absl::flat_hash_map<ObjectId, size_t> root_indexes;
+  for (const OutgoingObject& object : objects) {
+    const auto base = object.base_id ? root_indexes.find(*object.base_id) : root_indexes.end();
+    const size_t root_index = base != root_indexes.end() ? base->second : root_indexes.size();
+    root_indexes.emplace(object.id, root_index);
   }
+  std::vector<OutgoingObject> sorted(objects.begin(), objects.end());
+  std::ranges::stable_sort(sorted, {}, [&](const auto& object) { return root_indexes[object.id]; });
+  return sorted;
+}
+
+std::vector<std::span<const OutgoingObject>> split_into_tasks(
+    std::span<const OutgoingObject> objects) {
+  std::vector<std::span<const OutgoingObject>> tasks;
+  while (!objects.empty()) {
+    size_t count = 0;
+    for (uint64_t bytes = 0; count < objects.size() && bytes < kContentBytesPerTask; ++count) {
+      bytes += objects[count].size;
+    }
+    tasks.push_back(objects.first(count));
+    objects = objects.subspan(count);
+  }
+  return tasks;
 }
 
 }  // namespace
@@ -238,7 +274,8 @@ OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
     if (header && header->type == ObjectType::blob && header->size > git::kMaxUnchunkedBlobBytes) {
       outgoing.large_blobs.push_back({candidate.id, header->size});
     } else {
-      outgoing.small_objects.push_back(candidate);
+      outgoing.small_objects.push_back(
+          {candidate.id, candidate.base_id, header ? header->size : 0});
     }
   }
   return outgoing;
@@ -256,11 +293,32 @@ void remove_cluster_bases(std::span<OutgoingObject> objects) {
 
 void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
                          Sink& output) {
+  const std::vector<OutgoingObject> sorted = sort_by_family(objects);
+  const std::vector<std::span<const OutgoingObject>> tasks = split_into_tasks(sorted);
   git::PackStreamWriter pack(output, store.get_algorithm(), objects.size());
-  run_ordered_stages<Bytes>(
-      objects.size(), std::min(get_core_count(), kMaxPackThreadCount),
-      [&](size_t index, Bytes& entry) { encode_entry(store, objects[index], entry); },
-      {[&](const Bytes& entry) { pack.write(entry); }});
+  absl::flat_hash_map<ObjectId, uint64_t> offsets;
+  const auto write_entry = [&](const CompressedEntry& entry) {
+    git::EntryHeader header = entry.header;
+    if (const auto base = offsets.find(header.base_id); base != offsets.end()) {
+      header = {git::EntryType::offset_delta, header.inflated_size,
+                pack.get_offset() - base->second};
+    }
+    offsets.emplace(entry.object->id, pack.get_offset());
+    Bytes encoded_header;
+    git::append_entry_header(encoded_header, header);
+    pack.write(encoded_header);
+    pack.write(entry.zlib_stream);
+  };
+  using Entries = std::vector<CompressedEntry>;
+  run_ordered_stages<Entries>(
+      tasks.size(), std::min(2 * get_core_count(), kMaxPackThreadCount),
+      [&](size_t index, Entries& entries) {
+        entries.clear();
+        for (const OutgoingObject& object : tasks[index]) {
+          entries.push_back(compress_entry(store, object));
+        }
+      },
+      {[&](const Entries& entries) { std::ranges::for_each(entries, write_entry); }});
   pack.finish();
 }
 

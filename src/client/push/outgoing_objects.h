@@ -16,6 +16,7 @@ struct OutgoingObject {
   git::ObjectId id;
   // The version at the same path in a parent commit. The cluster has it, or it is sent earlier.
   std::optional<git::ObjectId> base_id;
+  uint64_t size = 0;
 };
 
 struct OutgoingObjects {
@@ -30,7 +31,8 @@ OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
 // Keeps only the bases that are among `objects`, so that their pack is self-contained.
 void remove_cluster_bases(std::span<OutgoingObject> objects);
 
-// Writes a thin pack of `objects`, compressed on all cores.
+// Writes a thin pack of `objects`, compressed on all cores. Each delta family is contiguous,
+// so that the server can verify it while the rest arrives.
 void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
                          Sink& output);
 

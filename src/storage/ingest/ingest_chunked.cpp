@@ -64,9 +64,10 @@ IngestedPack ingest_manifests(SegmentStore& store, const ObjectReader& reader,
         })) {
       dependencies.add(*existing);
     } else {
-      output.get_writer().add_entry(
-          {blob.id, git::ObjectType::blob, blob.manifest.compute_blob_size()}, EntryKind::manifest,
-          blob.manifest.encode());
+      output.use_writer([&](SegmentWriter& writer) {
+        writer.add_entry({blob.id, git::ObjectType::blob, blob.manifest.compute_blob_size()},
+                         EntryKind::manifest, blob.manifest.encode());
+      });
     }
   }
   output.add_dependencies(dependencies);

@@ -29,6 +29,10 @@ struct IngestOptions {
   IngestLimits limits;
   // A segment ends at the first boundary between delta families past this size.
   uint64_t target_segment_bytes = 256 * kMebibyte;
+  // Near the end of a large pack, segments become smaller, down to this size.
+  uint64_t min_early_segment_bytes = 16 * kMebibyte;
+  // Past this many bytes of a pack, its blobs are verified in batches of this size as they arrive.
+  uint64_t batch_bytes = 2 * kMebibyte;
   // A larger blob is stored as chunks.
   uint64_t max_unchunked_blob_bytes = git::kMaxUnchunkedBlobBytes;
   // Optional. Receives each segment as soon as it is complete, so that syncing and replication

@@ -1,85 +1,17 @@
-// Ingest has three steps: receive, verify, and write the entries in storage order.
+// Ingest has three steps: receive, verify, and write. Most blobs of a large pack take the last two
+// in a BlobPipeline, during the first.
 
-#include <tbb/parallel_sort.h>
-
-#include "storage/ingest/pack_verifier.h"
+#include "storage/ingest/entry_writer.h"
+#include "storage/ingest/pack_receiver.h"
 
 namespace weir::storage {
-namespace {
-
-// The new objects and their bases.
-std::vector<uint32_t> list_needed_objects(const PackObjects& objects) {
-  std::vector<bool> is_needed(objects.get_count());
-  std::vector<uint32_t> needed;
-  for (uint32_t index = 0; index < objects.get_count(); ++index) {
-    if (!objects[index].is_new) {
-      continue;
-    }
-    for (uint32_t link = index; !is_needed[link]; link = objects[link].base_index) {
-      is_needed[link] = true;
-      needed.push_back(link);
-      if (objects[link].form != StoredForm::spooled_delta) {
-        break;
-      }
-    }
-  }
-  return needed;
-}
-
-// Blobs come first. Families keep the order of their roots in the pack, where Git has put the
-// objects of recent commits and of neighbouring paths together.
-void sort_in_storage_order(const PackObjects& objects, std::vector<uint32_t>& indexes) {
-  const auto get_key = [&](uint32_t index) {
-    const PackObject& object = objects[index];
-    return std::tuple(object.type != git::ObjectType::blob, object.root_index, object.depth, index);
-  };
-  tbb::parallel_sort(indexes,
-                     [&](uint32_t left, uint32_t right) { return get_key(left) < get_key(right); });
-}
-
-ByteView get_stored_bytes(const ReceivedPack& received, const VerifiedPack& verified,
-                          uint32_t index) {
-  const StoredForm form = verified.objects[index].form;
-  if (form == StoredForm::recompressed || form == StoredForm::chunked) {
-    const SpoolRange range = verified.encoded_ranges.at(index);
-    return verified.encoded_data.substr(range.offset, range.size);
-  }
-  const uint64_t end =
-      index + 1 < received.offsets.size() ? received.offsets[index + 1] : received.data.size();
-  return received.data.substr(received.offsets[index], end - received.offsets[index]);
-}
-
-void write_objects(const ReceivedPack& received, const VerifiedPack& verified,
-                   SegmentWriter& writer) {
-  std::vector<uint32_t> indexes = list_needed_objects(verified.objects);
-  sort_in_storage_order(verified.objects, indexes);
-  std::vector<EntryIndex> entry_indexes(verified.objects.get_count());
-  for (const uint32_t index : indexes) {
-    const PackObject& object = verified.objects[index];
-    const EntryDescription description{object.id, object.type, object.size};
-    const ByteView bytes = get_stored_bytes(received, verified, index);
-    if (object.form == StoredForm::spooled_delta) {
-      const PackEntryView delta = split_pack_entry(object.id.get_algorithm(), bytes);
-      entry_indexes[index] = writer.add_delta(description, entry_indexes[object.base_index],
-                                              delta.header.inflated_size, delta.zlib_stream);
-    } else {
-      const bool is_chunked = object.form == StoredForm::chunked;
-      entry_indexes[index] =
-          writer.add_entry(description, is_chunked ? EntryKind::manifest : EntryKind::full, bytes);
-    }
-  }
-}
-
-}  // namespace
 
 IngestedPack ingest_pack(SegmentStore& store, const ObjectReader& reader, Source& input,
                          const IngestOptions& options) {
   PushOutput output(store, reader, options);
-  Spool received_spool(store.get_directory(), options.check_free_space);
-  const ReceivedPack received = receive_pack(input, options, received_spool, output);
-  Spool encoded_spool(store.get_directory(), options.check_free_space);
-  const VerifiedPack verified = verify_pack(received, options, encoded_spool, output);
-  write_objects(received, verified, output.get_writer());
+  const ReceivedPack received = receive_pack(input, options, output);
+  const VerifiedPack verified = verify_pack(received, options, output);
+  output.use_writer([&](SegmentWriter& writer) { write_objects(received, verified, writer); });
   return output.finish();
 }
 

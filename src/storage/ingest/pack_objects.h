@@ -13,6 +13,7 @@ enum class StoredForm : uint8_t {
   spooled_delta,  // Its entry, with a new header.
   recompressed,   // A new full entry, because its base cannot be in its family.
   chunked,
+  batched,  // A BlobPipeline has written it.
 };
 
 struct PackObject {
@@ -28,8 +29,8 @@ struct PackObject {
   uint64_t content_checksum = 0;
 };
 
-// The objects of a push: one for each spooled entry, then one for each large blob. Threads may fill
-// and publish different elements at once, and read published ones.
+// The objects of a push: one for each spooled entry, then for each large or batched blob. Threads
+// may fill and publish different elements at once, and read published ones.
 class PackObjects {
  public:
   explicit PackObjects(size_t count) : objects_(count), table_(count) {}

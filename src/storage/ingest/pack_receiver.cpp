@@ -4,6 +4,7 @@
 
 #include "git/delta.h"
 #include "git/pack_stream.h"
+#include "storage/ingest/blob_pipeline.h"
 #include "util/error.h"
 
 namespace weir::storage {
@@ -16,13 +17,26 @@ void check_limit(uint64_t value, uint64_t limit, std::string_view quantity) {
   }
 }
 
+// A batch of deltas ends at this many times IngestOptions::batch_bytes of content.
+constexpr uint64_t kBatchContentFactor = 4;
+// A delta whose base is in an earlier batch is stored whole. Git sends the commits first, and may
+// send the versions of a file far apart, so a pack with more history than this is not batched.
+constexpr uint32_t kMaxBatchedCommitCount = 32;
+
+// `prefix` is the start of the inflated data of the entry. A whole object has no base.
+git::DeltaSizes get_object_sizes(const git::EntryHeader& header, ByteView prefix) {
+  return header.is_delta() ? git::parse_delta_sizes(prefix)
+                           : git::DeltaSizes{.base_size = 0, .result_size = header.inflated_size};
+}
+
 class PackReceiver {
  public:
-  PackReceiver(Source& input, const IngestOptions& options, Spool& spool, PushOutput& output)
+  PackReceiver(Source& input, const IngestOptions& options, PushOutput& output)
       : options_(options),
-        spool_(spool),
         output_(output),
-        stream_(input, output.get_existing_objects().get_algorithm()) {}
+        stream_(input, output.get_existing_objects().get_algorithm()),
+        pack_{output.make_spool()},
+        batch_{output.make_spool()} {}
 
   ReceivedPack run() {
     const IngestLimits& limits = options_.limits;
@@ -32,14 +46,18 @@ class PackReceiver {
       if (header->type == git::EntryType::blob &&
           header->inflated_size > options_.max_unchunked_blob_bytes) {
         chunk_entry(*header);
+      } else if (const auto entry = stream_.try_read_whole_entry()) {
+        add_whole_entry(*header, *entry);
       } else {
-        spool_entry(*header);
+        spool_streamed_entry(*header);
       }
-      check_limit(pack_.content_bytes,
-                  limits.inflation_allowance_bytes + (input_size_ * limits.max_inflation_ratio),
-                  "the inflated size in bytes of the pack's objects");
+      count_entry(*header);
     }
-    pack_.data = spool_.finish();
+    submit_batch();
+    if (pipeline_) {
+      pack_.batched_blobs = std::move(pipeline_->wait_for_blobs());
+    }
+    pack_.data = pack_.spool->finish();
     return std::move(pack_);
   }
 
@@ -51,9 +69,7 @@ class PackReceiver {
         : receiver_(receiver), unskipped_size_(header_size), output_(output) {}
 
     void write(ByteView data) override {
-      receiver_.input_size_ += data.size();
-      check_limit(receiver_.input_size_, receiver_.options_.limits.max_pack_bytes,
-                  "the pack's size in bytes");
+      receiver_.count_input(data.size());
       const size_t skipped_size = std::min(unskipped_size_, data.size());
       unskipped_size_ -= skipped_size;
       if (output_ != nullptr) {
@@ -66,6 +82,28 @@ class PackReceiver {
     size_t unskipped_size_;
     Sink* output_;
   };
+
+  void count_entry(const git::EntryHeader& header) {
+    const bool follows_only_commits = commit_count_ == received_count_;
+    if (header.type == git::EntryType::commit ||
+        (header.type == git::EntryType::offset_delta && follows_only_commits)) {
+      ++commit_count_;
+    }
+    ++received_count_;
+  }
+
+  void count_input(uint64_t byte_count) {
+    input_bytes_ += byte_count;
+    check_limit(input_bytes_, options_.limits.max_pack_bytes, "the pack's size in bytes");
+  }
+
+  void count_content(uint64_t byte_count) {
+    const IngestLimits& limits = options_.limits;
+    content_bytes_ += byte_count;
+    check_limit(content_bytes_,
+                limits.inflation_allowance_bytes + (input_bytes_ * limits.max_inflation_ratio),
+                "the inflated size in bytes of the pack's objects");
+  }
 
   void check_entry_size(const git::EntryHeader& header) const {
     if (header.is_delta()) {
@@ -84,75 +122,157 @@ class PackReceiver {
     stream_.read_entry_data(&counter, &chunker);
     large_blob_input_offsets_.push_back(stream_.get_entry_offset());
     pack_.large_blobs.push_back(chunker.finish());
-    pack_.content_bytes += header.inflated_size;
+    count_content(header.inflated_size);
   }
 
-  void spool_entry(const git::EntryHeader& header) {
-    header_bytes_.clear();
-    git::append_entry_header(
-        header_bytes_, header.type == git::EntryType::offset_delta ? relink_delta(header) : header);
-    input_offsets_.push_back(stream_.get_entry_offset());
-    pack_.offsets.push_back(spool_.get_size());
-    spool_.write(header_bytes_);
+  void add_whole_entry(const git::EntryHeader& header,
+                       const git::PackStreamReader::WholeEntry& entry) {
+    count_input(header.encoded_size + entry.zlib_stream.size());
+    const git::DeltaSizes sizes = get_object_sizes(header, entry.inflated);
+    ReceivedPack& destination =
+        try_start_batched_entry(header, sizes) ? batch_ : start_spooled_entry(header);
+    destination.spool->write(entry.zlib_stream);
+    count_object(destination, header, sizes);
+  }
 
-    EntryBodySink body(*this, header.encoded_size, &spool_);
-    if (!header.is_delta()) {
-      stream_.read_entry_data(&body, nullptr);
-      pack_.content_bytes += header.inflated_size;
-      return;
-    }
-    delta_prefix_.clear();
+  void spool_streamed_entry(const git::EntryHeader& header) {
+    EntryBodySink body(*this, header.encoded_size, start_spooled_entry(header).spool.get());
+    Bytes prefix;
     CallbackSink prefix_sink([&](ByteView data) {
-      delta_prefix_.append(data.substr(0, git::kMaxDeltaHeaderBytes - delta_prefix_.size()));
+      prefix.append(data.substr(0, git::kMaxDeltaHeaderBytes - prefix.size()));
     });
     stream_.read_entry_data(&body, &prefix_sink);
-    const git::DeltaSizes sizes = git::parse_delta_sizes(delta_prefix_);
-    pack_.max_delta_object_bytes =
-        std::max({pack_.max_delta_object_bytes, sizes.base_size, sizes.result_size});
-    check_limit(pack_.max_delta_object_bytes, git::kMaxDeltaObjectBytes,
-                "the size in bytes of a delta's base or result");
-    pack_.content_bytes += sizes.result_size;
+    count_object(pack_, header, get_object_sizes(header, prefix));
   }
 
-  // Returns the header that names the same base from the entry's position in the spool.
-  git::EntryHeader relink_delta(const git::EntryHeader& header) const {
-    const uint64_t base_offset = stream_.get_entry_offset() - header.base_distance;
-    if (const std::optional<size_t> base = find_offset(input_offsets_, base_offset)) {
-      return {header.type, header.inflated_size, spool_.get_size() - pack_.offsets[*base]};
+  void count_object(ReceivedPack& destination, const git::EntryHeader& header,
+                    const git::DeltaSizes& sizes) {
+    if (header.is_delta()) {
+      destination.max_delta_object_bytes =
+          std::max({destination.max_delta_object_bytes, sizes.base_size, sizes.result_size});
+      check_limit(destination.max_delta_object_bytes, git::kMaxDeltaObjectBytes,
+                  "the size in bytes of a delta's base or result");
     }
-    if (const std::optional<size_t> base = find_offset(large_blob_input_offsets_, base_offset)) {
+    destination.content_bytes += sizes.result_size;
+    count_content(sizes.result_size);
+  }
+
+  // Writes the entry's header to the batch, unless the entry has to be spooled.
+  bool try_start_batched_entry(git::EntryHeader header, const git::DeltaSizes& sizes) {
+    if (stream_.get_entry_offset() < options_.batch_bytes ||
+        commit_count_ > kMaxBatchedCommitCount ||
+        std::max(sizes.base_size, sizes.result_size) > options_.max_unchunked_blob_bytes) {
+      return false;
+    }
+    if (header.type == git::EntryType::offset_delta) {
+      const std::optional<size_t> base = find_base(batched_input_offsets_, header);
+      if (!base || *base < get_submitted_count()) {
+        return false;
+      }
+      header.base_distance =
+          batch_.spool->get_size() - batch_.offsets[*base - get_submitted_count()];
+    } else if (!starts_blob_family(header)) {
+      return false;
+    } else if (batch_.spool->get_size() >= options_.batch_bytes ||
+               batch_.content_bytes >= kBatchContentFactor * options_.batch_bytes) {
+      submit_batch();
+    }
+    batched_input_offsets_.push_back(stream_.get_entry_offset());
+    write_header(batch_, header);
+    return true;
+  }
+
+  bool starts_blob_family(const git::EntryHeader& header) const {
+    return header.type == git::EntryType::blob ||
+           (header.type == git::EntryType::ref_delta && output_.has_intact_blob(header.base_id));
+  }
+
+  // The number of entries in the batches before `batch_`.
+  size_t get_submitted_count() const {
+    return batched_input_offsets_.size() - batch_.offsets.size();
+  }
+
+  void submit_batch() {
+    if (batch_.offsets.empty()) {
+      return;
+    }
+    if (!pipeline_) {
+      pipeline_.emplace(options_, output_);
+    }
+    batch_.data = batch_.spool->finish();
+    pipeline_->submit_batch(std::exchange(batch_, {output_.make_spool()}),
+                            stream_.get_entry_count() - received_count_);
+  }
+
+  // Writes the entry's header to `pack_`, and returns that.
+  ReceivedPack& start_spooled_entry(const git::EntryHeader& header) {
+    write_header(pack_,
+                 header.type == git::EntryType::offset_delta ? relink_delta(header) : header);
+    spooled_input_offsets_.push_back(stream_.get_entry_offset());
+    return pack_;
+  }
+
+  void write_header(ReceivedPack& destination, const git::EntryHeader& header) {
+    header_bytes_.clear();
+    git::append_entry_header(header_bytes_, header);
+    destination.offsets.push_back(destination.spool->get_size());
+    destination.spool->write(header_bytes_);
+  }
+
+  // Returns the header that names the same base from the end of the spool.
+  git::EntryHeader relink_delta(const git::EntryHeader& header) {
+    if (const std::optional<size_t> base = find_base(spooled_input_offsets_, header)) {
+      return {header.type, header.inflated_size, pack_.spool->get_size() - pack_.offsets[*base]};
+    }
+    if (const std::optional<size_t> base = find_base(large_blob_input_offsets_, header)) {
       return {git::EntryType::ref_delta, header.inflated_size, 0, pack_.large_blobs[*base].id};
+    }
+    if (const std::optional<size_t> base = find_base(batched_input_offsets_, header)) {
+      return {git::EntryType::ref_delta, header.inflated_size, 0, wait_for_batched_id(*base)};
     }
     throw Error(ErrorCode::invalid_input,
                 "the delta at pack offset {} has no base {} bytes earlier",
                 stream_.get_entry_offset(), header.base_distance);
   }
 
-  static std::optional<size_t> find_offset(const std::vector<uint64_t>& offsets, uint64_t offset) {
-    const auto position = std::ranges::lower_bound(offsets, offset);
-    if (position == offsets.end() || *position != offset) {
+  git::ObjectId wait_for_batched_id(size_t index) {
+    if (index >= get_submitted_count()) {
+      submit_batch();
+    }
+    return pipeline_->wait_for_blobs()[index].id;
+  }
+
+  // Returns the index in `input_offsets` of the base of the current entry, an OFS_DELTA.
+  std::optional<size_t> find_base(const std::vector<uint64_t>& input_offsets,
+                                  const git::EntryHeader& header) const {
+    const uint64_t offset = stream_.get_entry_offset() - header.base_distance;
+    const auto position = std::ranges::lower_bound(input_offsets, offset);
+    if (position == input_offsets.end() || *position != offset) {
       return std::nullopt;
     }
-    return position - offsets.begin();
+    return position - input_offsets.begin();
   }
 
   const IngestOptions& options_;
-  Spool& spool_;
   PushOutput& output_;
   git::PackStreamReader stream_;
   ReceivedPack pack_;
-  uint64_t input_size_ = 0;
-  std::vector<uint64_t> input_offsets_;             // Parallel to `pack_.offsets`.
+  ReceivedPack batch_;
+  std::optional<BlobPipeline> pipeline_;  // A small push starts no threads.
+  uint32_t received_count_ = 0;
+  uint32_t commit_count_ = 0;
+  uint64_t input_bytes_ = 0;
+  uint64_t content_bytes_ = 0;
+  std::vector<uint64_t> spooled_input_offsets_;     // Parallel to `pack_.offsets`.
   std::vector<uint64_t> large_blob_input_offsets_;  // Parallel to `pack_.large_blobs`.
+  std::vector<uint64_t> batched_input_offsets_;     // For the entries of all batches.
   Bytes header_bytes_;
-  Bytes delta_prefix_;
 };
 
 }  // namespace
 
-ReceivedPack receive_pack(Source& input, const IngestOptions& options, Spool& spool,
-                          PushOutput& output) {
-  return PackReceiver(input, options, spool, output).run();
+ReceivedPack receive_pack(Source& input, const IngestOptions& options, PushOutput& output) {
+  return PackReceiver(input, options, output).run();
 }
 
 }  // namespace weir::storage

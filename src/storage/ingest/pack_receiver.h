@@ -3,25 +3,13 @@
 #pragma once
 
 #include "storage/ingest/push_output.h"
-#include "storage/ingest/spool.h"
+#include "storage/ingest/received_pack.h"
 
 namespace weir::storage {
 
-struct ReceivedPack {
-  // The spooled entries, as git::resolve_entries() takes them. Large blobs are not among them, and
-  // a delta against one is a REF_DELTA.
-  ByteView data;
-  std::vector<uint64_t> offsets;
-  std::vector<git::ChunkedBlob> large_blobs;
-  // The largest base or result of a delta.
-  uint64_t max_delta_object_bytes = 0;
-  // The content of all objects together.
-  uint64_t content_bytes = 0;
-};
-
-// Reads the pack to its trailer and enforces the limits. Large blobs go to `output` as chunks while
-// they arrive; every other entry goes to `spool`.
-ReceivedPack receive_pack(Source& input, const IngestOptions& options, Spool& spool,
-                          PushOutput& output);
+// Reads the pack to its trailer and enforces the limits. Meanwhile large blobs go to `output` as
+// chunks, and the other blobs past the first `options.batch_bytes` through a BlobPipeline, if their
+// delta families are contiguous. Every other entry is spooled.
+ReceivedPack receive_pack(Source& input, const IngestOptions& options, PushOutput& output);
 
 }  // namespace weir::storage

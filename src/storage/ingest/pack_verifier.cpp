@@ -23,18 +23,21 @@ uint64_t compute_secret_checksum(ByteView content) {
 
 class PackVerifier {
  public:
-  PackVerifier(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
-               PushOutput& output)
+  PackVerifier(const ReceivedPack& pack, const IngestOptions& options, PushOutput& output)
       : pack_(pack),
         options_(options),
-        spool_(spool),
         output_(output),
         existing_objects_(output.get_existing_objects()),
-        result_{PackObjects(pack.offsets.size() + pack.large_blobs.size())},
+        result_{.objects = PackObjects(pack.offsets.size() + pack.batched_blobs.size() +
+                                       pack.large_blobs.size()),
+                .spool = output.make_spool()},
         closure_check_(result_.objects, existing_objects_) {}
 
   VerifiedPack run() {
     uint32_t index = pack_.offsets.size();
+    for (const PackObject& blob : pack_.batched_blobs) {
+      add_batched_blob(index++, blob);
+    }
     for (const git::ChunkedBlob& blob : pack_.large_blobs) {
       large_blob_manifests_.emplace(blob.id, &blob.manifest);
       add_chunked_blob(index++, blob);
@@ -42,11 +45,12 @@ class PackVerifier {
     git::ResolveOptions options{existing_objects_.get_algorithm()};
     options.is_parallel = pack_.content_bytes >= kMinParallelContentBytes &&
                           pack_.max_delta_object_bytes <= kMaxParallelDeltaObjectBytes;
+    options.inflates_with_zlib = true;
     options.read_external_base = [&](const git::ObjectId& id) { return read_external_base(id); };
     git::resolve_entries(pack_.data, pack_.offsets, options,
                          [&](const git::ResolvedObject& resolved) { add_object(resolved); });
     output_.add_dependencies(closure_check_.finish());
-    result_.encoded_data = spool_.finish();
+    result_.encoded_data = result_.spool->finish();
     return std::move(result_);
   }
 
@@ -55,6 +59,11 @@ class PackVerifier {
     if (const auto large = large_blob_manifests_.find(id); large != large_blob_manifests_.end()) {
       check_base_size(id, large->second->compute_blob_size());
       return git::Object{git::ObjectType::blob, output_.read_chunked_blob(*large->second)};
+    }
+    if (const PackObject* blob = result_.objects.find(id);
+        blob != nullptr && blob->form == StoredForm::batched) {
+      check_base_size(id, blob->size);
+      return git::Object{git::ObjectType::blob, output_.read_batched_blob(id)};
     }
     const std::optional<Ordinal> ordinal = existing_objects_.find(id);
     if (!ordinal) {
@@ -154,16 +163,33 @@ class PackVerifier {
     });
   }
 
+  // Makes `blob` known as a target of references, as a delta base and as a duplicate.
+  void add_batched_blob(uint32_t index, const PackObject& blob) {
+    if (blob.is_new) {
+      result_.objects[index] = {.id = blob.id,
+                                .form = StoredForm::batched,
+                                .size = blob.size,
+                                .content_checksum = blob.content_checksum};
+      publish_in_pack(index);
+    }
+  }
+
+  // Returns false if another entry of the pack has the object. Its content must be the same.
+  bool publish_in_pack(uint32_t index) {
+    const PackObject& object = result_.objects[index];
+    const PackObject& first = result_.objects[result_.objects.publish(index)];
+    if (first.type != object.type || first.content_checksum != object.content_checksum) {
+      throw_hash_collision(object.id);
+    }
+    return &first == &object;
+  }
+
   // Returns whether the push stores the object. If its id is taken, the content must be the same.
   bool publish(uint32_t index, absl::FunctionRef<bool(Ordinal)> has_existing_content) {
-    PackObject& object = result_.objects[index];
-    const PackObject& first = result_.objects[result_.objects.publish(index)];
-    if (&first != &object) {
-      if (first.type != object.type || first.content_checksum != object.content_checksum) {
-        throw_hash_collision(object.id);
-      }
+    if (!publish_in_pack(index)) {
       return false;
     }
+    PackObject& object = result_.objects[index];
     if (const std::optional<Ordinal> existing = existing_objects_.find(object.id)) {
       const ObjectInfo info = existing_objects_.get_info(*existing);
       if (info.type != object.type || info.size != object.size) {
@@ -180,15 +206,14 @@ class PackVerifier {
 
   void spool_encoded(uint32_t index, ByteView encoded) {
     const std::scoped_lock lock(spool_mutex_);
-    result_.encoded_ranges.emplace(index, SpoolRange{spool_.get_size(), encoded.size()});
-    spool_.write(encoded);
+    result_.encoded_ranges.emplace(index, SpoolRange{result_.spool->get_size(), encoded.size()});
+    result_.spool->write(encoded);
   }
 
   const ReceivedPack& pack_;
   const IngestOptions& options_;
   std::mutex report_mutex_;  // Serialises calls of `options_.on_malformed_object`.
-  std::mutex spool_mutex_;   // Guards `spool_` and `result_.encoded_ranges`.
-  Spool& spool_;
+  std::mutex spool_mutex_;   // Guards `result_.spool` and `result_.encoded_ranges`.
   PushOutput& output_;
   const ObjectReader& existing_objects_;
   absl::flat_hash_map<git::ObjectId, const git::Manifest*> large_blob_manifests_;
@@ -198,13 +223,13 @@ class PackVerifier {
 
 }  // namespace
 
-VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
+VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options,
                          PushOutput& output) {
   if (pack.max_delta_object_bytes > kMaxParallelDeltaObjectBytes && options.reserve_memory) {
     // A base, a delta and its result.
     options.reserve_memory(3 * pack.max_delta_object_bytes);
   }
-  return PackVerifier(pack, options, spool, output).run();
+  return PackVerifier(pack, options, output).run();
 }
 
 }  // namespace weir::storage

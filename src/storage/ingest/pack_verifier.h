@@ -4,8 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "storage/ingest/pack_objects.h"
-#include "storage/ingest/pack_receiver.h"
+#include "storage/ingest/push_output.h"
+#include "storage/ingest/received_pack.h"
 
 namespace weir::storage {
 
@@ -19,11 +19,12 @@ struct VerifiedPack {
   // Where the stored bytes of each recompressed or chunked object are in `encoded_data`.
   absl::flat_hash_map<uint32_t, SpoolRange> encoded_ranges;
   ByteView encoded_data;
+  std::unique_ptr<Spool> spool;  // Owns `encoded_data`.
 };
 
-// Checks syntax, closure and collisions, and chooses the stored form of each object. New full
-// entries and manifests go to `spool`; chunks and dependencies go to `output`.
-VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options, Spool& spool,
+// Checks syntax, closure and collisions, and chooses the stored form of each object. Chunks and
+// dependencies go to `output`.
+VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options,
                          PushOutput& output);
 
 }  // namespace weir::storage

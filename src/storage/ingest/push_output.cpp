@@ -1,6 +1,7 @@
 #include "storage/ingest/push_output.h"
 
 #include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
 
 #include "storage/chunk_reader.h"
 #include "storage/ingest/collision_detection.h"
@@ -10,11 +11,30 @@ namespace weir::storage {
 
 PushOutput::PushOutput(SegmentStore& store, ObjectReader existing_objects,
                        const IngestOptions& options)
-    : existing_objects_(std::move(existing_objects)),
+    : directory_(store.get_directory()),
+      check_free_space_(options.check_free_space),
+      existing_objects_(std::move(existing_objects)),
       copy_checker_(options.copy_checker),
       writer_(store, {options.epoch, options.target_segment_bytes, options.on_segment,
                       generate_push_nonce(), options.check_free_space}),
-      written_chunks_(store.get_algorithm()) {}
+      written_entries_(store.get_algorithm()) {}
+
+std::unique_ptr<Spool> PushOutput::make_spool() const {
+  return std::make_unique<Spool>(directory_, check_free_space_);
+}
+
+void PushOutput::use_writer(absl::FunctionRef<void(SegmentWriter&)> use) {
+  const std::scoped_lock lock(mutex_);
+  // While this thread waits for its own oneTBB tasks, it must run none that takes `mutex_`.
+  tbb::this_task_arena::isolate([&] { use(writer_); });
+}
+
+bool PushOutput::has_intact_blob(const git::ObjectId& id) const {
+  const std::optional<Ordinal> ordinal = existing_objects_.find(id);
+  return ordinal && existing_objects_.get_info(*ordinal).type == git::ObjectType::blob &&
+         (copy_checker_ == nullptr ||
+          !copy_checker_->is_lost(existing_objects_, *ordinal, /*read_deadline=*/Deadline::min()));
+}
 
 void PushOutput::add_dependencies(const ObjectSet& ordinals) {
   const std::scoped_lock lock(mutex_);
@@ -62,11 +82,23 @@ git::BlobChunker PushOutput::make_chunker(uint64_t blob_size) {
 }
 
 Bytes PushOutput::read_chunked_blob(const git::Manifest& manifest) {
-  {
-    const std::scoped_lock lock(mutex_);
-    written_chunks_.add_segments(writer_.flush());
-  }
-  return read_chunked_content(written_chunks_.open_reader(), existing_objects_, manifest);
+  return read_chunked_content(open_written_entries(), existing_objects_, manifest);
+}
+
+Bytes PushOutput::read_batched_blob(const git::ObjectId& id) {
+  const ObjectReader reader = open_written_entries();
+  return *reader.read_content(reader.get_ordinal(id));
+}
+
+ObjectReader PushOutput::open_written_entries() {
+  use_writer([&](SegmentWriter& writer) {
+    const std::span<const SegmentPointer> segments = writer.flush();
+    if (segments.size() > indexed_segment_count_) {
+      written_entries_.add_segments(segments.subspan(indexed_segment_count_));
+      indexed_segment_count_ = segments.size();
+    }
+  });
+  return written_entries_.open_reader();
 }
 
 IngestedPack PushOutput::finish() {

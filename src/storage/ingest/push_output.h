@@ -4,19 +4,26 @@
 
 #include "git/chunking/blob_chunker.h"
 #include "storage/ingest/ingested_pack.h"
+#include "storage/ingest/spool.h"
 #include "storage/segment/segment_writer.h"
 
 namespace weir::storage {
 
 // The segments that one push is writing, and the existing objects and chunks that they rely on.
-// Thread-safe, except get_writer().
+// Thread-safe.
 class PushOutput {
  public:
   // `store` must outlive it.
   PushOutput(SegmentStore& store, ObjectReader existing_objects, const IngestOptions& options);
 
   const ObjectReader& get_existing_objects() const { return existing_objects_; }
-  SegmentWriter& get_writer() { return writer_; }
+  // Returns an empty spool on the segments' file system.
+  std::unique_ptr<Spool> make_spool() const;
+  // Calls `use` while no other thread writes.
+  void use_writer(absl::FunctionRef<void(SegmentWriter&)> use);
+
+  // Whether the repository has the blob `id`, with no known damage.
+  bool has_intact_blob(const git::ObjectId& id) const;
 
   void add_dependencies(const ObjectSet& ordinals);
 
@@ -29,14 +36,20 @@ class PushOutput {
   void add_chunks(std::span<const git::ChunkView> chunks);
   // Returns a chunker that passes its chunks to add_chunks().
   git::BlobChunker make_chunker(uint64_t blob_size);
-  // Returns the content of a blob whose chunks were added. It ends the current segment.
+
+  // These return the content of a blob whose chunks were added, and of one that was written to the
+  // writer. They end the current segments.
   Bytes read_chunked_blob(const git::Manifest& manifest);
+  Bytes read_batched_blob(const git::ObjectId& id);
 
   IngestedPack finish();
 
  private:
   std::vector<git::ChunkView> claim_new_chunks(std::span<const git::ChunkView> chunks);
+  ObjectReader open_written_entries();
 
+  const Path directory_;
+  const std::function<void()> check_free_space_;
   const ObjectReader existing_objects_;
   CopyChecker* const copy_checker_;  // May be null.
 
@@ -45,7 +58,8 @@ class PushOutput {
   absl::flat_hash_set<git::ObjectId> new_chunk_ids_;
   ObjectSet dependencies_;
   Replacements replacements_;
-  ObjectDatabase written_chunks_;  // Brought up to date by read_chunked_blob().
+  ObjectDatabase written_entries_;  // Brought up to date by open_written_entries().
+  size_t indexed_segment_count_ = 0;
 };
 
 // Whether the existing object `ordinal` is the blob that `manifest` describes.

@@ -86,6 +86,10 @@ EntryIndex SegmentWriter::add_delta(const EntryDescription& description, EntryIn
   return current_->append(description, EntryKind::delta, base_index, delta_entry_);
 }
 
+uint64_t SegmentWriter::get_open_segment_bytes() const {
+  return current_ ? current_->info.table_offset : 0;
+}
+
 const std::vector<SegmentPointer>& SegmentWriter::flush() {
   complete_segment(chunks_);
   complete_segment(current_);

@@ -39,6 +39,9 @@ class SegmentWriter {
   EntryIndex add_delta(const EntryDescription& description, EntryIndex base_index,
                        uint64_t delta_size, ByteView zlib_stream);
 
+  // The bytes of the entries in the segment in progress that is not for chunks.
+  uint64_t get_open_segment_bytes() const;
+
   // Completes the segments in progress, and returns all segments so far.
   const std::vector<SegmentPointer>& flush();
 
