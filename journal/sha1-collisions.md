@@ -110,3 +110,12 @@ accepted each time with one bit changed. On the busy machine the hasher ran at 7
 a quarter more CPU, for the plain hash.
 
 A push of 1 GB on an idle 32-core machine went from 3.9 s to 2.45 s, against 2.17 s for 0.1.0. That includes postponing the merge of the upload.
+
+## Back to one core, through the public interface
+
+That design wrote into a structure that no header of libgit2 declares, so any update of the library could have failed every large push. It was
+removed. The hasher now calls only `git_odb_open_wstream`, `git_odb_stream_write` and `git_odb_stream_finalize_write`, and reads `git_error_last`.
+
+Detection still overlaps the upload. `weir push` reports each uploaded prefix of a large blob, and the server hashes it while later chunks
+arrive. The small blobs of a large pack are checked in batches, on all cores, while the pack arrives ([large-push.md](large-push.md)).
+One blob is again bound by the detector's 380 MB/s, which shows only on a link above 3 Gbit/s.

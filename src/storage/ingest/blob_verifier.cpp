@@ -10,7 +10,6 @@
 namespace weir::storage {
 namespace {
 
-// The hasher spreads one batch over several cores.
 constexpr size_t kChunksPerBatch = 16;
 constexpr uint64_t kHasherBytes = 8 * kKibibyte;
 // These threads read and inflate ahead of the hash.

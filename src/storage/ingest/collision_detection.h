@@ -11,8 +11,7 @@ namespace weir::storage {
 // SHA-256. Thread-safe.
 void check_for_collision_attack(const git::ObjectId& id, git::ObjectType type, ByteView content);
 
-// Returns a hasher that also makes that check, in write() or finish(). It uses several cores for a
-// write of a megabyte or more.
+// Returns a hasher that also makes that check, in write() or finish().
 std::unique_ptr<git::BlobHasher> make_checking_hasher(git::HashAlgorithm algorithm, uint64_t size);
 
 }  // namespace weir::storage

@@ -20,7 +20,7 @@ constexpr size_t kLargeAttackBytes = 5'000'001;
 
 // So does a large blob with this byte, if the detector is given it.
 constexpr char kAttackByte = '\xff';
-thread_local bool has_seen_attack_byte = false;
+std::atomic<const git_odb_stream*> attacked_stream = nullptr;
 std::atomic<bool> detects_attack_byte = false;
 
 void report_collision() {
@@ -43,13 +43,15 @@ int git_odb_hash(git_oid* out, const void* data, size_t len, git_object_t type) 
 }
 
 int git_odb_stream_write(git_odb_stream* stream, const char* buffer, size_t len) {
-  has_seen_attack_byte |= detects_attack_byte && std::memchr(buffer, kAttackByte, len) != nullptr;
+  if (detects_attack_byte && std::memchr(buffer, kAttackByte, len) != nullptr) {
+    attacked_stream = stream;
+  }
   return find_original(git_odb_stream_write, __func__)(stream, buffer, len);
 }
 
 // As in libgit2, the call succeeds all the same.
 int git_odb_stream_finalize_write(git_oid* out, git_odb_stream* stream) {
-  if (std::exchange(has_seen_attack_byte, false) || stream->declared_size == kLargeAttackBytes) {
+  if (attacked_stream.exchange(nullptr) == stream || stream->declared_size == kLargeAttackBytes) {
     report_collision();
   }
   return find_original(git_odb_stream_finalize_write, __func__)(out, stream);
@@ -71,6 +73,8 @@ TEST(CollisionDetection, RefusesWholeObjectsAndDeltas) {
     delta.add_blob(content + "tail");
     delta.add_blob_delta(content + "tail", content);
     EXPECT_THAT([&] { repository.push(delta); }, kIsRefusedAsAttack);
+    EXPECT_THAT([&] { repository.push(whole, {.batch_bytes = 1}); }, kIsRefusedAsAttack);
+    EXPECT_THAT([&] { repository.push(delta, {.batch_bytes = 1}); }, kIsRefusedAsAttack);
     EXPECT_EQ(repository.count_files(), 0);
   }
 }
@@ -78,7 +82,7 @@ TEST(CollisionDetection, RefusesWholeObjectsAndDeltas) {
 TEST(CollisionDetection, RefusesAChunkedUploadWhosePrefixWasHashedEarlier) {
   TestRepository repository;
   std::vector<Bytes> chunks;
-  // Only the first chunk is an attack, so a hash that continued after it would accept the blob.
+  // Only the first chunk is an attack, so the detector's verdict must outlast hash_prefix().
   const Bytes blob_content = kAttackByte + generate_text(1, kLargeAttackBytes);
   git::BlobChunker chunker(git::HashAlgorithm::sha1, blob_content.size(), [&](const auto& views) {
     for (const git::ChunkView& view : views) {
@@ -102,7 +106,7 @@ TEST(CollisionDetection, RefusesAChunkedUploadWhosePrefixWasHashedEarlier) {
   BlobVerifier verifier;
   detects_attack_byte = true;
   const git::BlobPrefix prefix{blob.id, blob_content.size(), {blob.manifest.chunks.front()}};
-  EXPECT_THAT([&] { verifier.hash_prefix(reader, prefix); }, kIsRefusedAsAttack);
+  verifier.hash_prefix(reader, prefix);
   EXPECT_THAT([&] { ingest_manifests(repository.store, reader, verifier, {&blob, 1}, {}); },
               kIsRefusedAsAttack);
   detects_attack_byte = false;
