@@ -233,7 +233,6 @@ def measure_many_large_files(context: Context, server: WeirCluster, directory: P
     programs.run_weir(source, "add", *expected_checksums)
     programs.run_git(source, "commit", "-m", "Add")
     programs.run_weir(source, "push", "origin", "main")
-    shutil.rmtree(source)
     offsets = range(0, LARGE_FILE_BYTES, BLOCK_BYTES)
     orders = {
         "one after another": [name for name in expected_checksums for _ in offsets],
@@ -259,7 +258,7 @@ def measure_many_large_files(context: Context, server: WeirCluster, directory: P
 
 
 def measure_long_life(context: Context, server: WeirCluster, directory: Path) -> None:
-    """Each sync moves across one commit, whose files are then read."""
+    """Every file is read at first, and again after each change. A sync crosses one commit."""
     options, source, url = context.options, directory / "long.git", server.get_url("long")
     stream = generate_wide_history(LONG_LIFE_FILE_COUNT, 1, options.syncs)
     context.programs.import_history(source, "".join(stream))
@@ -269,6 +268,8 @@ def measure_long_life(context: Context, server: WeirCluster, directory: Path) ->
     lines = log.decode().split()[LONG_LIFE_FILE_COUNT + 1 :]
     with create_client(context, "virtual") as client:
         client.clone(url, "--revision", lines[0], "--depth=1")
+        for index in range(LONG_LIFE_FILE_COUNT):
+            (client.path / format_path(index)).read_bytes()
         for index in range(options.syncs):
             commit, *paths = lines[index * (EDIT_COUNT + 1) :][: EDIT_COUNT + 1]
             client.sync(commit)

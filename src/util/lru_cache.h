@@ -38,6 +38,13 @@ class LruCache {
 
   void erase(const Key& key) { get_shard(key).erase(key); }
 
+  void clear() {
+    for (Shard& shard : shards_) {
+      CacheBudget::Values evicted;
+      shard.evict_oldest(UINT64_MAX, evicted);
+    }
+  }
+
  private:
   static constexpr uint64_t kEntryOverheadBytes = 2 * sizeof(Key) + sizeof(Value) + 104;
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from support import wait_until
 from support.metering_proxy import DelayingProxy
-from support.mounts import MeteredOrigin, list_stored_blobs, read_bundles
+from support.mounts import MeteredOrigin, get_git_directory, list_stored_blobs, read_bundles
 from support.programs import run_command, run_weir
 from support.workspaces import read_working_tree
 
@@ -198,6 +198,22 @@ def test_large_files_that_are_read_in_turn_are_loaded_once(metered, daemon, is_h
     written_bytes = int(re.search(r"wchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
     # One copy is extracted, and one goes to the kernel.
     assert written_bytes < 2.2 * total_bytes
+
+
+def test_mount_forgets_the_trees_of_earlier_syncs(origin):
+    def commit_version(version):
+        origin.commit({f"dir{index}/file": f"{index} {version}" for index in range(1000)})
+
+    commit_version(0)
+    workspace = origin.clone("--virtual")
+    origin.check_workspace(workspace, "main")
+    sizes = get_git_directory(workspace) / "weir-virtual/sizes"
+    first_bytes = sizes.stat().st_size
+    for version in range(1, 8):
+        commit_version(version)
+        workspace.run_weir("sync")
+    origin.check_workspace(workspace, "main")
+    wait_until(lambda: sizes.stat().st_size < 4.5 * first_bytes, "the removal of old sizes")
 
 
 def test_a_scan_stops_missing(origin, tmp_path):

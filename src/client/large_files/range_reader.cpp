@@ -11,17 +11,43 @@ namespace {
 
 // The batches that are not for reading ahead.
 constexpr size_t kMinBatchCount = 4;
-constexpr size_t kBatchesPerScratchBatch = 4;
+constexpr size_t kMaxPooledBatchCount = 8;
 // The kernel issues the reads of one sequential reader on several threads, in any order.
 constexpr uint64_t kMaxSequentialGapBytes = 2 * kMebibyte;
 
 }  // namespace
 
-LargeBlobReader::LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size)
+ChunkCollector::Batch BatchBufferPool::take_batch() {
+  ChunkCollector::Batch batch;
+  if (const std::scoped_lock lock(mutex_); !batches_.empty()) {
+    batch = std::move(batches_.back());
+    batches_.pop_back();
+  }
+  for (Bytes* buffer : {&batch.encoded, &batch.response}) {
+    buffer->reserve(kBatchBytes + git::kMaxChunkBytes);
+  }
+  return batch;
+}
+
+void BatchBufferPool::return_batch(ChunkCollector::Batch batch) {
+  const std::scoped_lock lock(mutex_);
+  if (batches_.size() < kMaxPooledBatchCount) {
+    batches_.push_back(std::move(batch));
+  }
+}
+
+void BatchBufferPool::clear() {
+  const std::scoped_lock lock(mutex_);
+  batches_.clear();
+}
+
+LargeBlobReader::LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size,
+                                 BatchBufferPool& buffers)
     : stop_callback_(remote.get_stop_token(), [this] { stop_source_.request_stop(); }),
       remote_(remote.with_stop_token(stop_source_.get_token())),
       id_(id),
-      size_(size) {}
+      size_(size),
+      buffers_(buffers) {}
 
 LargeBlobReader::~LargeBlobReader() {
   stop_source_.request_stop();
@@ -35,12 +61,16 @@ void LargeBlobReader::read_at(uint64_t offset, MutableByteView output, size_t ma
   const uint64_t end_offset = offset + output.size();
   for (bool is_first = true; !output.empty(); is_first = false) {
     std::unique_lock lock(mutex_);
-    max_batch_count_ = std::clamp(max_batch_count, kMinBatchCount, kMaxBatchCount);
     load_manifest();
-    const auto [begin, batch] = *find_or_start_batch(
-        find_chunk(offset), find_chunk(end_offset - 1) + 1, std::launch::deferred);
+    // A sequential reader gets whole batches, even with no read ahead.
+    const uint64_t extra_bytes = is_sequential(offset) ? sequential_bytes_ : 0;
+    const size_t limit = find_chunk(std::min(size_, end_offset + extra_bytes) - 1) + 1;
+    const auto [begin, batch] =
+        *find_or_start_batch(find_chunk(offset), limit, std::launch::deferred);
     if (is_first) {
-      read_ahead(offset, end_offset);
+      sequential_bytes_ = is_sequential(offset) ? sequential_bytes_ + output.size() : 0;
+      next_offset_ = end_offset;
+      read_ahead(end_offset, std::clamp(max_batch_count, kMinBatchCount, kMaxBatchCount));
     }
     drop_old_batches();
     lock.unlock();
@@ -49,6 +79,7 @@ void LargeBlobReader::read_at(uint64_t offset, MutableByteView output, size_t ma
           batch.content.get().copy(output.data(), output.size(), offset - offsets_[begin]);
       offset += count;
       output = output.subspan(count);
+      count_returned_bytes(begin, count);
     } catch (const Error&) {
       // A read ahead may have failed long ago. Its successor is waited for by its reader.
       lock.lock();
@@ -103,42 +134,39 @@ LargeBlobReader::Batches::iterator LargeBlobReader::find_or_start_batch(size_t i
                                      .last_use = ++use_count_});
 }
 
-// The first use of a page costs more than filling it, so the scratch buffers are used again.
 Bytes LargeBlobReader::collect_batch(size_t begin, size_t end) {
-  ChunkCollector::Batch batch;
-  std::unique_lock lock(scratch_mutex_);
-  if (!scratch_batches_.empty()) {
-    batch = std::move(scratch_batches_.back());
-    scratch_batches_.pop_back();
-  }
-  lock.unlock();
-  for (Bytes* buffer : {&batch.encoded, &batch.response}) {
-    buffer->reserve(kBatchBytes + git::kMaxChunkBytes);
-  }
+  ChunkCollector::Batch batch = buffers_.take_batch();
   ChunkCollector(remote_, manifest_, {.stored = get_stored_chunks(remote_), .adds_to_stored = true},
                  progress_)
       .collect_batch(begin, end, batch);
   Bytes content = std::exchange(batch.content, {});
-  lock.lock();
-  if (scratch_batches_.size() < max_batch_count_ / kBatchesPerScratchBatch) {
-    scratch_batches_.push_back(std::move(batch));
-  }
+  buffers_.return_batch(std::move(batch));
   return content;
 }
 
+bool LargeBlobReader::is_sequential(uint64_t offset) const {
+  return std::max(offset, next_offset_) - std::min(offset, next_offset_) <= kMaxSequentialGapBytes;
+}
+
 // The window is as long as the sequential run so far, so at most half of the bytes are wasted.
-void LargeBlobReader::read_ahead(uint64_t offset, uint64_t end_offset) {
-  const uint64_t gap = std::max(offset, next_offset_) - std::min(offset, next_offset_);
-  sequential_bytes_ = gap <= kMaxSequentialGapBytes ? sequential_bytes_ + (end_offset - offset) : 0;
-  next_offset_ = end_offset;
+void LargeBlobReader::read_ahead(uint64_t end_offset, size_t max_batch_count) {
   const uint64_t window_bytes =
-      std::min(sequential_bytes_, (max_batch_count_ - kMinBatchCount) * kBatchBytes);
+      std::min(sequential_bytes_, (max_batch_count - kMinBatchCount) * kBatchBytes);
   if (window_bytes < kBatchBytes) {
     return;
   }
   const uint64_t window_end = std::min(size_, end_offset + window_bytes);
   for (size_t index = find_chunk(end_offset); offsets_[index] < window_end;) {
     index = find_or_start_batch(index, manifest_.chunks.size(), std::launch::async)->second.end;
+  }
+}
+
+void LargeBlobReader::count_returned_bytes(size_t begin, uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  const auto batch = batches_.find(begin);
+  if (batch != batches_.end() && (batch->second.returned_bytes += byte_count) >=
+                                     offsets_[batch->second.end] - offsets_[begin]) {
+    batches_.erase(batch);
   }
 }
 

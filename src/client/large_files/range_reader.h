@@ -7,20 +7,35 @@
 
 namespace weir::client {
 
+// Buffers that readers use in turn. The first use of a page costs more than filling it.
+// Thread-safe.
+class BatchBufferPool {
+ public:
+  ChunkCollector::Batch take_batch();
+  void return_batch(ChunkCollector::Batch batch);
+  void clear();
+
+ private:
+  std::mutex mutex_;
+  std::vector<ChunkCollector::Batch> batches_;
+};
+
 // Reads parts of one blob of at least wire::kLargeBlobBytes. It fetches only the chunks that are
 // read, more while reads are sequential, and keeps them in the host store. Each chunk is checked
-// against the blob's verified manifest. It holds up to 48 MiB. Thread-safe.
+// against the blob's verified manifest. It holds up to 32 MiB, and frees a batch of chunks once
+// it has returned as many bytes of it. Thread-safe.
 class LargeBlobReader {
  public:
   static constexpr size_t kMaxBatchCount = 16;
 
-  // It makes no request.
-  LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size);
+  // It makes no request. `buffers` must outlive it.
+  LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size,
+                  BatchBufferPool& buffers);
   // Cancels the reads ahead.
   ~LargeBlobReader();
 
   // Fills all of `output`, which ends at or before the end of the blob, or throws. A lower
-  // `max_batch_count` keeps fewer batches of chunks in memory, and shortens the read ahead.
+  // `max_batch_count` shortens the read ahead.
   void read_at(uint64_t offset, MutableByteView output, size_t max_batch_count = kMaxBatchCount);
 
  private:
@@ -30,6 +45,7 @@ class LargeBlobReader {
     BatchFuture content;
     bool is_read_ahead = false;
     uint64_t last_use = 0;
+    uint64_t returned_bytes = 0;
   };
   using Batches = std::map<size_t, Batch>;  // By the index of the first chunk. They are disjoint.
 
@@ -38,7 +54,9 @@ class LargeBlobReader {
   // Returns the batch that has the chunk `index`, and starts one that ends by `limit` if none has.
   Batches::iterator find_or_start_batch(size_t index, size_t limit, std::launch policy);
   Bytes collect_batch(size_t begin, size_t end);
-  void read_ahead(uint64_t offset, uint64_t end_offset);
+  bool is_sequential(uint64_t offset) const;
+  void read_ahead(uint64_t end_offset, size_t max_batch_count);
+  void count_returned_bytes(size_t begin, uint64_t byte_count);
   void drop_old_batches();
 
   std::stop_source stop_source_;
@@ -47,11 +65,7 @@ class LargeBlobReader {
   const git::ObjectId id_;
   const uint64_t size_;
   TransferProgress progress_;
-
-  std::atomic<size_t> max_batch_count_ = kMaxBatchCount;
-
-  std::mutex scratch_mutex_;
-  std::vector<ChunkCollector::Batch> scratch_batches_;
+  BatchBufferPool& buffers_;
 
   std::mutex mutex_;
   git::Manifest manifest_;         // Constant once `offsets_` is set.

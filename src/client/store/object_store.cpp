@@ -124,6 +124,10 @@ void ObjectStore::limit_base_cache(uint64_t byte_count) {
   pack_reader_ = std::make_unique<PackReader>(algorithm_, byte_count);
 }
 
+void ObjectStore::clear_base_cache() const {
+  pack_reader_->clear_base_cache();
+}
+
 std::shared_ptr<const ObjectStore::Snapshot> ObjectStore::get_snapshot() const {
   static std::atomic<size_t> thread_count = 0;
   thread_local const size_t thread_index = thread_count++;

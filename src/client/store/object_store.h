@@ -44,6 +44,7 @@ class ObjectStore final : public git::ObjectSource {
 
   // Bounds the cache of delta bases. Call it before any other thread uses the store.
   void limit_base_cache(uint64_t byte_count);
+  void clear_base_cache() const;
 
   git::HashAlgorithm get_algorithm() const override { return algorithm_; }
   const Path& get_directory() const { return directory_; }

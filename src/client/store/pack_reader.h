@@ -15,6 +15,7 @@ class PackReader {
   git::Object read_object(const Pack& pack, uint64_t offset);
   git::ObjectHeader read_header(const Pack& pack, uint64_t offset) const;
   void read_to_sink(const Pack& pack, uint64_t offset, Sink& output);
+  void clear_base_cache() { bases_.clear(); }
 
  private:
   using CacheKey = std::pair<uint64_t, uint64_t>;  // The serial number of a pack, and an offset.

@@ -123,6 +123,12 @@ void BundleCache::start_tree(const git::ObjectId& root_tree) {
   }
 }
 
+void BundleCache::clear_caches() {
+  layouts_.clear();
+  const std::scoped_lock lock(mutex_);
+  complete_keys_ = KeySet();
+}
+
 std::vector<RequestedBlob> BundleCache::list_absent_blobs(const BundleKey& key,
                                                           const BundleDirectory& directory) {
   const uint64_t checksum = compute_checksum(key);

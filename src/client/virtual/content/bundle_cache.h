@@ -63,6 +63,8 @@ class BundleCache {
                        const BundleDirectory& directory);
   // Call it after each sync. The files of the previous root become delta bases.
   void start_tree(const git::ObjectId& root_tree);
+  // Frees what it has remembered of earlier trees, and of the present one.
+  void clear_caches();
 
   // For a prefetch: returns the blobs of `key` that this host lacks, with their delta bases.
   std::vector<RequestedBlob> list_absent_blobs(const BundleKey& key,

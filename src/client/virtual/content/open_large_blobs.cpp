@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/large_files/range_reader.h"
 #include "git/hasher.h"
 
 namespace weir::client {
@@ -73,6 +72,7 @@ void OpenLargeBlobs::read_at(const git::ObjectId& id, uint64_t blob_size, uint64
 
 void OpenLargeBlobs::close_idle_blobs() {
   close_blobs_if([](const Blob& blob) { return Clock::now() - blob.last_read_time > kIdleTime; });
+  buffers_.clear();
 }
 
 void OpenLargeBlobs::open_source(Blob& blob) {
@@ -88,7 +88,7 @@ void OpenLargeBlobs::open_source(Blob& blob) {
     }
     blob.extracted_file = extract_stored_blob(blob);
   } else {
-    blob.remote_reader.emplace(fetcher_.get_remote(), blob.id, blob.size);
+    blob.remote_reader.emplace(fetcher_.get_remote(), blob.id, blob.size, buffers_);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client/fetch/object_fetcher.h"
+#include "client/large_files/range_reader.h"
 
 namespace weir::client {
 
@@ -37,6 +38,7 @@ class OpenLargeBlobs {
   const ObjectStore& objects_;
   ObjectFetcher& fetcher_;
   const Path temporary_directory_;
+  BatchBufferPool buffers_;
   std::mutex mutex_;  // Taken after a Blob's.
   BlobList blobs_;    // The most recently read is first.
 };

@@ -142,6 +142,7 @@ void Prefetcher::prefetch_checkout(const std::stop_token& stop_token) {
   }
   if (checkout && catalog_.has_surplus_sizes()) {
     catalog_.fetch_all_sizes(checkout->selection);
+    bundles_.clear_caches();
   }
 }
 

@@ -23,7 +23,7 @@ constexpr uint64_t kSizesCacheBytes = 8 * kMebibyte;
 constexpr size_t kShardCount = 1;
 constexpr size_t kTreesPerRequest = 2048;
 constexpr size_t kParallelRequestCount = 4;
-constexpr size_t kMinSurplusTreeCount = 100'000;
+constexpr size_t kMinSurplusTreeCount = 1000;
 
 bool is_before(const git::TreeEntry& left, const git::TreeEntry& right) {
   return git::compare_tree_entries(left, right) < 0;
@@ -145,7 +145,8 @@ void TreeCatalog::fetch_absent_sizes(std::vector<git::ObjectId> trees) {
     bulk_lock.lock();
   }
   {
-    const std::shared_lock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
+    used_tree_count_ = std::max(used_tree_count_, trees.size());
     absl::flat_hash_set<git::ObjectId> seen;
     std::erase_if(trees, [&](const git::ObjectId& id) {
       return id.is_zero() || encoded_sizes_.contains(id) || !seen.insert(id).second;
@@ -178,6 +179,9 @@ void TreeCatalog::fetch_all_sizes(const SelectedTree& selection) {
   if (!has_surplus_sizes()) {
     return;
   }
+  listings_.clear();
+  decoded_sizes_.clear();
+  objects_.clear_base_cache();
   const std::scoped_lock lock(mutex_);
   absl::erase_if(encoded_sizes_, [&](const auto& entry) {
     return !std::ranges::binary_search(trees, entry.first);

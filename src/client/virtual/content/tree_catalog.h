@@ -68,8 +68,8 @@ class TreeCatalog {
   SizesPointer find_sizes(const git::ObjectId& tree);
   // Fetches the sizes that are absent. It may throw RequestCancelled.
   void fetch_sizes(std::vector<git::ObjectId> trees);
-  // The same for every directory of `selection`. It also forgets the sizes of other trees, once
-  // they are the great majority.
+  // The same for every directory of `selection`. It also forgets the sizes of other trees, and
+  // empties its caches, once those trees are the majority.
   void fetch_all_sizes(const SelectedTree& selection);
   bool has_surplus_sizes() const;
 
@@ -97,7 +97,7 @@ class TreeCatalog {
   std::mutex bulk_fetch_mutex_;  // Keeps large fetches from asking for the same trees.
   mutable std::shared_mutex mutex_;
   absl::flat_hash_map<git::ObjectId, Bytes> encoded_sizes_;
-  size_t used_tree_count_ = 0;  // As of the last fetch_all_sizes().
+  size_t used_tree_count_ = 0;  // As of the last fetch_all_sizes(), or at least.
   RecordFile sizes_file_;
 };
 
