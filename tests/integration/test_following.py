@@ -9,7 +9,7 @@ import pytest
 
 from support.programs import run_weir
 from support.waiting import wait_until
-from support.workspaces import Origin, read_working_tree
+from support.workspaces import Origin, Workspace, read_working_tree
 
 FILE_BYTES = 2000
 # A plan, a commit, a root tree and a node list.
@@ -35,6 +35,7 @@ def make_files(directory, seed, count=200):
 
 
 def clone_follower(origin, *options, patterns=("topic/*",)):
+    origin.commit({"art/file": "root"})
     origin.commit({**make_files("src", 0), "art/file": "base"})
     options += tuple(f"--follow={pattern}" for pattern in patterns)
     return origin.clone(*options, env=ENVIRONMENT)
@@ -52,8 +53,8 @@ def merge_topic(origin, name="topic/a"):
     return commit
 
 
-def get_following(workspace):
-    return workspace.get_json("status", env=ENVIRONMENT)["following"]
+def get_following(workspace, *options):
+    return workspace.get_json("status", *options, env=ENVIRONMENT)["following"]
 
 
 def wait_until_followed(workspace):
@@ -132,14 +133,14 @@ def test_following_changes_nothing_in_the_workspace(origin):
 
 def test_sync_imports_only_the_commits_that_it_reaches(origin):
     workspace = clone_follower(origin, patterns=["topic/*", "main"])
-    base = workspace.resolve_revision()
+    old_commits = list_stored_commits(workspace)
     push_topic(origin, make_files("src", 1))
     commits = [origin.commit(make_files("art", seed, 20)) for seed in range(2, 5)]
     wait_until_followed(workspace)
 
     sync(workspace, commits[1])
 
-    assert list_stored_commits(workspace) == {base, *commits[:2]}
+    assert list_stored_commits(workspace) == {*old_commits, *commits[:2]}
     origin.check_workspace(workspace, commits[1])
     workspace.check_integrity()
 
@@ -259,6 +260,52 @@ def test_branch_beyond_the_disk_bound_is_reported_and_others_are_followed(origin
     assert sync(workspace, merge_topic(origin))["received_bytes"] < MAX_MERGE_BYTES
 
 
+def test_followed_data_is_evicted_first(origin, host_store):
+    workspace = clone_follower(origin)
+    push_topic(origin, make_files("src", 1))
+    wait_until_followed(workspace)
+    workspace.run("config", "--unset", "weir.follow")
+    run_weir("daemon", "stop")
+    older_file = next(host_store.glob("*/responses")) / "older"
+    older_file.write_bytes(random.Random(1).randbytes(700_000))
+    os.utime(older_file, (1700000000, 1700000000))
+    workspace.run("config", "weir.cacheSize", "1m")
+    origin.commit({"art/file": "new"})
+
+    sync(workspace)
+
+    assert older_file.exists()
+    assert not list(host_store.glob("*/followed-1/*/blobs/pack/*.pack"))
+
+
+def test_another_push_to_a_branch_costs_only_its_own_files(origin):
+    workspace = clone_follower(origin)
+    push_topic(origin, make_files("src", 1))
+    wait_until_followed(workspace)
+    origin.commit(make_files("art", 2), "topic/a")
+    wait_until_followed(workspace)
+    assert get_following(workspace)["received_bytes"] < 450 * FILE_BYTES
+
+
+def test_shallow_sync_far_ahead_takes_followed_trees_as_bases(origin):
+    workspace = clone_follower(origin, "--depth=1")
+    files = {f"src/tree-{index % 400}/{index}": str(index) for index in range(4000)}
+    push_topic(origin, files)
+    wait_until_followed(workspace)
+    run_weir("daemon", "stop")
+    files |= {f"src/tree-{index}/new": "new" for index in range(400)}
+    # A node does not connect a shallow history across this many commits.
+    stream = "commit refs/heads/topic/a\ncommitter T <t@example.com> 1800000000 +0000\ndata 0\n"
+    stream = f"{stream}from refs/heads/topic/a^0\n" + stream * 256
+    origin.source.run("fast-import", "--quiet", stdin=stream)
+    commit = origin.commit(files, "topic/a")
+
+    assert sync(workspace, commit)["retries"] == 0
+
+    origin.check_workspace(workspace, commit)
+    workspace.check_integrity()
+
+
 def test_setting_starts_following_in_an_existing_workspace(origin):
     workspace = clone_follower(origin, patterns=[])
     assert get_following(workspace) is None
@@ -279,3 +326,68 @@ def test_clone_refuses_what_cannot_be_followed(origin, options, message):
     result = run_weir("clone", origin.url, path, *options, env=ENVIRONMENT, check=False)
     assert result.returncode != 0 and message in result.stderr
     assert not path.exists()
+
+
+def test_follower_resumes_after_the_cluster_was_unreachable(git, start_cluster, tmp_path):
+    cluster = start_cluster()
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    workspace = clone_follower(origin)
+    workspace.run("config", "weir.followRate", "10k")
+    push_topic(origin, make_files("src", 1, 1000))
+    wait_until(lambda: get_following(workspace)["stored_bytes"] > 0, "the history is followed")
+
+    for node in cluster.nodes:
+        node.kill()
+    os.kill(list_followers(workspace)[0]["pid"], signal.SIGKILL)
+    workspace.run("config", "--unset", "weir.followRate")
+    wait_until(lambda: get_following(workspace, "--offline")["last_error"], "a round has failed")
+    assert get_following(workspace)["pending_count"] > 0
+    for node in cluster.nodes:
+        node.start(wait=False)
+    for node in cluster.nodes:
+        node.wait_until_ready()
+
+    wait_until_followed(workspace)
+    assert sync(workspace, merge_topic(origin))["received_bytes"] < MAX_MERGE_BYTES
+    check_synced(origin, workspace)
+
+
+def test_deleted_branch_is_not_pending_and_never_enters_the_workspace(origin):
+    workspace = clone_follower(origin)
+    deleted_commit = push_topic(origin, make_files("src", 1))
+    wait_until_followed(workspace)
+    origin.push(":topic/a")
+    origin.commit(make_files("src", 1))
+    wait_until_followed(workspace)
+
+    workspace.run_weir("fetch", env=ENVIRONMENT)
+    sync(workspace)
+
+    assert deleted_commit not in list_stored_commits(workspace)
+    check_synced(origin, workspace)
+
+
+def test_moved_workspace_keeps_following_and_its_successor_is_left_alone(origin):
+    workspace = clone_follower(origin)
+    push_topic(origin, make_files("src", 1))
+    wait_until_followed(workspace)
+    moved = Workspace(origin.git, workspace.path.rename(origin.directory / "moved"))
+    successor = origin.clone(env=ENVIRONMENT)
+    expected_files = read_working_tree(successor.path / ".git")
+    old_bytes = get_following(moved, "--offline")["received_bytes"]
+
+    origin.commit(make_files("art", 2, 20), "topic/a")
+    wait_until_followed(moved)
+
+    assert get_following(moved)["received_bytes"] - old_bytes < 30 * FILE_BYTES
+    assert len(list_followers(moved)) == 1
+    assert sync(moved, merge_topic(origin))["received_bytes"] < MAX_MERGE_BYTES
+    check_synced(origin, moved)
+    assert read_working_tree(successor.path / ".git") == expected_files
+
+
+def test_follower_ends_with_its_workspace(origin, daemon):
+    workspace = clone_follower(origin)
+    wait_until_followed(workspace)
+    shutil.rmtree(workspace.path)
+    wait_until(lambda: daemon.get_status()["followers"] == [], "the follower ends")

@@ -8,7 +8,6 @@
 
 #include "client/fetch/followed_history.pb.h"
 #include "client/host_store/host_store.h"
-#include "client/store/pack_reader.h"
 #include "client/store/pack_writer.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
@@ -40,6 +39,12 @@ void encode_ids(std::span<const git::ObjectId> ids, IdField& field) {
 
 uint64_t compute_index_checksum(Path pack_path) {
   return compute_checksum(MappedFile(pack_path.replace_extension(".idx")).get_data());
+}
+
+PackedLocation locate_object(const HistoryIncrement& increment, const git::ObjectId& id) {
+  const auto [pack_index, position] = find_in_packs(increment.packs, id).value();
+  const PackPointer& pack = increment.packs[pack_index];
+  return {pack, pack->get_index().get_offset(position)};
 }
 
 // Plans from the newest increment to the oldest, since references lead only that way, and stores in
@@ -174,12 +179,6 @@ class HistoryImport {
     writer.commit();
   }
 
-  static PackedLocation locate_object(const HistoryIncrement& increment, const git::ObjectId& id) {
-    const auto [pack_index, position] = find_in_packs(increment.packs, id).value();
-    const PackPointer& pack = increment.packs[pack_index];
-    return {pack, pack->get_index().get_offset(position)};
-  }
-
   const FollowedHistory& history_;
   LocalRepository& repository_;
   const ObjectStore& objects_ = repository_.get_objects();
@@ -296,7 +295,7 @@ Path get_next_increment_directory(const Path& followed_directory) {
 
 FollowedHistory::FollowedHistory(const Path& followed_directory, LocalRepository& repository,
                                  std::span<const git::ObjectId> haves)
-    : repository_(repository) {
+    : repository_(repository), reader_(repository.get_algorithm(), kBaseCacheBytes) {
   const std::vector<Path> directories = list_increment_directories(followed_directory);
   if (directories.empty()) {
     return;
@@ -332,6 +331,15 @@ std::optional<size_t> FollowedHistory::find_increment(const git::ObjectId& id) c
       increments_, [&](const HistoryIncrement& candidate) { return candidate.contains(id); });
   return increment == increments_.end() ? std::nullopt
                                         : std::optional<size_t>(increment - increments_.begin());
+}
+
+std::optional<git::Object> FollowedHistory::try_read_object(const git::ObjectId& id) const {
+  const std::optional<size_t> index = find_increment(id);
+  if (!index) {
+    return std::nullopt;
+  }
+  const auto [pack, offset] = locate_object(increments_[*index], id);
+  return reader_.read_object(*pack, offset);
 }
 
 wire::HistoryRequest FollowedHistory::extend_request(wire::HistoryRequest request) const {

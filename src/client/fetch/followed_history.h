@@ -8,6 +8,7 @@
 #pragma once
 
 #include "client/store/local_repository.h"
+#include "client/store/pack_reader.h"
 #include "util/schema.h"
 #include "wire/history.h"
 
@@ -60,6 +61,8 @@ class FollowedHistory {
   const std::vector<HistoryIncrement>& get_increments() const { return increments_; }
   // Returns the index of the first increment that has `id`.
   std::optional<size_t> find_increment(const git::ObjectId& id) const;
+  // Returns unverified content. Thread-safe. Throws corruption.
+  std::optional<git::Object> try_read_object(const git::ObjectId& id) const;
 
   // Returns `request` as it would be if the workspace had every increment.
   wire::HistoryRequest extend_request(wire::HistoryRequest request) const;
@@ -72,6 +75,7 @@ class FollowedHistory {
  private:
   LocalRepository& repository_;
   std::vector<HistoryIncrement> increments_;
+  mutable PackReader reader_;
 };
 
 }  // namespace weir::client

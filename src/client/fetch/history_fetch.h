@@ -22,6 +22,8 @@ struct HistoryFetchResult {
 struct HistoryFetchHooks {
   // Sees each plan before any of its objects is stored.
   std::function<void(const wire::HistoryPlan&)> accept_plan;
+  // Reads a tree of a have that the store lacks, as the base of a delta. Many threads call it.
+  std::function<std::optional<git::Object>(const git::ObjectId&)> read_tree;
   // For haves that the store lacks. It gets the wants and what the received objects refer to, and
   // stores those that it has, each with all that it reaches.
   std::function<void(std::span<const git::ObjectId>)> import_objects;

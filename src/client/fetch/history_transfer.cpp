@@ -61,18 +61,19 @@ HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
 }
 
 HistoryFetchResult HistoryTransfer::run(size_t thread_count, const HistoryFetchHooks& hooks) {
+  read_have_tree_ = hooks.read_tree;
   open_packs();
   const std::unique_ptr<Prefetch> prefetch = prefetch_history_slices(remote_, list_absent_slices());
   // The bases of tree deltas must be readable, so the other packs are finished first.
   const size_t first_tree_delta =
       std::ranges::find_if(plan_.slices, &wire::HistorySlice::is_thin) - plan_.slices.begin();
   process_slices(0, first_tree_delta, thread_count);
+  process_slices(first_tree_delta, plan_.slices.size(), thread_count);
   if (hooks.import_objects) {
     std::vector<git::ObjectId> ids = reference_check_.list_unmatched();
     std::ranges::copy(request_.wants, std::back_inserter(ids));
     hooks.import_objects(ids);
   }
-  process_slices(first_tree_delta, plan_.slices.size(), thread_count);
   fetch_large_blobs();
   check_complete();
 
@@ -208,6 +209,9 @@ std::optional<git::Object> HistoryTransfer::read_base_tree(const git::ObjectId& 
         pack.store.contains(id)) {
       return pack.store.try_read(id);
     }
+  }
+  if (std::optional<git::Object> tree = read_have_tree_ ? read_have_tree_(id) : std::nullopt) {
+    return tree;
   }
   return store_.try_read(id);
 }

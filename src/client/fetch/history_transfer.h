@@ -66,6 +66,7 @@ class HistoryTransfer {
   Remote& remote_;
   Remote slice_remote_;
   ObjectStore& store_;
+  TreeReader read_have_tree_;  // May be empty.
   const wire::HistoryRequest& request_;
   const wire::HistoryPlan& plan_;
   const IncomingPacks& incoming_;

@@ -45,6 +45,7 @@ std::optional<HistoryFetchResult> try_download_beyond_followed_history(
   if (followed.get_increments().empty()) {
     return std::nullopt;
   }
+  hooks.read_tree = std::bind_front(&FollowedHistory::try_read_object, &followed);
   hooks.import_objects = std::bind_front(&FollowedHistory::import_objects, &followed);
   try {
     return download_reachable_objects(remote, repository.get_objects(),

@@ -1,22 +1,37 @@
-// When a follower lists its refs. Polling holds no thread of a node and no position in a history,
-// and a poll costs less than a second of a watch (journal/following.md).
+// When a follower lists its refs and fetches them. Polling holds no thread of a node and no
+// position in a history (journal/following.md).
 
 #pragma once
 
-#include "util/bytes.h"
+#include <map>
+
 #include "util/clock.h"
+#include "wire/refs.h"
 
 namespace weir::client {
 
-inline constexpr Milliseconds kIdleFollowInterval = std::chrono::seconds(10);
-// A trunk that moves all the time is fetched this often, whatever its rate.
-inline constexpr Milliseconds kBusyFollowInterval = std::chrono::seconds(45);
+inline constexpr Milliseconds kFollowPollInterval = std::chrono::seconds(10);
+// A ref that moves all the time is fetched at the first poll after this, whatever its rate.
+inline constexpr Milliseconds kMinRefFetchInterval = std::chrono::seconds(35);
 
 // The time from the start of a round to the start of the next. The jitter spreads followers that
 // began together.
-inline Milliseconds choose_follow_delay(bool has_fetched) {
-  const Milliseconds interval = has_fetched ? kBusyFollowInterval : kIdleFollowInterval;
-  return interval - Milliseconds(generate_nonce() % (interval.count() / 4));
-}
+Milliseconds choose_poll_delay();
+
+// Merges the updates of each ref into few fetches, so that a busy ref delays no other.
+class FollowSchedule {
+ public:
+  // Returns `refs`, each with the value to follow at `now`. That is its last such value, if it took
+  // that one less than kMinRefFetchInterval ago.
+  std::vector<wire::Ref> select_values(std::vector<wire::Ref> refs, Clock::time_point now);
+
+ private:
+  struct Selection {
+    git::ObjectId id;
+    Clock::time_point time;
+  };
+
+  std::map<std::string, Selection> selections_;  // By the ref's name.
+};
 
 }  // namespace weir::client

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Milliseconds kHostPollInterval{500};
 
-// A command holds a lock of HostStore::lock_download() while it downloads.
+// A command holds a lock of HostStore::get_locks() while it downloads.
 bool has_running_download(HostStore& host_store) {
   const std::optional<File> file = File::open_if_exists(
       host_store.get_directory().get_options().user_directory / "locks", O_RDONLY);

@@ -37,17 +37,20 @@ FollowedBlobs::FollowedBlobs(const Path& followed_directory, LocalRepository& re
                              HostStore& host_store)
     : directory_(followed_directory / "blobs"), repository_(repository), host_store_(host_store) {}
 
-bool FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
+void FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
                                 TransferProgress& progress) {
   // The workspace supplies the bases of deltas.
   write_alternates(directory_, {&repository_.get_objects().get_directory(), 1});
   ObjectStore objects(directory_, repository_.get_algorithm());
-  remove_present_blobs(request, [&](const git::ObjectId& id) { return objects.contains(id); });
-  if (request.blobs.empty()) {
-    return false;
+  const size_t planned_count = request.blobs.size();
+  std::erase_if(request.blobs,
+                [&](const RequestedBlob& blob) { return objects.contains(blob.id); });
+  if (2 * request.blobs.size() < planned_count) {
+    request.checkout.reset();  // Its slices would mostly repeat earlier rounds.
   }
-  throw_if_missing(download_objects(remote, objects, request, consumer, progress).missing);
-  return true;
+  if (!request.blobs.empty()) {
+    throw_if_missing(download_objects(remote, objects, request, consumer, progress).missing);
+  }
 }
 
 void FollowedBlobs::compact_packs(const absl::flat_hash_set<git::ObjectId>& needed_ids,
@@ -102,15 +105,6 @@ BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::Spars
     return false;
   });
   return request;
-}
-
-void remove_present_blobs(BlobRequest& request,
-                          absl::FunctionRef<bool(const git::ObjectId&)> is_present) {
-  const size_t planned_count = request.blobs.size();
-  std::erase_if(request.blobs, [&](const RequestedBlob& blob) { return is_present(blob.id); });
-  if (2 * request.blobs.size() < planned_count) {
-    request.checkout.reset();
-  }
 }
 
 }  // namespace weir::client

@@ -16,9 +16,8 @@ class FollowedBlobs {
   // The references must outlive it.
   FollowedBlobs(const Path& followed_directory, LocalRepository& repository, HostStore& host_store);
 
-  // Fetches those of `request.blobs` that neither it nor the workspace has. Returns false if there
-  // are none.
-  bool fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
+  // Fetches those of `request.blobs` that neither it nor the workspace has.
+  void fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
                    TransferProgress& progress);
 
   // Removes the packs that the workspace has linked, and those from before `min_unix_time` that
@@ -35,9 +34,5 @@ class FollowedBlobs {
 // empty.
 BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& cone,
                                 const git::ObjectId& base_tree, const git::ObjectId& target_tree);
-
-// Also removes the request's checkout, if its slices would mostly repeat earlier rounds.
-void remove_present_blobs(BlobRequest& request,
-                          absl::FunctionRef<bool(const git::ObjectId&)> is_present);
 
 }  // namespace weir::client

@@ -55,8 +55,7 @@ class FollowRound {
         history_(directory, repository),
         blobs_(directory, repository, host_store_) {}
 
-  // Returns whether it has fetched anything.
-  bool fetch_refs(std::vector<wire::Ref> refs) {
+  void fetch_refs(std::vector<wire::Ref> refs) {
     state_.clear_complete_tips();
     select_active_refs(refs);
     std::ranges::transform(refs, std::back_inserter(tips_), &wire::Ref::id);
@@ -73,17 +72,28 @@ class FollowRound {
     std::vector<BlobRequest> requests;
     absl::flat_hash_set<git::ObjectId> needed_ids;
     for (const wire::Ref& ref : refs) {
-      for (const RequestedBlob& blob : requests.emplace_back(plan_blobs(ref.id)).blobs) {
+      for (const RequestedBlob& blob : requests.emplace_back(plan_blobs(head_, ref.id)).blobs) {
         needed_ids.insert(blob.id);
       }
     }
     blobs_.compact_packs(needed_ids, min_unix_time);
+    const std::map<std::string, git::ObjectId> old_tips =
+        std::exchange(follower_.complete_tips_, {});
     for (size_t index = 0; index < refs.size(); ++index) {
-      if (try_step(refs[index], [&] { fetch_blobs(std::move(requests[index])); })) {
-        state_.add_complete_tips(Bytes(refs[index].id.get_bytes()));
+      const wire::Ref& ref = refs[index];
+      const auto fetch_content = [&] {
+        // Other followers request the same step, and its deltas are smaller than those from HEAD.
+        if (const auto old = old_tips.find(ref.name);
+            old != old_tips.end() && history_.has_history(old->second)) {
+          fetch_blobs(plan_blobs(old->second, ref.id));
+        }
+        fetch_blobs(std::move(requests[index]));
+      };
+      if (try_step(ref, fetch_content)) {
+        state_.add_complete_tips(Bytes(ref.id.get_bytes()));
+        follower_.complete_tips_[ref.name] = ref.id;
       }
     }
-    return has_fetched_;
   }
 
  private:
@@ -148,17 +158,14 @@ class FollowRound {
 
   void fetch_history(const git::ObjectId& tip) {
     if (!history_.has_history(tip)) {
-      has_fetched_ = true;
       run_transfer([&] { history_.fetch_history(follower_.remote_, tip, throttle_); });
     }
   }
 
   void fetch_blobs(BlobRequest request) {
     if (!request.blobs.empty()) {
-      run_transfer([&] {
-        has_fetched_ |=
-            blobs_.fetch_blobs(follower_.remote_, std::move(request), throttle_, throttle_);
-      });
+      run_transfer(
+          [&] { blobs_.fetch_blobs(follower_.remote_, std::move(request), throttle_, throttle_); });
     }
   }
 
@@ -170,13 +177,15 @@ class FollowRound {
                : 0;
   }
 
-  BlobRequest plan_blobs(const git::ObjectId& tip) const {
+  // Without a commit as `base` it plans every blob.
+  BlobRequest plan_blobs(const std::optional<git::ObjectId>& base, const git::ObjectId& tip) const {
     const ObjectStore& objects = history_.get_objects();
     if (objects.find_type(tip) != git::ObjectType::commit) {
       return {};
     }
-    const git::ObjectId base_tree =
-        head_ ? git::peel_to_tree(objects, *head_) : git::ObjectId(tip.get_algorithm());
+    const git::ObjectId base_tree = base && objects.find_type(*base) == git::ObjectType::commit
+                                        ? git::peel_to_tree(objects, *base)
+                                        : git::ObjectId(tip.get_algorithm());
     return plan_followed_blobs(objects, cone_, base_tree, git::peel_to_tree(objects, tip));
   }
 
@@ -197,7 +206,6 @@ class FollowRound {
   HistoryCache history_;
   FollowedBlobs blobs_;
   std::vector<git::ObjectId> tips_;
-  bool has_fetched_ = false;
 };
 
 Follower::Follower(LocalRepository& repository)
@@ -210,7 +218,7 @@ bool Follower::has_settings_of(const LocalRepository& repository) const {
   return settings_ == repository.get_config().list("");
 }
 
-bool Follower::run_round(LocalRepository& repository) {
+void Follower::run_round(LocalRepository& repository, bool is_urgent) {
   HostStore& host_store = *remote_.get_host_store();
   const Path directory = get_followed_directory(host_store, repository);
   // The store may have been deleted, and must come back private.
@@ -231,26 +239,27 @@ bool Follower::run_round(LocalRepository& repository) {
                                   old_statistics.peer_received_bytes);
     write_follow_state(directory, saved);
   };
-  bool has_fetched = false;
   try {
     remote_.discover_nodes();
     const std::vector<wire::Ref> refs = lister_.list_refs(remote_);
+    if (is_urgent) {
+      schedule_ = {};
+    }
+    const std::vector<wire::Ref> due_refs = schedule_.select_values(refs, Clock::now());
     const uint64_t workspace_checksum = compute_workspace_checksum(repository);
-    const auto update_pending_count = [&] {
-      const uint64_t basis = compute_follow_basis(directory, workspace_checksum);
-      state.set_pending_count(count_pending_refs(state, basis, refs));
-    };
-    update_pending_count();
-    if (state.pending_count() > 0 || Clock::now() >= next_cleanup_time_) {
+    const uint64_t old_basis = compute_follow_basis(directory, workspace_checksum);
+    state.set_pending_count(count_pending_refs(state, old_basis, refs));
+    if (count_pending_refs(state, old_basis, due_refs) > 0 || Clock::now() >= next_cleanup_time_) {
       save_state();
       state.clear_last_error();
-      has_fetched = FollowRound(*this, repository, directory, state).fetch_refs(refs);
+      FollowRound(*this, repository, directory, state).fetch_refs(due_refs);
       next_cleanup_time_ = get_deadline_after(kUnusedDataLifetime);
       state.set_basis(compute_follow_basis(directory, workspace_checksum));
-      update_pending_count();
+      state.set_pending_count(count_pending_refs(state, state.basis(), refs));
+    } else {
+      state.clear_last_error();
     }
     if (state.pending_count() == 0) {
-      state.clear_last_error();
       state.set_last_success_time(get_unix_time());
     }
   } catch (const std::exception& exception) {
@@ -265,7 +274,6 @@ bool Follower::run_round(LocalRepository& repository) {
     throw;
   }
   save_state();
-  return has_fetched;
 }
 
 uint64_t read_follow_rate(const Config& config) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/following/follow_schedule.h"
 #include "client/following/followed_refs.h"
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
@@ -21,9 +22,9 @@ class Follower {
   // Whether `repository` still has the settings that the constructor has read.
   bool has_settings_of(const LocalRepository& repository) const;
 
-  // Lists the refs, fetches what is new, and records the outcome for `weir status`. Returns whether
-  // it has fetched anything. Throws what has ended the round, but not the failure of a single ref.
-  bool run_round(LocalRepository& repository);
+  // Lists the refs, fetches what is due, and records the outcome for `weir status`. If `is_urgent`,
+  // every ref is due. Throws what has ended the round, but not the failure of a single ref.
+  void run_round(LocalRepository& repository, bool is_urgent);
 
  private:
   friend class FollowRound;
@@ -40,7 +41,9 @@ class Follower {
   Progress progress_;
   Remote remote_;
   FollowedRefLister lister_;
-  std::map<std::string, Suspension> suspensions_;  // By the ref's name.
+  FollowSchedule schedule_;
+  std::map<std::string, Suspension> suspensions_;       // By the ref's name.
+  std::map<std::string, git::ObjectId> complete_tips_;  // Of the last round, by the ref's name.
   Deadline next_cleanup_time_;
 };
 

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 
 #include "client/auth/git_authenticator.h"
 #include "client/following/follow_schedule.h"
@@ -27,21 +28,29 @@ constexpr int kLowestIoLevel = 7;
 // Later threads and processes inherit both priorities.
 void lower_priority() {
   ::setpriority(PRIO_PROCESS, 0, kNiceValue);
+  // With autogroups, a nice value counts only within a session, and each session has its own.
+  if (::setsid() > 0) {
+    std::ofstream("/proc/self/autogroup") << kNiceValue;
+  }
   ::syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0,
             IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, kLowestIoLevel));
 }
 
-// Returns false at the end of standard input.
-bool wait_for_round(Deadline deadline) {
+enum class WakeCause : uint8_t { timer, request, end_of_input };
+
+WakeCause wait_for_round(Deadline deadline) {
   const Milliseconds timeout = ceil<Milliseconds>(deadline - Clock::now());
   pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
   std::array<char, PIPE_BUF> buffer{};
-  return ::poll(&input, 1, static_cast<int>(std::max<int64_t>(timeout.count(), 0))) <= 0 ||
-         ::read(STDIN_FILENO, buffer.data(), buffer.size()) > 0;
+  if (::poll(&input, 1, static_cast<int>(std::max<int64_t>(timeout.count(), 0))) <= 0) {
+    return WakeCause::timer;
+  }
+  return ::read(STDIN_FILENO, buffer.data(), buffer.size()) > 0 ? WakeCause::request
+                                                                : WakeCause::end_of_input;
 }
 
-// Returns whether it has fetched anything, or nullopt if the workspace follows nothing.
-std::optional<bool> run_round(const Path& work_tree, std::optional<Follower>& follower) {
+// Returns false if the workspace follows nothing.
+bool run_round(const Path& work_tree, std::optional<Follower>& follower, bool is_urgent) {
   // A virtual workspace may be mounted or unmounted meanwhile, so no process enters its mount.
   std::optional<PinnedDirectory> git_directory;
   if (const auto workspace = VirtualWorkspace::find_at(work_tree)) {
@@ -50,12 +59,13 @@ std::optional<bool> run_round(const Path& work_tree, std::optional<Follower>& fo
   LocalRepository repository(git_directory ? open_pinned_git_directory(git_directory->get_path())
                                            : GitDirectory::open(work_tree));
   if (read_follow_patterns(repository.get_config()).empty()) {
-    return std::nullopt;
+    return false;
   }
   if (!follower || !follower->has_settings_of(repository)) {
     follower.emplace(repository);
   }
-  return follower->run_round(repository);
+  follower->run_round(repository, is_urgent);
+  return true;
 }
 
 }  // namespace
@@ -64,14 +74,18 @@ void run_follower_process(Path work_tree, const std::string& workspace_id) {
   lower_priority();
   enable_credential_renewal();
   std::optional<Follower> follower;
+  WakeCause cause = WakeCause::timer;
   while (const std::optional<Path> location = search_for_workspace(workspace_id, work_tree)) {
     if (std::exchange(work_tree, *location) != *location) {
       follower.reset();  // Its credential helpers run in the Git directory.
     }
     const Clock::time_point start_time = Clock::now();
-    const std::optional<bool> has_fetched = run_round(work_tree, follower);
+    if (!run_round(work_tree, follower, cause == WakeCause::request)) {
+      return;
+    }
     ::malloc_trim(0);
-    if (!has_fetched || !wait_for_round(start_time + choose_follow_delay(*has_fetched))) {
+    cause = wait_for_round(start_time + choose_poll_delay());
+    if (cause == WakeCause::end_of_input) {
       return;
     }
   }

@@ -1,8 +1,9 @@
 #include "client/host_store/eviction.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,24 +12,33 @@
 
 #include "client/store/staged_file.h"
 #include "util/error.h"
+#include "util/retry.h"
 
 namespace weir::client {
 namespace {
 
 constexpr char kCounterFileName[] = "added-bytes";
 constexpr size_t kCounterDigitCount = 20;
+// The holder may be paused. Without the lock, an addition may be lost, which only delays a scan.
+constexpr Milliseconds kCounterLockTimeout{200};
 constexpr uint64_t kMaxFileCount = 200'000;
 // Eviction frees this part of the bound too, so that the next scan is that many bytes away.
 constexpr uint64_t kSlackDivisor = 8;
 
+struct StoredFile {
+  Path path;
+  ino_t inode = 0;
+  nlink_t link_count = 0;
+  uint64_t size = 0;
+};
+
 // The files with one stem, such as a pack and its index, which are evicted together.
 struct FileGroup {
   std::pair<int64_t, int64_t> last_use_time;  // The newest mtime: seconds and nanoseconds.
-  uint64_t charged_bytes = 0;
-  std::vector<Path> paths;
+  std::vector<StoredFile> files;
 };
 
-void add_file_groups(const Path& directory, uint64_t max_bytes, std::vector<FileGroup>& groups) {
+void add_file_groups(const Path& directory, std::vector<FileGroup>& groups) {
   std::ranges::for_each(list_stale_staged_files(directory), remove_file);
   std::map<Path, FileGroup> by_stem;
   for (const Path& path : list_directory(directory)) {
@@ -37,14 +47,15 @@ void add_file_groups(const Path& directory, uint64_t max_bytes, std::vector<File
       continue;
     }
     if (S_ISDIR(status.st_mode)) {
-      add_file_groups(path, max_bytes, groups);
+      add_file_groups(path, groups);
     } else {
       FileGroup& group = by_stem[path.stem()];
-      group.paths.push_back(path);
-      const uint64_t size = std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE);
-      group.charged_bytes += get_charged_bytes(status.st_nlink > 1 ? 0 : size, max_bytes);
-      // These may be a workspace's files too, so the store never sets their times.
-      if (path.extension() != ".pack" && path.extension() != ".idx") {
+      group.files.push_back({path, status.st_ino, status.st_nlink,
+                             std::min<uint64_t>(status.st_size, status.st_blocks * S_BLKSIZE)});
+      // These may be a workspace's files too, so the store never sets their times. A follower's
+      // packs have no others, and so go first.
+      const Path extension = path.extension();
+      if (extension != ".pack" && extension != ".idx" && extension != ".promisor") {
         group.last_use_time =
             std::max(group.last_use_time, {status.st_mtim.tv_sec, status.st_mtim.tv_nsec});
       }
@@ -53,6 +64,25 @@ void add_file_groups(const Path& directory, uint64_t max_bytes, std::vector<File
   for (auto& [stem, group] : by_stem) {
     groups.push_back(std::move(group));
   }
+}
+
+// Sets the size of each file that has a link outside the store to 0. Returns the total size.
+uint64_t discount_shared_files(std::vector<FileGroup>& groups) {
+  absl::flat_hash_map<ino_t, nlink_t> own_link_counts;
+  for (const FileGroup& group : groups) {
+    for (const StoredFile& file : group.files) {
+      ++own_link_counts[file.inode];
+    }
+  }
+  uint64_t total_bytes = 0;
+  for (FileGroup& group : groups) {
+    for (StoredFile& file : group.files) {
+      const nlink_t own_link_count = own_link_counts[file.inode];
+      file.size = file.link_count > own_link_count ? 0 : file.size;
+      total_bytes += file.size / own_link_count;
+    }
+  }
+  return total_bytes;
 }
 
 uint64_t read_added_bytes(const Path& user_directory, uint64_t default_bytes) {
@@ -65,21 +95,27 @@ void evict_least_recently_used(const Path& user_directory, uint64_t max_bytes) {
   std::vector<FileGroup> groups;
   for (const Path& path : list_directory(user_directory)) {
     if (is_directory(path)) {
-      add_file_groups(path, max_bytes, groups);
+      add_file_groups(path, groups);
     }
   }
   std::ranges::sort(groups, std::greater(), &FileGroup::last_use_time);
-  uint64_t usable_bytes = space(user_directory).available;
-  for (const FileGroup& group : groups) {
-    usable_bytes += group.charged_bytes;
-  }
-  max_bytes = std::min(max_bytes, usable_bytes);
+  max_bytes = std::min(max_bytes, space(user_directory).available + discount_shared_files(groups));
   uint64_t kept_bytes = 0;
+  absl::flat_hash_set<ino_t> kept_inodes;
   for (const FileGroup& group : groups) {
-    if (kept_bytes + group.charged_bytes <= max_bytes - (max_bytes / kSlackDivisor)) {
-      kept_bytes += group.charged_bytes;
-    } else {
-      std::ranges::for_each(group.paths, remove_file);
+    uint64_t charged_bytes = 0;
+    for (const StoredFile& file : group.files) {
+      charged_bytes +=
+          get_charged_bytes(kept_inodes.contains(file.inode) ? 0 : file.size, max_bytes);
+    }
+    const bool is_kept = kept_bytes + charged_bytes <= max_bytes - (max_bytes / kSlackDivisor);
+    kept_bytes += is_kept ? charged_bytes : 0;
+    for (const StoredFile& file : group.files) {
+      if (is_kept) {
+        kept_inodes.insert(file.inode);
+      } else {
+        remove_file(file.path);
+      }
     }
   }
 }
@@ -94,7 +130,8 @@ void report_added_bytes(const Path& user_directory, uint64_t added_bytes, uint64
                         EvictionTrigger trigger) noexcept {
   try {
     {
-      const File lock = lock_directory(user_directory, LOCK_EX);
+      const File lock = File::open(user_directory, O_RDONLY | O_DIRECTORY);
+      poll_until([&] { return lock.try_lock(); }, kCounterLockTimeout, Milliseconds(1));
       const File file = File::open(user_directory / kCounterFileName, O_RDWR | O_CREAT);
       const uint64_t total_bytes = read_added_bytes(user_directory, max_bytes) + added_bytes;
       const bool is_scan_due = total_bytes >= max_bytes / static_cast<uint64_t>(trigger);
