@@ -13,6 +13,7 @@
 #include "bench/engine/generator/generate.h"
 #include "bench/engine/generator/plan.h"
 #include "bench/engine/loads/chunk_filler.h"
+#include "bench/engine/loads/follow/follow.h"
 #include "bench/engine/loads/poll.h"
 #include "bench/engine/loads/push.h"
 #include "bench/engine/loads/storm/storm.h"
@@ -164,6 +165,21 @@ void add_poll_command(CLI::App& app, Json& result) {
   add_duration_option(command, "--duration", options.duration, "How long to poll");
 }
 
+void add_follow_command(CLI::App& app, Json& result) {
+  auto [command, options] =
+      add_benchmark(app, "follow", "Follow a moving trunk with many clients", run_follow, result);
+  command.add_option("--source", options.source, "The bare repository whose commits are pushed")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  add_count_option(command, "--clients", options.client_count);
+  command.add_option("--profiles", options.profile_prefix,
+                     "The prefix of the profiles' names; '' follows the whole tree");
+  command.add_option("--seed", options.seed);
+  command.add_option("--pushes-per-day", options.pushes_per_day, "0: another process pushes");
+  add_count_option(command, "--commits-per-push", options.commits_per_push);
+  add_duration_option(command, "--duration", options.duration, "How long to measure");
+}
+
 void add_fill_command(CLI::App& app, Json& result) {
   auto [command, options] =
       add_benchmark(app, "fill", "Create a repository with many segments of tiny chunks",
@@ -217,8 +233,9 @@ int run_main(int argument_count, char** arguments) {
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   Json result;
-  for (const auto add_command : {add_generate_command, add_storm_command, add_push_command,
-                                 add_poll_command, add_fill_command, add_read_chunks_command}) {
+  for (const auto add_command :
+       {add_generate_command, add_storm_command, add_push_command, add_poll_command,
+        add_follow_command, add_fill_command, add_read_chunks_command}) {
     add_command(app, result);
   }
   CLI11_PARSE(app, argument_count, arguments);

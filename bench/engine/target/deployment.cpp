@@ -20,6 +20,7 @@ constexpr Milliseconds kIdleWindow{1500};
 constexpr Milliseconds kIdleTimeout = std::chrono::minutes(15);
 
 constexpr std::string_view kRequestCountMetric = "weir_repository_requests_total ";
+constexpr std::string_view kCpuMetric = "process_cpu_seconds_total ";
 constexpr std::string_view kSentBytesMetric = "weir_repository_sent_bytes_total ";
 
 // A header, unlike a credential helper, costs Git no process and no refused first request.
@@ -110,7 +111,7 @@ ServerUsage Deployment::read_usage() const {
   }
   for (const std::string& url : node_urls_) {
     try {
-      add_weir_traffic(url, usage);
+      add_weir_usage(url, usage);
     } catch (const Error& error) {
       spdlog::warn("the usage figures lack node {}: {}", url, error.what());
     }
@@ -129,13 +130,16 @@ void Deployment::wait_until_idle() const {
   } while (busy_core_count > kIdleCoreCount && Clock::now() < deadline);
 }
 
-void Deployment::add_weir_traffic(const std::string& node_url, ServerUsage& usage) const {
+void Deployment::add_weir_usage(const std::string& node_url, ServerUsage& usage) const {
   const Bytes metrics = http_client_->send({.url = node_url + "/metrics"}).body;
   for (const std::string_view line : split_trimmed_lines(metrics)) {
-    const bool is_request_count = line.starts_with(kRequestCountMetric);
-    if (is_request_count || line.starts_with(kSentBytesMetric)) {
-      const double value = std::stod(std::string(line.substr(line.rfind(' '))));
-      (is_request_count ? usage.request_count : usage.sent_bytes) += static_cast<uint64_t>(value);
+    const auto parse_value = [&] { return std::stod(std::string(line.substr(line.rfind(' ')))); };
+    if (line.starts_with(kRequestCountMetric)) {
+      usage.request_count += static_cast<uint64_t>(parse_value());
+    } else if (line.starts_with(kSentBytesMetric)) {
+      usage.sent_bytes += static_cast<uint64_t>(parse_value());
+    } else if (line.starts_with(kCpuMetric) && pids_.empty()) {
+      usage.cpu_seconds += parse_value();
     }
   }
 }

@@ -24,7 +24,7 @@ struct DeploymentOptions {
 // Totals over all nodes since they started. Subtract two readings. A node that is down counts as
 // zero, so a difference is too low, though never negative, if a node stopped in between.
 struct ServerUsage {
-  double cpu_seconds = 0;  // Zero unless the nodes run on this machine.
+  double cpu_seconds = 0;  // Without etcd, unless the nodes run on this machine.
   uint64_t request_count = 0;
   uint64_t sent_bytes = 0;
 
@@ -70,7 +70,7 @@ class Deployment {
   };
 
   void load_cluster_file(const Path& path);
-  void add_weir_traffic(const std::string& node_url, ServerUsage& usage) const;
+  void add_weir_usage(const std::string& node_url, ServerUsage& usage) const;
   void add_git_peer_usage(ServerUsage& usage) const;
 
   const std::string repository_;

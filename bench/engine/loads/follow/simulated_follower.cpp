@@ -1,0 +1,70 @@
+#include "bench/engine/loads/follow/simulated_follower.h"
+
+#include "client/fetch/history_slices.h"
+#include "client/following/followed_blobs.h"
+#include "client/following/history_cache.h"
+
+namespace weir::bench {
+
+SimulatedFollower::SimulatedFollower(const SourceRepository& source, client::Remote remote,
+                                     const git::SparseProfile& profile, const git::ObjectId& head,
+                                     const git::ObjectId& tip)
+    : source_(source), remote_(std::move(remote)), profile_(profile), head_(head), tips_{tip} {}
+
+void SimulatedFollower::run_round() {
+  remote_.discover_nodes();
+  const git::ObjectId tip =
+      schedule_.select_values(lister_.list_refs(remote_), Clock::now()).at(0).id;
+  if (tip == get_tip()) {
+    return;
+  }
+  fetch_history(tip);
+  fetch_blobs(tip);
+  tips_.push_back(tip);
+  if (tips_.size() > client::HistoryCache::kMaxIncrementCount) {
+    tips_.pop_front();
+  }
+}
+
+void SimulatedFollower::fetch_history(const git::ObjectId& tip) {
+  wire::HistoryRequest request{.algorithm = source_.get_algorithm(),
+                               .wants = {tip},
+                               .haves = {tips_.begin(), tips_.end()},
+                               .allows_tree_deltas = true};
+  request.haves.push_back(head_);
+  const wire::HistoryPlan plan = client::request_history_plan(remote_, request);
+  const auto read_tree = [&](const git::ObjectId& id) {
+    return source_.get_objects().try_read(id);
+  };
+  const uint64_t byte_count = client::estimate_bytes(plan);
+  client::Remote remote = remote_.for_transfer(/*is_small=*/true);
+  bool has_tip = false;
+  Bytes buffer;
+  for (const wire::HistorySlice& slice : plan.slices) {
+    client::download_history_slice(
+        remote, slice, plan.slices.size() > 1, byte_count, buffer, [&](ByteView data) {
+          client::resolve_history_slice(
+              request.algorithm, slice, data, read_tree,
+              [&](const git::ResolvedObject& object) { has_tip |= object.id == tip; });
+        });
+  }
+  if (!has_tip) {
+    throw Error(ErrorCode::corruption, "the history of {} lacks that commit", tip);
+  }
+}
+
+void SimulatedFollower::fetch_blobs(const git::ObjectId& tip) {
+  const client::BlobRequest request = client::plan_followed_blobs(
+      source_.get_objects(), profile_, source_.read_tree_id(get_tip()), source_.read_tree_id(tip));
+  const auto read_base = [this](const git::ObjectId& id, Bytes& buffer) {
+    buffer = source_.get_objects().read(id, git::ObjectType::blob);
+    return std::optional<ByteView>(buffer);
+  };
+  client::BlobConsumer discarding_consumer;
+  client::TransferProgress silent_progress;
+  client::throw_if_missing(
+      client::stream_objects(remote_, read_base, request, discarding_consumer, silent_progress)
+          .missing);
+}
+
+}  // namespace weir::bench
