@@ -45,7 +45,7 @@ on the build before it. Finding 13 needed no code.
 | 7 | Manifests have a checksum. A damaged one is named and skipped, and stops pruning, since its files are unknown | |
 | 8 | `files/` and `snapshots/` get mode 700 | Changing the mode of the operator's directory |
 | 9 | Three failed passes of repair in a row end the command with their cause | A timeout: a large copy takes hours |
-| 10 | Open: the push must read the stored entry before the comparison. Blobs are not cached, which is why the first attempt passed; a tree reproduces the loss | |
+| 10 | The push reads the stored entry before the comparison. Blobs are not cached, which is why the first attempt passed; a tree reproduces the loss | |
 | 11 | A removal that leaves one voter first reads all of its files. With two or more left, a loss needs damage on each voter of their majority | Reading on every removal: 40 TB for each voter, for no case outside the fault model |
 | 12 | Not fixed, and stated in object-store.md. The loss is the store's and came first, and the fault model names it | Bypassing the cache: every edit of an evicted file would read the whole file from the store again |
 | 13 | Git omits only what it can reach from a ref's value that it has, so a repository with that one commit sends it. A commit that is itself a ref's value still needs a backup | |

@@ -34,10 +34,6 @@ bool CopyChecker::is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline 
   });
 }
 
-bool CopyChecker::is_entry_known_lost(const EntryLocation& location) {
-  return is_segment_damaged_(location.segment->get_id()) && !is_entry_readable(location);
-}
-
 bool CopyChecker::try_read(const EntryLocation& location, absl::FunctionRef<void()> read) {
   const Segment& segment = *location.segment;
   const bool is_remote = !segment.is_local(location.index);

@@ -30,7 +30,6 @@ class CopyChecker {
   // Whether the object has an unreadable entry in a damaged segment or, until `read_deadline`, on
   // this node's disk. Of the other entries it reads only a manifest.
   bool is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline);
-  bool is_entry_known_lost(const EntryLocation& location);
 
   // Calls `read`, which reads the entry, unless is_entry_readable() would fail without a read.
   // Returns whether it succeeded.

@@ -221,7 +221,7 @@ def test_a_cached_object_does_not_hide_its_damaged_entry_from_a_push(git, start_
     commit, tree, blob = push_change(url, MAIN, b"content")
     [segment] = node.list_segment_files()
     push_change(url, "refs/heads/cached", blob.content)  # The comparison caches the tree.
-    flip_bit(segment, segment.read_bytes().index(bytes.fromhex(blob.id)))
+    damage_entry(segment, tree)
 
     push_change(url, MAIN, blob.content, commit.id)
 

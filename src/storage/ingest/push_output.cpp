@@ -47,8 +47,8 @@ bool PushOutput::try_reuse_object(Ordinal ordinal, absl::FunctionRef<bool()> has
   if (copy_checker_ == nullptr) {
     compare();
   } else if (const EntryLocation location = existing_objects_.locate(ordinal);
-             // The comparison may read the object cache, which hides a known loss.
-             copy_checker_->is_entry_known_lost(location) ||
+             // The comparison may read the object cache, which hides damage on the disk.
+             !copy_checker_->is_entry_readable(location) ||
              !copy_checker_->try_read(location, compare)) {
     const git::ObjectId id = existing_objects_.get_id(ordinal);
     const std::scoped_lock lock(mutex_);
