@@ -98,7 +98,8 @@ class Origin:
         ref = f"refs/heads/{branch}"
         parent = parent or self.source.get_output("for-each-ref", "--format=%(objectname)", ref)
         commit_time = 1700000000 + self._commit_count
-        stream = f"commit {ref}\ncommitter T <t@example.com> {commit_time} +0000\n".encode()
+        stream = bytearray()
+        stream += f"commit {ref}\ncommitter T <t@example.com> {commit_time} +0000\n".encode()
         stream += b"data 6\nChange\n" + (f"from {parent}\n".encode() if parent else b"")
         for path, value in sorted(files.items(), key=lambda item: item[1] is not None):
             if value is None:
@@ -111,7 +112,7 @@ class Origin:
                 stream += b"M 160000 %s %s\n" % (value.content, quote_path(path))
             else:
                 stream += b"M %s inline %s\ndata %d\n%s\n" % header
-        self.source.run("fast-import", "--quiet", "--force", stdin=stream)
+        self.source.run("fast-import", "--quiet", "--force", stdin=bytes(stream))
         self.push(f"+{ref}")
         return self.source.resolve_revision(ref)
 

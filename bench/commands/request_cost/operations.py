@@ -48,7 +48,8 @@ def sync_large_file(scene: Scene, measure: Measure, number: int) -> None:
     scene.history.write_file("large.bin", content)
     scene.history.push_refs(main=scene.history.add_commit())
     with measure():
-        scene.programs.run_weir(scene.developer, "sync")
+        # The environment of benchmarks would keep the eviction of the old version in the sync.
+        scene.programs.run_weir(scene.developer, "sync", GIT_CONFIG_PARAMETERS="")
     check_equal("large file", (scene.developer / "large.bin").read_bytes(), content)
 
 

@@ -1,5 +1,6 @@
 #include "client/commands/after_checkout.h"
 
+#include "client/commands/maintenance.h"
 #include "client/fetch/object_fetcher.h"
 #include "client/host_store/host_store.h"
 #include "client/virtual/output_directories.h"
@@ -101,13 +102,15 @@ void finish_sync(const LocalRepository& repository, const CheckoutResult& result
   }
 }
 
-void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules) {
+void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules,
+                  Progress& progress) {
   // The packs have moved, and the host store may only point to them.
   if (const auto host_store =
           HostStore::open(repository.get_config(), repository.get_remote_url())) {
     host_store->update_packs({}, ObjectStore(repository.get_directory().get_objects_directory(),
                                              repository.get_algorithm()));
   }
+  start_due_path_filters(repository, progress);
   if (const std::optional<git::ObjectId> commit = repository.read_head().commit) {
     run_post_checkout(repository, std::nullopt, *commit);
     if (follows_submodules(repository, recurses_submodules)) {

@@ -11,6 +11,7 @@ namespace weir::client {
 // conflict if a submodule cannot be updated or post-checkout fails.
 void finish_sync(const LocalRepository& repository, const CheckoutResult& result,
                  const SyncOptions& options, std::optional<bool> recurses_submodules);
-void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules);
+void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules,
+                  Progress& progress);
 
 }  // namespace weir::client

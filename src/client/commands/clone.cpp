@@ -154,7 +154,8 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
     absl::Cleanup remove_if_new = [&] { ::rmdir(exists ? "" : destination.c_str()); };
     mount_new_clone(destination, options, progress, result);
     std::move(remove_if_new).Cancel();
-    finish_clone(LocalRepository(GitDirectory::open(destination)), options.recurses_submodules);
+    finish_clone(LocalRepository(GitDirectory::open(destination)), options.recurses_submodules,
+                 progress);
     return result;
   }
   mark_clone_finished(destination / ".git");
@@ -162,7 +163,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
                                 .git_dir = destination / ".git",
                                 .common_dir = destination / ".git",
                                 .algorithm = builder.get_algorithm()}),
-               options.recurses_submodules);
+               options.recurses_submodules, progress);
   return builder.get_result();
 }
 

@@ -7,12 +7,12 @@
 
 #include <algorithm>
 
+#include "client/commands/commit_graph_maintenance.h"
 #include "client/commands/evict.h"
 #include "client/daemon/daemon_client.h"
 #include "client/host_store/host_store.h"
 #include "client/location/pinned_directory.h"
 #include "client/promises/survey.h"
-#include "client/store/git_command.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/state/layout.h"
@@ -29,8 +29,8 @@ constexpr std::string_view kStateHeader = "weir-maintenance 1";
 // About 200 commits with their trees. Git parses that many in a millisecond.
 constexpr uint64_t kMinHistoryGrowthBytes = kMebibyte;
 constexpr uint64_t kMinBlobGrowthBytes = 16 * kMebibyte;
-// `git commit-graph write` holds its lock for seconds.
-constexpr std::chrono::hours kMaxGraphLockAge{1};
+// After a computation of changed-path filters that has failed or was killed.
+constexpr std::chrono::hours kPathFilterRetryInterval{1};
 // A job's container may end with its last command, and kill every detached process.
 constexpr uint64_t kMaxUnfinishedRunCount = 2;
 constexpr int kNiceness = 10;
@@ -97,27 +97,6 @@ std::vector<git::ObjectId> list_followed_tips(LocalRepository& repository) {
     }
   }
   return tips;
-}
-
-// Git adds a layer for the new commits and merges layers of similar size. Writing a first graph
-// would take as long as the history is, so that is left to the clone and to `git gc`.
-void extend_commit_graph(LocalRepository& repository) {
-  const Path directory = repository.get_directory().get_objects_directory() / "info";
-  if (repository.is_shallow() || repository.get_config().get_bool("core.commitGraph") == false ||
-      !(exists(directory / "commit-graph") || exists(directory / "commit-graphs"))) {
-    return;
-  }
-  const Path lock_path = directory / "commit-graphs" / "commit-graph-chain.lock";
-  std::error_code absent;
-  if (last_write_time(lock_path, absent) < std::chrono::file_clock::now() - kMaxGraphLockAge) {
-    remove_file(lock_path);
-  }
-  std::string input;
-  for (const git::ObjectId& id : list_followed_tips(repository)) {
-    input += id.to_hex() + '\n';
-  }
-  run_git(repository.get_directory(),
-          {{"commit-graph", "write", "--split", "--stdin-commits", "--no-progress"}, input});
 }
 
 // A pack may be a hard link to an old file, but its .promisor file is the workspace's own. One
@@ -189,7 +168,8 @@ class Maintenance {
       fetcher_.get_remote().get_host_store()->get_directory().evict_if_due();
     }
     if (tasks.extends_graph) {
-      run_task("extend the commit-graph", [&] { extend_commit_graph(repository_); });
+      run_task("extend the commit-graph",
+               [&] { extend_commit_graph(repository_, list_followed_tips(repository_)); });
       state_.history_bytes = sizes_.history_bytes;
       write_state(directory_, state_);
     }
@@ -241,12 +221,12 @@ bool should_detach(const Config& config) {
 
 // The process inherits the lock of `runs` as its standard input, and holds the Git directory as its
 // current one. So it never acts on another workspace that takes the path.
-void start_detached_process(const GitDirectory& directory, const File& runs) {
+void start_detached_process(const GitDirectory& directory, const File& runs, const char* command) {
   directory.check_not_moved();
-  const File log =
-      File::open(directory.get_weir_directory() / "maintenance.log", O_WRONLY | O_CREAT | O_TRUNC);
+  const File log = File::open(directory.get_weir_directory() / "maintenance.log",
+                              O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
   runs.truncate(runs.get_size() + 1);
-  ChildProcess({.arguments = {get_weir_program_path(), kMaintenanceCommand},
+  ChildProcess({.arguments = {get_weir_program_path(), command},
                 .added_environment = {"GIT_TERMINAL_PROMPT=0", "GIT_DIR", "GIT_WORK_TREE",
                                       "GIT_COMMON_DIR", "GIT_INDEX_FILE"},
                 .directory = directory.git_dir,
@@ -256,9 +236,26 @@ void start_detached_process(const GitDirectory& directory, const File& runs) {
       .wait_for_exit();
 }
 
+// The part of a process of start_detached_process().
+void run_detached(absl::FunctionRef<void(LocalRepository&)> task) {
+  if (::daemon(/*nochdir=*/1, /*noclose=*/1) != 0) {
+    throw_system_error("detach", "the maintenance process");
+  }
+  ::setpriority(PRIO_PROCESS, 0, kNiceness);
+  const PinnedDirectory git_directory(".");
+  GitDirectory directory = GitDirectory::open_without_work_tree(git_directory.get_path());
+  const bool is_linked_worktree = directory.common_dir != directory.git_dir;
+  const PinnedDirectory common_directory(is_linked_worktree ? directory.common_dir : ".");
+  directory.git_dir = git_directory.get_path();
+  directory.common_dir = is_linked_worktree ? common_directory.get_path() : directory.git_dir;
+  LocalRepository repository(directory);
+  task(repository);
+}
+
 }  // namespace
 
 void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher) {
+  start_due_path_filters(repository, fetcher.get_progress());
   try {
     Maintenance maintenance(repository, fetcher);
     const DueTasks tasks = maintenance.find_due_tasks();
@@ -274,7 +271,7 @@ void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher) {
       return;
     }
     if (should_detach(repository.get_config()) && runs.get_size() < kMaxUnfinishedRunCount) {
-      start_detached_process(directory, runs);
+      start_detached_process(directory, runs, kMaintenanceCommand);
     } else {
       maintenance.run_tasks(tasks, /*holds_workspace_lock=*/true);
       runs.truncate(0);
@@ -285,22 +282,36 @@ void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher) {
 }
 
 void run_detached_maintenance(Progress& progress) {
-  if (::daemon(/*nochdir=*/1, /*noclose=*/1) != 0) {
-    throw_system_error("detach", "the maintenance process");
-  }
-  ::setpriority(PRIO_PROCESS, 0, kNiceness);
-  const PinnedDirectory git_directory(".");
-  GitDirectory directory = GitDirectory::open_without_work_tree(git_directory.get_path());
-  const bool is_linked_worktree = directory.common_dir != directory.git_dir;
-  const PinnedDirectory common_directory(is_linked_worktree ? directory.common_dir : ".");
-  directory.git_dir = git_directory.get_path();
-  directory.common_dir = is_linked_worktree ? common_directory.get_path() : directory.git_dir;
-  LocalRepository repository(directory);
-  ObjectFetcher fetcher(repository, progress);
-  fetcher.disable_node_file_updates();
-  Maintenance maintenance(repository, fetcher);
-  maintenance.run_tasks(maintenance.find_due_tasks(), /*holds_workspace_lock=*/false);
+  run_detached([&](LocalRepository& repository) {
+    ObjectFetcher fetcher(repository, progress);
+    fetcher.disable_node_file_updates();
+    Maintenance maintenance(repository, fetcher);
+    maintenance.run_tasks(maintenance.find_due_tasks(), /*holds_workspace_lock=*/false);
+  });
   std::ignore = ::ftruncate(STDIN_FILENO, 0);
+}
+
+void start_due_path_filters(const LocalRepository& repository, Progress& progress) {
+  try {
+    const Config& config = repository.get_config();
+    if (config.get_bool("maintenance.auto") == false || !should_detach(config) ||
+        !lacks_path_filters(repository)) {
+      return;
+    }
+    const File runs = open_commit_graph_lock(repository.get_directory());
+    std::error_code removed;
+    const auto age = std::chrono::file_clock::now() - last_write_time(runs.get_path(), removed);
+    if ((runs.get_size() == 0 || std::chrono::abs(age) > kPathFilterRetryInterval) &&
+        runs.try_lock()) {
+      start_detached_process(repository.get_directory(), runs, kPathFilterCommand);
+    }
+  } catch (const Error& error) {
+    progress.warn(fmt::format("cannot compute changed-path filters: {}", error.what()));
+  }
+}
+
+void write_detached_path_filters() {
+  run_detached(write_path_filters);
 }
 
 }  // namespace weir::client

@@ -74,7 +74,7 @@ std::optional<CloneResult> resume_virtual_clone(const CloneOptions& options, Pro
   CloneResult result = builder.get_result();
   check_out_first_commit(workspace->work_tree, options, progress, result);
   finish_clone(LocalRepository(GitDirectory::open(workspace->work_tree)),
-               options.recurses_submodules);
+               options.recurses_submodules, progress);
   return result;
 }
 

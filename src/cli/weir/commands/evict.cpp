@@ -53,6 +53,9 @@ void add_evict_command(CLI::App& app, Console& console) {
   app.add_subcommand(client::kMaintenanceCommand)->group("")->callback([&console] {
     client::run_detached_maintenance(console.get_progress());
   });
+  app.add_subcommand(client::kPathFilterCommand)
+      ->group("")
+      ->callback(client::write_detached_path_filters);
 }
 
 }  // namespace weir::cli

@@ -1,0 +1,46 @@
+# Changed-path filters
+
+## Problem
+`git log -- PATH` compares the trees of every commit. In a workspace of the preset `studio` at 200,000 commits that takes
+1.3 to 1.6 s, so about 15 s at 2 million. Git skips most commits if its commit-graph has a Bloom filter of each commit's
+paths. A wrong filter hides a commit with no error.
+
+Times on this page are single runs on a machine with a load of 40 to 70 on 32 cores.
+
+## Who computes them
+
+| Option | Cost | Verdict |
+|---|---|---|
+| The clone, from the trees that it verifies | Not built. It needs each tree's predecessor while the link is full | The clone must not wait |
+| The server, from its change lists | Not built. The lists lack deletions, and for a merge they compare with every parent and not the first. It needs a tree comparison, a wire format, trust in voters only, and a check in `weir verify` | Three mechanisms for a cache |
+| `weir`, in the background on all cores | Not built. A second implementation of a format in which version 1 hashes bytes above 127 by the platform's `char` | Faster, but its faults would be silent |
+| **The installed Git, in the background** | 149 CPU-s and 1.25 GB, most of it mapped packs, at 200,000 commits: 25 minutes of one core at 2 million | Chosen |
+
+A delta base cache of 256 MiB in place of 96 gained nothing: 149 CPU-s in a workspace, against 147 on the generator's pack.
+
+Git writes the graph only at its end, so a reboot would lose 25 minutes. `--max-new-filters` splits the work into batches of
+250,000. The graph itself says whether filters are missing: commits are sorted by id, so its first 4,096 are a random sample, and
+there is no state to keep in step with `git gc`. The work has its own process and lock, since eviction must not wait behind it.
+
+## Result
+
+| `git log -- PATH`, 200,000 commits, seconds | Without | With |
+|---|---|---|
+| Git 2.39, a file and its directory | 1.60, 1.43 | 0.24, 0.35 |
+| Git 2.56 | 1.31, 1.26 | 0.32, 0.31 |
+
+The graph grows from 12 to 28 MB. A test lets each of the two versions write, and compares the logs that each reads with those of a
+repository without filters, on paths with 2-, 3- and 4-byte characters.
+
+## Git's own filters can be wrong
+The guess was that non-ASCII paths were the risk. They are not: both versions write version 1 and agree on one machine.
+The risk is a submodule with `ignore = all` in `.gitmodules`. Git computes a filter with the diff machinery, which honours that
+setting, and `git log` without filters does not. Three commits moved such a submodule; with filters, `git log -- SUBMODULE`
+showed none of them, in 2.39 and in 2.56.
+
+`-c submodule.NAME.ignore=none` gives right filters, but `git gc` computes those of new commits without it, once a graph has any. So a
+workspace with such a submodule gets no filters, and loses them when its commit-graph is next extended. Between the setting's arrival and that
+extension, a `git gc` can still write wrong filters, as it does in any repository.
+
+Low priority was blamed for a test that took 55 s, and the process got the niceness of the other maintenance. The cause was a
+quadratic concatenation in the test's own helper.
