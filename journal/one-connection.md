@@ -34,6 +34,13 @@ Hedging had to change with it. A node sends a keepalive each second, so a client
 
 With one server, 0.2.0 opens fewer connections than with three, so this understates the gain.
 
+At 80 ms with 1% loss each way, 240 agents on 16 VMs used parallel connections to three 2-core servers of this release. The clients alternated, each storm with its own merge, and no sync failed:
+
+| Client | p50, s | p99, s | Connections for each agent | MB for each agent |
+|---|---|---|---|---|
+| 0.2.0 | 11.9, 10.0 | 16.7, 12.8 | 11.9, 11.8 | 5.4, 4.1 |
+| This one, with [tree edits](tree-edits.md) | 8.0, 6.7 | 11.0, 9.3 | 8.0, 7.3 | 3.7, 2.9 |
+
 ## A wrong guess
 I took the round trip for a property of the network. With 990 agents on one server, the queue on the server's link raised it past the limit for
 "near", so the agents went parallel exactly when that hurt most: 3.91 connections each. The limit is now 60 ms while a node says that it is

@@ -24,5 +24,28 @@ and the link of an 8-core VM carries about 600 MB/s. Three things then cost time
 |---|---|---|---|---|---|---|
 | None | 5.93 | 8.79 | 3.91 | 45.6 | Not recorded | Not recorded |
 | `max_admitted = 24` | 8.33 | 11.5 | 1.22 | 35.6 | 0.96 | 22 |
+| 24 slots, held for 100 ms | 4.61 | 9.81 | 1.28 | 38.8 | 0.93 | 21 |
+| **64 slots, held for 100 ms** | 4.43 | 7.38 | 1.25 | 34.4 | 0.86 | 40 |
 
-The second run had a stall of about 2 s whose cause I did not find. It showed that a bound protects the small requests, and that 24 is too tight.
+The first two rows and the last two are from different fleets, and each row has its own merge. Both runs with 24 had a stall of 1 to 2 s whose cause I did not find.
+With 64 slots the link carried 550 MB/s from the first second to the last, and agents finished at an even rate.
+
+## Large responses
+990 stock Git clients on the same fleet each take 11 MB, in two responses. These outlast 100 ms, so nothing bounded them: 95% of the clients had finished at 19 s, when the link was
+done, and the rest took up to 65 s, probably in TCP's retransmission timeouts. So a response now earns 250 ms of its slot for each MiB that it sends, up to 2 s.
+
+## Handshakes go first
+I had tested only a server whose link was the limit. Three 2-core servers with 750 agents are a quarter of the large fleet, and short of CPU. There a small push waited for up to 10 s.
+Its TLS handshake stood in a queue that got one thread for each core, against eight for bulk requests. Agents that waited as long opened a second connection, which made the queue longer.
+
+| Variant, one storm each | Small push, p99, s | Ref read, p99, s | Connections for each agent | Agents' p99, s | MB for each agent |
+|---|---|---|---|---|---|
+| One handshake for each core; two storms | 10.2, 6.3 | 0.22, 0.19 | 2.60, 2.37 | 11.6, 10.4 | 3.4, 3.7 |
+| Eight for each core | 4.6 | 1.73 | 2.28 | 10.1 | 3.3 |
+| Four for each core, and four bulk requests | 2.8 | 0.33 | 1.96 | 9.7 | 3.6 |
+| **Bulk requests wait until the handshake queue is empty** | 1.1 | 0.23 | 1.58 | 12.8 | 4.5 |
+| The same, with four bulk requests for each core | 2.7 | 0.16 | 1.66 | 11.5 | 2.9 |
+
+The wait delays the first agents by about 1 s on these servers. The last two rows' p99 is not comparable: their agents also merged packs, which took 0.7 CPU-seconds in place of 0.4.
+
+Not built: serving the newest handshake first, which moves the long wait to a push that arrives at the start; and turns for each address, which helps only where agents share machines.

@@ -128,8 +128,8 @@ bool Connection::serve_request(const Handler& handler, bool is_reuse_allowed) {
   if (!is_reuse_allowed) {
     response->disable_reuse();
   }
-  set_response(response);
   socket_.start_response();
+  set_response(response);
   const absl::Cleanup close_response = [&] {
     response->close();
     set_response(nullptr);

@@ -11,13 +11,12 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <condition_variable>
 
 #include "net/certificate_authority.h"
+#include "net/server/handshake_queue.h"
 #include "util/blocking.h"
 #include "util/error.h"
 #include "util/text.h"
-#include "util/threads.h"
 
 namespace weir::net {
 namespace {
@@ -27,36 +26,14 @@ constexpr size_t kTlsRecordBytes = 16 * kKibibyte;
 constexpr std::chrono::seconds kHandshakeWriteTimeout{1};
 constexpr size_t kDrainedBytes = 32 * kKibibyte;
 constexpr Milliseconds kDrainSampleInterval{100};
-// For this long a response that waits for the link keeps its admission slot. That bounds the bytes
-// in flight, and so the queue that small requests must pass (journal/storm-order.md). A longer wait
-// means a slow or distant client, which must not delay others.
-constexpr Milliseconds kSlotHoldTime{100};
+// A response that waits for the link keeps its admission slot for the minimum time plus the time
+// that its bytes take at the rate below. That bounds the bytes in flight, and so the queue that
+// small requests must pass (journal/storm-order.md). A longer wait means a slow or distant client,
+// which must not delay others.
+constexpr Milliseconds kMinSlotHoldTime{100};
+constexpr Milliseconds kMaxSlotHoldTime{2000};
+constexpr uint64_t kSlotHoldBytesPerMillisecond = 4 * kKibibyte;
 constexpr Milliseconds kHeldDrainSampleInterval{4};
-
-// The first step of a TLS handshake takes up to 5 ms of CPU. If thousands of them shared the cores,
-// all would end together, after their clients have given up, and requests would wait as long. So
-// they take turns, one for each core.
-class HandshakeSlot {
- public:
-  HandshakeSlot() {
-    static const size_t slot_count = get_core_count();
-    std::unique_lock lock(mutex);
-    released.wait(lock, [] { return used_count < slot_count; });
-    ++used_count;
-  }
-  HandshakeSlot(HandshakeSlot&&) = delete;
-
-  ~HandshakeSlot() {
-    const std::scoped_lock lock(mutex);
-    --used_count;
-    released.notify_one();
-  }
-
- private:
-  static inline std::mutex mutex;
-  static inline std::condition_variable released;
-  static inline size_t used_count = 0;
-};
 
 void enable_option(int socket, int level, int option) {
   const int enabled = 1;
@@ -121,9 +98,9 @@ Socket::Socket(FileDescriptor descriptor, SSL_CTX* tls_context, TrafficCounters&
 std::optional<size_t> Socket::try_read(MutableByteView buffer) {
   size_t size = 0;
   if (tls_) {
-    std::optional<HandshakeSlot> slot;
+    std::optional<HandshakeQueue::Slot> slot;
     if (SSL_in_before(tls_.get()) == 1) {
-      slot.emplace();
+      slot.emplace(HandshakeQueue::get_instance());
       if (is_closed_by_client()) {
         return 0;
       }
@@ -184,7 +161,7 @@ void Socket::write_plain(std::initializer_list<ByteView> parts, Milliseconds sta
       continue;
     }
     auto sent_size = static_cast<size_t>(result);
-    counters_.sent_bytes += sent_size;
+    record_sent_bytes(sent_size);
     remaining_size -= sent_size;
     for (iovec& vector : vectors) {
       const size_t step = std::min(sent_size, vector.iov_len);
@@ -201,7 +178,7 @@ void Socket::write_encrypted(std::initializer_list<ByteView> parts, Milliseconds
       if (complete_tls_call(call, get_deadline_after(stall_timeout)) != SSL_ERROR_NONE) {
         throw Error(ErrorCode::unavailable, "the client closed the connection");
       }
-      counters_.sent_bytes += size;
+      record_sent_bytes(size);
     }
   };
   // Small parts share a record, and so a system call.
@@ -234,14 +211,27 @@ int Socket::complete_tls_call(absl::FunctionRef<int()> call, Deadline deadline) 
   }
 }
 
+void Socket::start_response() {
+  first_wait_time_ = Clock::time_point::max();
+  response_bytes_ = 0;
+}
+
+void Socket::record_sent_bytes(size_t byte_count) {
+  counters_.sent_bytes += byte_count;
+  response_bytes_ += byte_count;
+}
+
 bool Socket::poll_for(short events, Milliseconds timeout) const {
   pollfd request{.fd = descriptor_.get(), .events = events};
   return timeout.count() > 0 && ::poll(&request, 1, static_cast<int>(timeout.count())) != 0;
 }
 
 Milliseconds Socket::get_remaining_hold_time() {
-  hold_deadline_ = std::min(hold_deadline_, get_deadline_after(kSlotHoldTime));
-  return std::chrono::floor<Milliseconds>(hold_deadline_ - Clock::now());
+  const Clock::time_point now = Clock::now();
+  first_wait_time_ = std::min(first_wait_time_, now);
+  const Milliseconds transfer_time(response_bytes_ / kSlotHoldBytesPerMillisecond);
+  return std::min(kMinSlotHoldTime + transfer_time, kMaxSlotHoldTime) -
+         std::chrono::ceil<Milliseconds>(now - first_wait_time_);
 }
 
 void Socket::wait_until_ready(short events, Deadline deadline) {

@@ -61,9 +61,10 @@ class Socket {
   int get_descriptor() const { return descriptor_.get(); }
 
   // Call it before each response: its first waits for the link open no BlockingScope.
-  void start_response() { hold_deadline_ = Deadline::max(); }
+  void start_response();
 
  private:
+  void record_sent_bytes(size_t byte_count);
   // Returns false after `timeout`.
   bool poll_for(short events, Milliseconds timeout) const;
   // The first call for a response starts the time.
@@ -80,7 +81,8 @@ class Socket {
   FileDescriptor descriptor_;
   CPointer<SSL, SSL_free> tls_;
   TrafficCounters& counters_;
-  Deadline hold_deadline_ = Deadline::max();
+  Clock::time_point first_wait_time_ = Clock::time_point::max();  // Of this response.
+  uint64_t response_bytes_ = 0;
   StallTimer stall_timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/server/handshake_queue.h"
 #include "util/memory_limit.h"
 #include "util/text.h"
 
@@ -22,6 +23,9 @@ constexpr uint64_t kReservationStepBytes = kMebibyte;
 constexpr uint64_t kMemoryPerBulkResponse = 4 * kMebibyte;
 // A long transfer counts as this old, so it cannot starve the syncs that start later.
 constexpr std::chrono::seconds kMaxSeniority{15};
+// A push or a ref read cannot be recognized before its TLS handshake, so bulk requests leave the
+// cores to the queued handshakes. The limit keeps endless handshakes from stopping them.
+constexpr std::chrono::seconds kMaxHandshakeWait{2};
 constexpr std::chrono::seconds kBudgetUpdateInterval{1};
 
 uint64_t compute_default_budget() {
@@ -147,6 +151,9 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
   if (scope == nullptr) {
     return {queue, queue.acquire(node_requester, policy)};
   }
+  if (cost_class == CostClass::bulk) {
+    net::HandshakeQueue::get_instance().wait_until_empty(get_deadline_after(kMaxHandshakeWait));
+  }
   const auto check_client = [&] {
     scope->response_.check_client_connected();
     if (policy.on_waiting) {
@@ -159,7 +166,8 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
 bool AdmissionController::is_busy() const {
   const AdmissionQueue& queue = *queues_[static_cast<size_t>(CostClass::bulk)];
   const AdmissionStatistics statistics = queue.get_statistics();
-  return statistics.admitted_count + statistics.queued_count >=
+  const size_t handshake_count = net::HandshakeQueue::get_instance().get_waiter_count();
+  return statistics.admitted_count + statistics.queued_count + handshake_count >=
          std::max(kMinBusyRequestCount, queue.get_limits().max_running_count / 4);
 }
 
