@@ -54,6 +54,12 @@ later one supersedes says so at its top.
 - [Small reads beside bulk transfers](small-reads.md)
 - [One connection for a small sync](one-connection.md)
 - [Who is served first in a storm](storm-order.md)
+- [Trees as edits](tree-edits.md)
+- [Short deltas in groups](delta-groups.md)
+- [Tree slices](tree-slices.md)
+- [Moved files and useless deltas](moved-files.md)
+- [Following](following.md)
+- [The push of a 40,000-file merge](large-push.md)
 
 ## Real files
 
@@ -62,6 +68,7 @@ later one supersedes says so at its top.
 - [Writing 40,000 files](file-writes.md) (superseded in part)
 - [What a sync costs an agent](agent-cost.md)
 - [Waiting for the disk](file-flush.md)
+- [Not waiting for the disk](no-flush.md)
 - [File times](file-times.md)
 - [The index of two million files](index-file.md)
 - [Running filter drivers](filter-drivers.md)
@@ -90,6 +97,7 @@ later one supersedes says so at its top.
 - [Serving stock Git](upload-pack.md)
 - [The remote helper](remote-helper.md)
 - [Prefetch](prefetch.md)
+- [Changed-path filters](changed-path-filters.md)
 - [Timing every feature beside Git](feature-sweep.md)
 
 ## Large files, locks and submits
@@ -122,6 +130,8 @@ later one supersedes says so at its top.
 ## Testing
 
 - [Fault testing](fault-testing.md)
+- [Review of the cluster's promises](review-cluster.md)
+- [Reviews of the workspaces](review-workspaces.md)
 - [Simulating the life of a segment](segment-simulation.md)
 - [Fuzzers and sanitizers](fuzzing.md)
 - [The repository generator](generator.md)
