@@ -287,6 +287,19 @@ def test_another_push_to_a_branch_costs_only_its_own_files(origin):
     assert get_following(workspace)["received_bytes"] < 450 * FILE_BYTES
 
 
+def test_followed_deltas_give_the_right_files_whatever_is_checked_out(origin):
+    workspace = clone_follower(origin)
+    push_topic(origin, {name: data + b"edit" for name, data in make_files("src", 0).items()})
+    wait_until_followed(workspace)
+    assert get_following(workspace)["received_bytes"] < 20 * FILE_BYTES
+    (workspace.path / "src/0/0").write_bytes(bytes(FILE_BYTES))
+    (workspace.path / "src/1/1").unlink()
+
+    assert sync(workspace, "--force", merge_topic(origin))["received_bytes"] < MAX_MERGE_BYTES
+
+    check_synced(origin, workspace)
+
+
 def test_shallow_sync_far_ahead_takes_followed_trees_as_bases(origin):
     workspace = clone_follower(origin, "--depth=1")
     files = {f"src/tree-{index % 400}/{index}": str(index) for index in range(4000)}

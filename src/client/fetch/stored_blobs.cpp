@@ -7,9 +7,11 @@
 
 #include "client/fetch/blob_cache.h"
 #include "client/fetch/blob_packs.h"
+#include "client/fetch/workers.h"
 #include "client/host_store/stored_bundles.h"
 #include "client/store/pack_reader.h"
 #include "client/store/pack_writer.h"
+#include "git/delta.h"
 #include "util/threads.h"
 
 namespace weir::client {
@@ -121,11 +123,11 @@ class StoredBlobCopier {
         tasks.emplace_back(&source, start);
       }
     }
-    run_on_threads(tasks.size(), get_core_count(), [&](size_t task) {
+    run_on_workers<Buffers>(tasks.size(), get_core_count(), [&](size_t task, Buffers& buffers) {
       const auto [source, start] = tasks[task];
       const std::span hits = std::span(source->hits).subspan(start);
       for (SourcePack::Hit& hit : hits.first(std::min(hits.size(), kBlobsPerTask))) {
-        hit.is_delivered = try_deliver_blob(*source, hit);
+        hit.is_delivered = try_deliver_blob(*source, hit, buffers);
       }
     });
     copy_bundled_blobs();
@@ -138,6 +140,11 @@ class StoredBlobCopier {
   }
 
  private:
+  struct Buffers {
+    Bytes base;
+    Bytes result;
+  };
+
   // It iterates over the smaller of the pack and the request.
   void find_hits(const PackPointer& pack) {
     const git::PackIndex& index = pack->get_index();
@@ -197,7 +204,43 @@ class StoredBlobCopier {
     return std::nullopt;
   }
 
-  bool try_deliver_blob(const SourcePack& source, const SourcePack::Hit& hit) {
+  // As in a download, a checked-out file is a cheaper base than the one in the pack, and the
+  // consumer then keeps only the delta (journal/following.md).
+  bool try_deliver_delta(const Pack& pack, const SourcePack::Hit& hit, Buffers& buffers) {
+    const auto& [id, base_id] = request_.blobs[hit.index];
+    Bytes delta;
+    try {
+      const ByteView entry = pack.get_data_from(hit.offset);
+      const git::EntryHeader header = git::parse_entry_header(id.get_algorithm(), entry);
+      const std::optional<uint32_t> base_position =
+          base_id && header.type == git::EntryType::offset_delta
+              ? pack.get_index().find_position(*base_id)
+              : std::nullopt;
+      if (!base_position ||
+          pack.get_index().get_offset(*base_position) + header.base_distance != hit.offset) {
+        return false;
+      }
+      const std::optional<ByteView> base = consumer_.read_base(hit.index, *base_id, buffers.base);
+      if (!base) {
+        return false;
+      }
+      delta = git::inflate_bytes(entry.substr(header.encoded_size), header.inflated_size);
+      git::apply_delta(*base, delta, buffers.result);
+    } catch (const Error&) {
+      return false;
+    }
+    if (git::hash_object(id.get_algorithm(), git::ObjectType::blob, buffers.result) != id) {
+      return false;
+    }
+    consumer_.consume_delta(hit.index, buffers.result, delta);
+    count_blob(buffers.result.size());
+    return true;
+  }
+
+  bool try_deliver_blob(const SourcePack& source, const SourcePack::Hit& hit, Buffers& buffers) {
+    if (source.is_linked && try_deliver_delta(*source.pack, hit, buffers)) {
+      return true;
+    }
     const git::ObjectId& id = request_.blobs[hit.index].id;
     const std::optional<git::Object> object = try_read_blob(*source.pack, hit.offset, id);
     if (!object) {
@@ -231,8 +274,12 @@ class StoredBlobCopier {
 
   void deliver_blob(size_t index, ByteView content) {
     consumer_.consume(index, content);
+    count_blob(content.size());
+  }
+
+  void count_blob(uint64_t size) {
     ++blob_count_;
-    content_bytes_ += content.size();
+    content_bytes_ += size;
     progress_.add_expected(TransferPhase::blobs, 1);
     progress_.add_received(TransferPhase::blobs, 1, 0);
   }
