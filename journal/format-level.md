@@ -43,3 +43,13 @@ command. One that had stored its state at level 2 and was then started with 0.1.
 that the other voters rejected for lack of receipts: the push was lost. A snapshot has the same effect on a node with a
 new disk. The envelopes of the stored state, of snapshots and of backups now carry the level as their version, which
 0.1.0 already checks.
+
+## Level 1 became read-only
+
+Release 0.2.0 could run beside 0.1.0, so pushes, locks, receipts and an edge's fills each had a second path, which only a mixed cluster
+reached. A rolling upgrade now starts from 0.2.0, and those paths are deleted, with the lock endpoints of 0.1.0's client.
+
+A cluster that is started on 0.1.0's data is still at level 1 until every member has answered, usually for a second. One rule covers that
+time: a command needs level 2 unless it declares otherwise. Those that do are the change of level, the changes of membership (a dead
+member must be removable, or the level could never rise), the renewal of pins, which is part of a clone, and the leader's two timers.
+A push and a restore check first, since they would write segments before their command. Every `apply()` of level 1 remains, for the replay.

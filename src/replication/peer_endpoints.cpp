@@ -13,15 +13,6 @@ constexpr uint64_t kMaxCallBytes = 2 * kMaxEntryDataBytes;
 // The caller repeats a failed call, possibly on another voter.
 constexpr std::chrono::seconds kCallTimeout{4};
 
-Empty answer_call(const PeerContext& context, const AppendCall& call) {
-  if (context.replica.has_format_level(kFirstFormatLevel + 1)) {
-    throw Error(ErrorCode::permission_denied, "an edge cannot append to the log; upgrade it");
-  }
-  decode_entry(call.entry);  // An unreadable entry would stop every node.
-  context.etcd.append(call.entry, get_deadline_after(kCallTimeout), {});
-  return {};
-}
-
 Empty answer_call(const PeerContext& context, const RegisterEdgeCall& call) {
   return context.replica.submit(AddMember{call.edge}, kCallTimeout);
 }
@@ -112,7 +103,6 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadVoterStatusCall>(context, kOpenToEdges),
           make_endpoint<ReadClockCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterTimeCall>(context, kOpenToEdges),
-          make_endpoint<AppendCall>(context),
           make_endpoint<ReadLatencyCall>(context),
           make_endpoint<ReplaceVoterCall>(context)};
 }

@@ -149,9 +149,7 @@ class Replica::Implementation {
                    stop_token);
         return true;
       } catch (const Error& error) {
-        // A voter of the first format level lacks the route.
-        if (error.get_code() != ErrorCode::unavailable &&
-            error.get_code() != ErrorCode::not_found) {
+        if (error.get_code() != ErrorCode::unavailable) {
           throw;
         }
       }

@@ -52,8 +52,6 @@ class ReplicatedLog {
     require_format_level(get_required_format_level<Type>(), Type::kName);
     return deserialize<CommandResult<Type>>(submit_encoded(encode_command(command), timeout));
   }
-  // The same for the output of encode_command(), with no check of the format level.
-  virtual Bytes submit_encoded(ByteView encoded_command, Milliseconds timeout) = 0;
 
   // Whether the cluster has reached `level`, as far as this node has applied. It never blocks.
   bool has_format_level(FormatLevel level) const;
@@ -71,6 +69,7 @@ class ReplicatedLog {
   const Bytes& get_instance_id() const { return instance_id_; }
 
  private:
+  virtual Bytes submit_encoded(ByteView encoded_command, Milliseconds timeout) = 0;
   virtual StatePtr pass_read_barrier(Milliseconds timeout) = 0;
   virtual StatePtr wait_for_sequence(Sequence sequence, Deadline deadline,
                                      const std::stop_token& stop_token) const = 0;

@@ -29,7 +29,7 @@ REPOSITORY_ROUTES = {
         GET:info/refs?git-upload-pack POST:git-upload-pack GET:info/lfs/locks
         POST:refs GET:nodes POST:history-plan GET:history-slice/{key} GET:tree-deltas/{key}
         POST:checkout-plan GET:checkout-slice/{key} POST:objects POST:prefetch-plan
-        POST:survey POST:pins GET:manifest/{id} POST:chunks POST:list-locks
+        POST:survey POST:pins GET:manifest/{id} POST:chunks
         POST:landing POST:watch POST:info/lfs/objects/batch
         POST:tree-plan POST:query-locks POST:sizes POST:reachability
         POST:claim POST:shared-plan GET:piece/history-slice/{key} GET:piece/tree-deltas/{key}
@@ -39,7 +39,7 @@ REPOSITORY_ROUTES = {
         GET:info/refs?git-receive-pack POST:git-receive-pack POST:info/lfs/locks
         POST:info/lfs/locks/verify POST:info/lfs/locks/{id}/unlock
         POST:missing POST:upload-chunks POST:hash-prefix POST:upload-blobs
-        POST:acquire-locks POST:release-locks POST:change-locks
+        POST:change-locks
     """,
 }
 

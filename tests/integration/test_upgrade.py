@@ -70,6 +70,39 @@ def test_data_of_the_first_release_opens_whole(start_cluster, git, tmp_path):
     alice.run_weir("submit")
 
 
+@needs_first_release
+def test_level_1_serves_reads_and_refuses_writes_by_name(start_cluster, git, tmp_path):
+    with use_release(FIRST_RELEASE_DIRECTORY):
+        cluster = start_cluster(voters=3, edges=1)
+        url = cluster.voters[0].get_repository_url(cluster.create_repository())
+        seed = git.init(tmp_path / "seed")
+        seed.commit_files({HERO: "v1"})
+        seed.run("push", "-q", url, "main")
+    for node in cluster.nodes:
+        node.stop()
+    for voter in cluster.voters:
+        voter.start(wait=False)
+    for voter in cluster.voters:
+        voter.wait_until_ready()
+    voter, edge = cluster.voters[0], cluster.edges[0]
+    assert read_format_status(voter) == (1, [edge.name])
+
+    alice = User(git, url, tmp_path / "alice", "alice:unused")
+    assert (alice.clone.path / HERO).read_text() == "v1"
+    refusal = "needs format level 2"
+    assert refusal in alice.get_weir_error("lock", HERO)
+    alice.clone.commit_files({HERO: "v2"})
+    assert refusal in alice.get_weir_error("submit")
+    assert refusal in alice.get_weir_error("push")
+    assert refusal in alice.clone.run("push", "origin", "main", check=False).stderr
+    environment = {"WEIR_URL": voter.url}
+    assert refusal in run_weir("admin", "repo", "create", "b", env=environment, check=False).stderr
+
+    run_weir("admin", "member", "remove", edge.name, env=environment)
+    wait_for_format_level(voter)
+    alice.run_weir("push")
+
+
 class Pusher:
     """Pushes a chain of commits through the nodes in turn, and records the acknowledged ones."""
 

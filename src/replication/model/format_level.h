@@ -18,6 +18,7 @@ FormatLevel get_format_level_of_id(const State& state, uint64_t id);
 // submitter asked its members.
 struct RaiseFormatLevel {
   static constexpr std::string_view kName = "raise_format_level";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   FormatLevel level = kSupportedFormatLevel;
   uint64_t membership_version = 0;

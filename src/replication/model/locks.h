@@ -79,7 +79,7 @@ struct AcquireLocksResult {
   static auto get_fields(auto& self) { return std::tie(self.new_lock_ids, self.conflicts); }
 };
 
-// For format level 1, which lacks ChangeLocks. Locks all of `paths` or none. A path that the same
+// Only for the replay of logs of format level 1. Locks all of `paths` or none. A path that the same
 // owner holds from the same workspace stays as it is.
 struct AcquireLocks {
   static constexpr std::string_view kName = "acquire_locks";

@@ -69,6 +69,7 @@ struct InitializeMembership {
 // another voter is still joining or leaving.
 struct AddMember {
   static constexpr std::string_view kName = "add_member";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   Member member;
 
@@ -80,6 +81,7 @@ struct AddMember {
 // active voter or while another voter is leaving.
 struct RemoveMember {
   static constexpr std::string_view kName = "remove_member";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   std::string name;
 
@@ -91,6 +93,7 @@ struct RemoveMember {
 // the voter is in `phase`.
 struct CompleteMemberChange {
   static constexpr std::string_view kName = "complete_member_change";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   std::string name;
   MemberPhase phase = MemberPhase::joining;

@@ -29,6 +29,7 @@ void erase_expired_pins(State& state, RepositoryId repository_id, uint64_t cutof
 // repository does not accept `epoch`, and limit_exceeded past kMaxPinsPerOwner.
 struct RenewPins {
   static constexpr std::string_view kName = "renew_pins";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   RepositoryId repository_id = 0;
   Epoch epoch = 0;

@@ -49,6 +49,7 @@ Milliseconds get_upload_lifetime(Milliseconds retention);
 // the clock is `expected_clock_ms`, so ticks from several voters do not add up.
 struct AdvanceRetentionClock {
   static constexpr std::string_view kName = "advance_retention_clock";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   uint64_t expected_clock_ms = 0;
   uint64_t elapsed_ms = 0;  // At most two tick intervals of it count.

@@ -120,6 +120,7 @@ struct CommitSweep {
 // Ends the sweep in a new epoch with no change to the catalog. Does nothing if it has ended.
 struct AbortSweep {
   static constexpr std::string_view kName = "abort_sweep";
+  static constexpr FormatLevel kFormatLevel = kFirstFormatLevel;
 
   RepositoryId repository_id = 0;
   Epoch epoch = 0;  // The result of BeginSweep.

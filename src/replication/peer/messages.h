@@ -11,16 +11,6 @@ namespace weir::replication {
 // How long a voter holds ReadEntriesCall when it has no new entry.
 inline constexpr Milliseconds kEntryPollTimeout{1'000};
 
-// Log::append() for an edge of the first format level. It is refused at later levels.
-struct AppendCall {
-  static constexpr std::string_view kPath = "/peer/v1/replication/append";
-  using Response = Empty;
-
-  Bytes entry;
-
-  static auto get_fields(auto& self) { return std::tie(self.entry); }
-};
-
 // Lists the calling edge as a member.
 struct RegisterEdgeCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/register";
@@ -75,8 +65,7 @@ struct ReadClockCall : Empty {
   using Response = uint64_t;
 };
 
-// The voter's ClusterClock in milliseconds since 1970, or 0 while that is not established. A
-// program of the first format level lacks the route.
+// The voter's ClusterClock in milliseconds since 1970, or 0 while that is not established.
 struct ReadClusterTimeCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/cluster-time";
   using Response = uint64_t;

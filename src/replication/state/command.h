@@ -18,12 +18,13 @@ concept Command = requires(const Type& command, State& state) {
 };
 
 // The level that a cluster needs before it may log a Type: Type::kFormatLevel, if that is declared.
+// Only the commands that a cluster needs to serve reads and to raise its level declare the first.
 template <Command Type>
 constexpr FormatLevel get_required_format_level() {
   if constexpr (requires { Type::kFormatLevel; }) {
     return Type::kFormatLevel;
   }
-  return kFirstFormatLevel;
+  return kMinWritableFormatLevel;
 }
 
 template <Command Type>

@@ -10,6 +10,8 @@ namespace weir::replication {
 // See model/format_level.h.
 using FormatLevel = uint64_t;
 inline constexpr FormatLevel kFirstFormatLevel = 1;
+// Below this level the log is replayed and read, but requests that write are refused.
+inline constexpr FormatLevel kMinWritableFormatLevel = 2;
 inline constexpr FormatLevel kSupportedFormatLevel = 3;
 
 // The result of a command that has nothing to return.

@@ -71,7 +71,7 @@ void restore_segment(const BackupRouteParts& parts, net::Request& request,
                      net::Response& response) {
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
-  parts.replica.require_format_level(replication::kReceiptsFormatLevel, "a restore");
+  parts.replica.require_format_level(replication::kMinWritableFormatLevel, "a restore");
   // A segment id would otherwise let a caller replace the bytes of a committed segment.
   if (repository->read_refs().record.last_segment_index != 0) {
     throw Error(ErrorCode::conflict, "repository {} is not empty", repository->get_name());

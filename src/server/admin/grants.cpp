@@ -52,9 +52,6 @@ std::vector<replication::Grant> parse_grants(replication::Replica& replica,
   std::vector<replication::Grant> grants;
   for (const nlohmann::json& item : list) {
     const replication::Scope scope = replication::parse_scope(get_string_field(item, "scope"));
-    if (scope == replication::Scope::maintain) {
-      replica.require_format_level(2, "the scope maintain");
-    }
     grants.push_back({parse_grant_repository(*state, get_string_field(item, "repository")), scope});
   }
   return grants;

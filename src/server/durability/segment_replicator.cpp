@@ -203,15 +203,8 @@ class SegmentProposal::Transfer : public std::enable_shared_from_this<Transfer> 
   }
 
   void start_copy(const Member& voter, size_t index) {
-    start_task(voter, {index}, CopyStatus::absent, [this, voter, index] {
-      proto::Receipt receipt = copy_segment(voter, index);
-      // A voter of the first format level answers with no receipt.
-      if (receipt.voter_name().empty()) {
-        const std::scoped_lock lock(mutex_);
-        receipt.add_segment_ids(Bytes(segments_[index].id.get_bytes()));
-      }
-      return receipt;
-    });
+    start_task(voter, {index}, CopyStatus::absent,
+               [this, voter, index] { return copy_segment(voter, index); });
   }
 
   proto::Receipt copy_segment(const Member& voter, size_t index) {
@@ -343,21 +336,9 @@ Bytes SegmentProposal::commit_encoded(ByteView encoded_command) {
 }
 
 std::optional<Bytes> SegmentProposal::try_submit(ByteView encoded_command) {
-  if (log_.has_format_level(replication::kReceiptsFormatLevel)) {
-    const proto::CommitWithReceiptsResult result =
-        log_.submit(replication::CommitWithReceipts{transfer_->make_arguments(encoded_command)});
-    return result.lacks_majority() ? std::nullopt : std::optional(result.encoded_result());
-  }
-  try {
-    return log_.submit_encoded(encoded_command, replication::kDefaultTimeout);
-  } catch (const Error& error) {
-    // The level may have risen just before the command.
-    if (error.get_code() == ErrorCode::conflict &&
-        log_.has_format_level(replication::kReceiptsFormatLevel)) {
-      return std::nullopt;
-    }
-    throw;
-  }
+  const proto::CommitWithReceiptsResult result =
+      log_.submit(replication::CommitWithReceipts{transfer_->make_arguments(encoded_command)});
+  return result.lacks_majority() ? std::nullopt : std::optional(result.encoded_result());
 }
 
 replication::SegmentRecord make_catalog_record(const storage::Segment& segment) {

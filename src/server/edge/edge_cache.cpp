@@ -264,23 +264,17 @@ std::vector<EdgeCache::BlockBytes> EdgeCache::fill_batch(Batch batch, const Valu
 
 void EdgeCache::download_ranges(const SegmentAddress& segment, const std::vector<Peer>& sources,
                                 std::span<const SegmentRange> ranges, const ValueVisitor& visit) {
-  // A voter of the first format level reads one range at a time.
-  const bool has_lists = peers_.has_format_level(2);
   while (!ranges.empty()) {
-    const auto listed = ranges.first(std::min(ranges.size(), has_lists ? kMaxListedRangeCount : 1));
+    const auto listed = ranges.first(std::min(ranges.size(), kMaxListedRangeCount));
     ranges = ranges.subspan(listed.size());
-    const std::string target =
-        has_lists ? make_range_list_target(segment.repository_id, segment.id, listed)
-                  : make_range_target(segment.repository_id, segment.id, listed.front().offset,
-                                      listed.front().length);
+    const std::string target = make_range_list_target(segment.repository_id, segment.id, listed);
     Bytes body;
     std::vector<ByteView> values;
     const auto download = [&](const Peer& peer, const PeerTimeouts& timeouts) {
       body = peers_.send(peer, peers_.make_request(peer, "GET", target, timeouts)).body;
       (peer.role == replication::Role::edge ? bytes_from_edges_ : bytes_from_voters_)
           .Increment(static_cast<double>(body.size()));
-      values = has_lists ? split_range_values(body, listed)
-                         : std::vector{ByteView(body).substr(0, listed.front().length)};
+      values = split_range_values(body, listed);
     };
     peers_.try_peers(sources, fmt::format("bytes of segment {}", segment.id), download);
     for (size_t index = 0; index < listed.size(); ++index) {
@@ -290,8 +284,7 @@ void EdgeCache::download_ranges(const SegmentAddress& segment, const std::vector
 }
 
 std::vector<Peer> EdgeCache::list_sources(const std::string& block_key) const {
-  const uint64_t affinity = compute_checksum(block_key);
-  return peers_.has_format_level(2) ? peers_.list_sources(affinity) : peers_.list_voters(affinity);
+  return peers_.list_sources(compute_checksum(block_key));
 }
 
 }  // namespace weir::server

@@ -205,24 +205,9 @@ replication::ChangeLocks LockTransaction::make_command() const {
 
 replication::AcquireLocksResult LockTransaction::submit(const replication::ChangeLocks& command) {
   response_.check_client_connected();
-  auto& replica = repository_.get_replica();
-  if (replica.has_format_level(replication::ChangeLocks::kFormatLevel)) {
-    replication::ChangeLocksResult result = replica.submit(command);
-    superseding_number_ = result.superseding_number;
-    return std::move(result.acquisition);
-  }
-  const proto::LockChange& change = command.change;
-  if (change.acquired_paths().empty()) {
-    const auto& ids = change.released_lock_ids();
-    replica.submit(replication::ReleaseLocks{change.repository_id(), {ids.begin(), ids.end()}});
-    return {};
-  }
-  replication::AcquireLocks acquisition{
-      change.repository_id(), {}, change.owner(), change.workspace_id(), change.unix_time()};
-  for (const proto::LockPath& path : change.acquired_paths()) {
-    acquisition.paths.push_back(path.path());
-  }
-  return replica.submit(acquisition);
+  replication::ChangeLocksResult result = repository_.get_replica().submit(command);
+  superseding_number_ = result.superseding_number;
+  return std::move(result.acquisition);
 }
 
 void LockTransaction::record_refusal() {

@@ -145,45 +145,6 @@ Bytes serve_query(const LockExchange& exchange) {
       .SerializeAsString();
 }
 
-// The rest serves the clients of release 0.1, which know only the default branch's scope.
-
-Bytes encode_lock_list(const proto::LockResponse& response) {
-  wire::LockList list{.caller = response.caller()};
-  for (const proto::HeldLock& lock : response.locks()) {
-    list.locks.push_back({lock.path(), lock.owner(), lock.unix_time()});
-  }
-  return list.encode();
-}
-
-Bytes serve_acquire(const LockExchange& exchange) {
-  const auto request = wire::AcquireLocksRequest::decode(exchange.read_body());
-  proto::LockRequest query;
-  query.mutable_acquired_paths()->Assign(request.paths.begin(), request.paths.end());
-  query.set_workspace_id(request.workspace_id);
-  query.set_is_forced(request.is_forced);
-  for (const git::ObjectId& base : request.bases) {
-    query.add_bases(Bytes(base.get_bytes()));
-  }
-  return encode_lock_list(change_locks(exchange, query));
-}
-
-Bytes serve_release(const LockExchange& exchange) {
-  const auto request = wire::ReleaseLocksRequest::decode(exchange.read_body());
-  proto::LockRequest query;
-  query.mutable_released_paths()->Assign(request.paths.begin(), request.paths.end());
-  query.set_is_forced(request.is_forced);
-  return encode_lock_list(change_locks(exchange, query));
-}
-
-Bytes serve_list(const LockExchange& exchange) {
-  const auto request = wire::ListLocksRequest::decode(exchange.read_body());
-  proto::LockQuery query;
-  query.add_paths(request.path);
-  query.set_is_own_only(request.is_own_only);
-  query.set_branch("");
-  return encode_lock_list(query_locks(exchange, query));
-}
-
 }  // namespace
 
 void register_lock_routes(Router& router, const LockRouteParts& parts) {
@@ -198,9 +159,6 @@ void register_lock_routes(Router& router, const LockRouteParts& parts) {
   };
   add_route(wire::kChangeLocksEndpoint, Access::write, serve_change);
   add_route(wire::kQueryLocksEndpoint, Access::read, serve_query);
-  add_route(wire::kAcquireLocksEndpoint, Access::write, serve_acquire);
-  add_route(wire::kReleaseLocksEndpoint, Access::write, serve_release);
-  add_route(wire::kListLocksEndpoint, Access::read, serve_list);
 }
 
 }  // namespace weir::server

@@ -102,8 +102,6 @@ Maintainer::Maintainer(RepositoryRegistry& repositories, const SegmentReplicator
 }
 
 MaintenanceResult Maintainer::collect_now(Repository& repository, ReclaimScope scope) {
-  repository.get_replica().require_format_level(replication::kEntryDeletionFormatLevel,
-                                                "garbage collection");
   const std::scoped_lock lock(collection_mutex_);
   const CollectionResult collection =
       retry_step(stop_source_.get_token(), [&] { return run_cycle(repository); });
@@ -116,6 +114,9 @@ bool Maintainer::is_leader() const {
 
 void Maintainer::for_each_repository(std::string_view activity,
                                      absl::FunctionRef<void(Repository&)> maintain) {
+  if (!repositories_.get_replica().has_format_level(replication::kMinWritableFormatLevel)) {
+    return;
+  }
   if (!repositories_.is_loaded() ||
       repositories_.get_replica().get_options().self.role != replication::Role::voter) {
     return;
@@ -148,9 +149,6 @@ void Maintainer::compact_repositories(MergeWorker& worker) {
 }
 
 void Maintainer::collect_repositories() {
-  if (!repositories_.get_replica().has_format_level(replication::kEntryDeletionFormatLevel)) {
-    return;
-  }
   const std::scoped_lock lock(collection_mutex_);
   for_each_repository("garbage collection",
                       [this](Repository& repository) { collect_if_due(repository); });

@@ -167,8 +167,7 @@ std::unique_ptr<TierWorker> Node::make_tier_worker() {
 
 void Node::remove_unneeded_files() {
   const std::vector<RepositoryPointer> repositories = repositories_.list_repositories();
-  // Without the chunk queries of format level 2, an edge has to index every segment.
-  if (peers_.is_edge() && repositories_.is_loaded() && replica_.has_format_level(2)) {
+  if (peers_.is_edge() && repositories_.is_loaded()) {
     tail_evictor_.evict_tails(repositories);
   }
   cleaner_.clean_repositories(repositories, Clock::now());

@@ -35,9 +35,6 @@ class PeerClient {
   void stop() { stop_source_.request_stop(); }
 
   const Peer& get_self() const { return replica_.get_options().self; }
-  bool has_format_level(replication::FormatLevel level) const {
-    return replica_.has_format_level(level);
-  }
   bool is_edge() const { return get_self().role == replication::Role::edge; }
 
   // The other voters, in the rendezvous order of `affinity` that clients use too, with the

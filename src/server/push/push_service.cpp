@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "replication/model/format_level.h"
 #include "replication/model/resent_pushes.h"
 #include "server/checks/push_checks.h"
 #include "server/maintenance/entry_deletion.h"
@@ -125,10 +124,6 @@ class Push {
       pack_.emplace(snapshot.objects, std::vector<storage::SegmentPointer>(), storage::ObjectSet());
     } else if (pack_) {
       pack_->revalidate(snapshot.objects);
-      if (get_format_level(*snapshot.state) == replication::kFirstFormatLevel) {
-        begin_proposal();
-        pack_->copy_to_epoch(store, options_);
-      }
     } else {
       pack_.emplace(request_.ingest(store, snapshot.objects, options_));
     }
@@ -222,9 +217,7 @@ class Push {
     command.push.push = request_.identity;
     command.push.segments = propose_segments();
     try {
-      return repository_.get_replica().has_format_level(replication::CommitPush::kFormatLevel)
-                 ? proposal_->commit(command)
-                 : proposal_->commit(command.push);
+      return proposal_->commit(command);
     } catch (const UnknownCommitOutcome& error) {
       throw UnknownPushOutcome(error.what());
     }
@@ -268,6 +261,7 @@ std::vector<RefRejection> PushService::execute_push(Repository& repository,
                                                     const PushRequest& request) {
   const Clock::time_point start = Clock::now();
   try {
+    repository.get_replica().require_format_level(replication::kMinWritableFormatLevel, "a push");
     std::vector<RefRejection> rejections =
         Push(replicator_, disk_, ingest_options_, repository, request).execute();
     (rejections.empty() ? accepted_count_ : rejected_count_).Increment();

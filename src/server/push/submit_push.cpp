@@ -70,8 +70,6 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
   if (request.updates.size() > 1) {
     throw Error(ErrorCode::invalid_input, "a submit must be the only ref of its push");
   }
-  repository.get_replica().require_format_level(replication::CommitSubmits::kFormatLevel,
-                                                "a submit");
   const proto::SubmitRequest submit = make_submit_request(repository, request);
   const bool has_access = may_submit(repository, submit);
   if (has_access) {

@@ -14,7 +14,6 @@ using storage::SegmentId;
 using storage::SegmentPart;
 using storage::SegmentPointer;
 
-constexpr replication::FormatLevel kChunkQueryFormatLevel = 2;
 constexpr size_t kMaxParallelDownloads = 16;
 // A voter takes a segment up to this size whole. For a larger one it waits only for the tail.
 constexpr uint64_t kMaxEagerSegmentBytes = kMebibyte;
@@ -178,7 +177,7 @@ std::vector<SegmentPointer> Repository::retire_segments(std::span<const SegmentI
 }
 
 bool Repository::can_ask_for_chunks() const {
-  return replica_.has_format_level(kChunkQueryFormatLevel) && !is_only_voter();
+  return !is_only_voter();
 }
 
 void Repository::maintain_chunk_index(const std::stop_token& stop_token) {

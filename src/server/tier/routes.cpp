@@ -73,7 +73,6 @@ bool get_flag_field(const nlohmann::json& body, const std::string& name) {
 void configure_tier(replication::ReplicatedLog& log, PeerClient& peers, net::Request& request,
                     net::Response& response) {
   const nlohmann::json body = read_json_object(request);
-  log.require_format_level(replication::kTierFormatLevel, "the object store");
   replication::ConfigureTier command;
   proto::TierSettings& settings = command.arguments;
   settings.set_is_enabled(get_flag_field(body, "is_enabled"));

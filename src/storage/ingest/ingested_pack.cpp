@@ -4,21 +4,6 @@
 #include "util/error.h"
 
 namespace weir::storage {
-namespace {
-
-SegmentPointer copy_segment(SegmentStore& store, const Segment& segment, uint64_t epoch) {
-  SegmentInfo info = segment.get_info();
-  info.id = info.id.generate_similar();
-  info.epoch = epoch;
-  EntryTable table = segment.get_table().copy_with_info(info);
-  StagedSegmentFile file(store.get_directory());
-  segment.read_blocks({0, info.history.end},
-                      [&](EntryRange, ByteView bytes) { file.write(bytes); });
-  table.write(file);
-  return store.adopt(file, std::move(table));
-}
-
-}  // namespace
 
 IngestedPack::IngestedPack(ObjectReader reader, std::vector<SegmentPointer> segments,
                            ObjectSet dependencies, Replacements replacements)
@@ -77,18 +62,6 @@ void IngestedPack::revalidate(ObjectReader reader) {
 
 void IngestedPack::release_segments() {
   segments_.clear();
-  pushed_objects_ = index_segments();
-}
-
-void IngestedPack::copy_to_epoch(SegmentStore& store, const IngestOptions& options) {
-  std::vector<SegmentPointer> copies;
-  for (const SegmentPointer& segment : segments_) {
-    copies.push_back(copy_segment(store, *segment, options.epoch));
-    if (options.on_segment) {
-      options.on_segment(copies.back());
-    }
-  }
-  segments_ = std::move(copies);
   pushed_objects_ = index_segments();
 }
 

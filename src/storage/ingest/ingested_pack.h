@@ -45,10 +45,6 @@ class IngestedPack {
   // Call revalidate() next.
   void release_segments();
 
-  // Replaces the segments by staged copies with new ids and `options.epoch`, each passed to
-  // `options.on_segment`. Nodes of the first format level delete segments of earlier epochs.
-  void copy_to_epoch(SegmentStore& store, const IngestOptions& options);
-
  private:
   ObjectReader index_segments() const;
 

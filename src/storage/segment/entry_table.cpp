@@ -174,16 +174,6 @@ void EntryTable::write_records_and_ids(Sink& output) const {
   }
 }
 
-EntryTable EntryTable::copy_with_info(const SegmentInfo& info) const {
-  std::vector<Entry> entries;
-  Bytes ids;
-  for (EntryIndex index = 0; index < info_.entry_count; ++index) {
-    entries.push_back(get_entry(index));
-    ids.append(get_id(index).get_bytes());
-  }
-  return {info, std::move(entries), std::move(ids)};
-}
-
 void EntryTable::page_out(const CheckedReader& reader, PageCache& cache) {
   const ByteView records = get_record_bytes(entries_);
   paged_entries_ =

@@ -86,9 +86,6 @@ class EntryTable {
   // Writes the bytes from SegmentInfo::table_offset to the end of the segment.
   void write(Sink& output) const;
 
-  // The result is in memory.
-  EntryTable copy_with_info(const SegmentInfo& info) const;
-
   // Frees the records and ids, which are then read through `cache`. `reader` takes offsets in the
   // whole segment.
   void page_out(const CheckedReader& reader, PageCache& cache);

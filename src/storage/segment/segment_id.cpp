@@ -30,13 +30,6 @@ SegmentId SegmentId::generate_for_chunks() {
   return from_bytes(generate_random_bytes(kSize - kChunkTag.size()).append(kChunkTag));
 }
 
-SegmentId SegmentId::generate_similar() const {
-  if (const std::optional<PushNonce> nonce = find_push_nonce()) {
-    return generate_for_push(*nonce);
-  }
-  return has_chunk_tag() ? generate_for_chunks() : generate();
-}
-
 std::optional<PushNonce> SegmentId::find_push_nonce() const {
   if (!get_bytes().ends_with(kPushTag)) {
     return std::nullopt;

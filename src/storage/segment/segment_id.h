@@ -24,8 +24,6 @@ class SegmentId {
   static SegmentId generate();
   static SegmentId generate_for_push(PushNonce nonce);
   static SegmentId generate_for_chunks();
-  // Returns a new id with the same tag.
-  SegmentId generate_similar() const;
   // Throws invalid_input unless `bytes` has kSize bytes.
   static SegmentId from_bytes(ByteView bytes);
   static std::optional<SegmentId> try_parse_hex(std::string_view hex);

@@ -8,7 +8,6 @@
 #include "wire/checkout.h"
 #include "wire/delta_group.h"
 #include "wire/large_files.h"
-#include "wire/locks.h"
 #include "wire/prefetch.h"
 #include "wire/promises.h"
 #include "wire/records.h"
@@ -104,10 +103,6 @@ std::vector<FuzzTarget> list_wire_targets() {
       make_codec_target("objects-request", ObjectsRequest{.objects = {{id, id}}}),
       make_codec_target("id-list", IdList{.ids = {id}}),
       make_codec_target("blob-list", BlobList{.blobs = {{id, {{{id, 100}}}}}}),
-      make_codec_target("acquire-locks", AcquireLocksRequest{.paths = {"a"}, .bases = {id}}),
-      make_codec_target("release-locks", ReleaseLocksRequest{.paths = {"a"}}),
-      make_codec_target("list-locks", ListLocksRequest{.path = "a"}),
-      make_codec_target("lock-list", LockList{"ada", {{"a", "ada"}}}),
       make_codec_target("prefetch-request", PrefetchRequest{.wants = {id}, .previous_id = id}),
       make_codec_target("prefetch-plan", PrefetchPlan{.want_types = {git::ObjectType::blob},
                                                       .predicted_blobs = {{id}}}),

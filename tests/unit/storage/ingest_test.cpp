@@ -213,9 +213,6 @@ TEST(Ingest, RevalidatesOnlyWhileItsDependenciesExist) {
 
   ingested.revalidate(repository.database.open_reader());
   EXPECT_EQ(ingested.get_segments().at(0)->get_id(), first_id);
-  ingested.copy_to_epoch(repository.store, {.epoch = 1});
-  EXPECT_NE(ingested.get_segments().at(0)->get_id(), first_id);
-  EXPECT_EQ(ingested.get_segments().at(0)->get_info().epoch, 1);
   EXPECT_EQ(*ingested.read_content(tree_id), build_file_tree(blob_id));
 
   repository.database.replace_segments({&base_segment, 1}, {});

@@ -5,7 +5,6 @@
 #include "util/bytes.h"
 #include "wire/checkout.h"
 #include "wire/large_files.h"
-#include "wire/locks.h"
 #include "wire/prefetch.h"
 #include "wire/promises.h"
 #include "wire/records.h"
@@ -49,10 +48,6 @@ TEST(ReleasedBytesTest, EveryMessageIsUnchanged) {
   expect_released_bytes(Survey{300, 900, {{std::nullopt, false}, {0, true}}}, 0x3d080e611652ceee);
   expect_released_bytes(PinRequest{kSha1, {first}, true}, 0xf60efe23e0d63c90);
   expect_released_bytes(PinResponse{kSha1, retention, {first}, {second}}, 0x25d7075b07d94fe9);
-  expect_released_bytes(AcquireLocksRequest{kSha1, {"a"}, 300, {first}, true}, 0x0cfa3d834415dd06);
-  expect_released_bytes(ReleaseLocksRequest{{"a"}, true}, 0x7c154166bfe07331);
-  expect_released_bytes(ListLocksRequest{"a", true}, 0x7a513a99e57d087e);
-  expect_released_bytes(LockList{"alice", {{"a", "bob", 300}}}, 0x19cceaadf5152944);
   expect_released_bytes(PrefetchRequest{kSha1, {first}, second, 300}, 0xb2ed3bd3d8dc5da3);
   expect_released_bytes(PrefetchPlan{kSha1, {std::nullopt, git::ObjectType::blob}, {{first, 300}}},
                         0x61fe6ad27a5367ab);
