@@ -31,7 +31,7 @@ set(CPACK_DEBIAN_CLIENT_PACKAGE_RECOMMENDS "ca-certificates, fuse3")
 
 set(CPACK_DEBIAN_SERVER_PACKAGE_NAME weir-server)
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "The server: one voter or edge of a cluster.")
-set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4)")
+set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4), etcd-server (<< 3.5)")
 set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS "ca-certificates, weir")
 set(CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
                                               ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)

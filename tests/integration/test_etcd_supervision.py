@@ -1,8 +1,10 @@
 """What the supervisor does when etcd fails, and how it manages etcd's space."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import socket
 
 import pytest
@@ -58,6 +60,34 @@ exec {shutil.which("etcd")} "$@"
     node.wait_until_ready()
     assert read_ref(node, repository, REF) == tip
     assert REPLACEMENT_MESSAGE not in node.log.read_text()
+
+
+def test_untested_version_of_etcd_is_refused_by_name_and_keeps_the_data(start_cluster, tmp_path):
+    program, version, pid_file = tmp_path / "etcd", tmp_path / "version", tmp_path / "pid"
+    program.write_text(
+        f"""#!/bin/sh
+if [ "$1" = --version ] && [ -e {version} ]; then exec /bin/cat {version}; fi
+if [ "$1" != --version ]; then echo $$ >{pid_file}; fi
+exec {shutil.which("etcd")} "$@"
+"""
+    )
+    program.chmod(0o755)
+    cluster = start_cluster(voters=1, settings=[f"etcd.program={program}"])
+    node = cluster.voters[0]
+    repository = cluster.create_repository()
+    tip = push_change(cluster.get_url(repository), REF, b"content")[0].id
+
+    version.write_text("etcd Version: 3.5.16\nGo Version: go1.24\n")
+    os.kill(int(pid_file.read_text()), signal.SIGKILL)
+    wait_for_log_line(node, "is etcd 3.5.16, but only etcd 3.4 is supported")
+    node.stop()
+    version.write_text("unexpected output\n")
+    node.start(wait=False)
+    wait_for_log_line(node, "is etcd of an unknown version")
+    node.kill()
+    version.unlink()
+    node.start()
+    assert read_ref(node, repository, REF) == tip
 
 
 @pytest.mark.parametrize("damage", ["database pages", "database size", "log record"])

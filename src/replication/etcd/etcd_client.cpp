@@ -1,7 +1,7 @@
 #include "replication/etcd/etcd_client.h"
 
 #include "replication/etcd/gateway.h"
-#include "replication/etcd/protobuf.h"
+#include "replication/etcd/workarounds/wal_reader.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -108,16 +108,14 @@ std::string get_etcd_client_url(const ReplicaOptions& options) {
 }
 
 ByteView extract_log_entry(ByteView raft_entry_data) {
-  // InternalRaftRequest.txn, TxnRequest.success, RequestOp.request_put, PutRequest.key and value.
-  const ProtobufMessage put =
-      ProtobufMessage(raft_entry_data).get_message(6).get_message(2).get_message(2);
-  return put.get_bytes(1) == kEntryKey ? put.get_bytes(2) : ByteView();
+  return find_put_value(raft_entry_data, kEntryKey);
 }
 
 EtcdClient::EtcdClient(const ReplicaOptions& options)
     : url_(get_etcd_client_url(options) + "/v3/"),
       election_timeout_(options.etcd.election_timeout),
-      http_({.tls = options.tls}) {}
+      http_({.tls = options.tls}),
+      stale_read_guard_(election_timeout_) {}
 
 void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
   const Bytes head = wrap_in_envelope(serialize(compute_checksum(entry)));
@@ -126,34 +124,29 @@ void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token
   call_gateway(http_, url_ + "kv/txn", {{"success", operations}}, deadline, stop_token);
 }
 
-// Debian's etcd repeats a slow ReadIndex request under the same id. A leader that was replaced
-// during a stall can then take old acknowledgements for new ones and answer a read from its old
-// state (etcd-io/etcd#20418). A leader change takes an election timeout, so a read that ends later
-// than that after the last trusted one began is repeated as a Raft proposal, which only a real
-// quorum commits.
 EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_token& stop_token) {
   const Json range = make_bounds_request();
-  const Clock::time_point start = Clock::now();
-  const Clock::time_point previous_trusted_time = trusted_read_time_;
-  const Json response = call_gateway(http_, url_ + "kv/range", range, deadline, stop_token);
-  if (Clock::now() < previous_trusted_time + election_timeout_) {
-    trusted_read_time_ = start;
-    record_read({start, get_raft_term(response)});
-    return Bounds::parse(response);
-  }
+  const auto read = [&] {
+    const Json response = call_gateway(http_, url_ + "kv/range", range, deadline, stop_token);
+    return std::pair(get_raft_term(response), response);
+  };
   // The deletion is never executed. It only keeps etcd from treating the transaction as a read,
   // and unlike a put it is allowed during a NOSPACE alarm.
-  const Json transaction = {
-      {"success", Json::array({{{"request_range", range}}})},
-      {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
-  const Json result = call_gateway(http_, url_ + "kv/txn", transaction, deadline, stop_token);
-  const Json& responses = get_field(result, "responses");
-  if (!responses.is_array() || responses.size() != 1) {
-    throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
-  }
-  trusted_read_time_ = Clock::now();
-  record_read({start, get_raft_term(result)});
-  return Bounds::parse(get_field(responses.front(), "response_range"));
+  const auto propose = [&] {
+    const Json transaction = {
+        {"success", Json::array({{{"request_range", range}}})},
+        {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
+    const Json result = call_gateway(http_, url_ + "kv/txn", transaction, deadline, stop_token);
+    const Json& responses = get_field(result, "responses");
+    if (!responses.is_array() || responses.size() != 1) {
+      throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
+    }
+    return std::pair(get_raft_term(result), get_field(responses.front(), "response_range"));
+  };
+  const Clock::time_point start = Clock::now();
+  const auto [raft_term, response] = stale_read_guard_.read_linearizably(read, propose);
+  record_read({start, raft_term});
+  return Bounds::parse(response);
 }
 
 void EtcdClient::record_read(const EtcdRead& read) {

@@ -6,10 +6,10 @@
 
 #pragma once
 
-#include <atomic>
 #include <mutex>
 
 #include "net/http_client.h"
+#include "replication/etcd/workarounds/stale_reads.h"
 #include "replication/log/log.h"
 #include "replication/options/replica_options.h"
 
@@ -85,8 +85,7 @@ class EtcdClient final : public Log {
   const std::string url_;
   const Milliseconds election_timeout_;
   net::HttpClient http_;
-  // The member was in touch with a real leader at this time.
-  std::atomic<Clock::time_point> trusted_read_time_{Clock::time_point::min()};
+  StaleReadGuard stale_read_guard_;
   mutable std::mutex mutex_;  // Guards `last_read_`.
   EtcdRead last_read_;
 };

@@ -9,7 +9,8 @@
 
 #include "net/server/socket.h"
 #include "replication/etcd/etcd_client.h"
-#include "replication/etcd/peer_sockets.h"
+#include "replication/etcd/workarounds/peer_sockets.h"
+#include "replication/etcd/workarounds/tested_versions.h"
 #include "util/environment.h"
 #include "util/retry.h"
 
@@ -99,6 +100,7 @@ Path find_etcd_program(const ReplicaOptions& options) {
   }
   for (const std::string& directory : directories) {
     if (::access((directory / program).c_str(), X_OK) == 0) {
+      check_etcd_version(directory / program);
       return directory / program;
     }
   }
@@ -123,7 +125,7 @@ EtcdProcess::EtcdProcess(const ReplicaOptions& options, const EtcdBootstrap& boo
                          const File& directory_lock)
     : log_file_(File::open(get_etcd_log_path(options), O_RDWR | O_CREAT | O_APPEND)),
       process_({.arguments = make_arguments(options, bootstrap),
-                .added_environment = {"GOMAXPROCS=4", "ETCD_UNSUPPORTED_ARCH=arm64"},
+                .added_environment = get_etcd_environment(),
                 .is_environment_inherited = false,
                 .input_descriptor = directory_lock.get_descriptor(),
                 .output_descriptor = log_file_.get_descriptor(),

@@ -15,7 +15,8 @@ struct EtcdBootstrap {
 Path get_etcd_directory(const ReplicaOptions& options);
 Path get_etcd_log_path(const ReplicaOptions& options);
 
-// Throws not_found, saying what to install, unless options.etcd.program is executable.
+// Throws not_found, saying what to install, unless options.etcd.program is executable, and
+// invalid_input if it has an untested version. A package upgrade can change that at any time.
 Path find_etcd_program(const ReplicaOptions& options);
 
 // Throws io_failure, naming the address, if etcd could not listen on one of its two ports.
@@ -29,7 +30,8 @@ std::optional<File> try_lock_etcd_directory(const ReplicaOptions& options);
 // that created it ends. Not thread-safe.
 class EtcdProcess {
  public:
-  // `directory_lock` comes from try_lock_etcd_directory(). Throws io_failure.
+  // `directory_lock` comes from try_lock_etcd_directory(). Throws io_failure, or as
+  // find_etcd_program() does.
   EtcdProcess(const ReplicaOptions& options, const EtcdBootstrap& bootstrap,
               const File& directory_lock);
   EtcdProcess(EtcdProcess&&) = delete;
@@ -42,7 +44,7 @@ class EtcdProcess {
   // Returns the end of what this process has written to the log file.
   Bytes read_output() const;
 
-  // See etcd/peer_sockets.h. Call it once the member listens. A failure is only logged.
+  // See workarounds/peer_sockets.h. Call it once the member listens. A failure is only logged.
   void shorten_peer_timeouts(const ReplicaOptions& options) const;
 
   // Stops the process for `duration`, or until a stop is requested.

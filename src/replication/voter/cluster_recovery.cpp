@@ -4,7 +4,7 @@
 #include <map>
 
 #include "replication/etcd/etcd_process.h"
-#include "replication/etcd/wal_reader.h"
+#include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
@@ -68,6 +68,7 @@ ClusterRecovery::ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_fi
       directory_lock_(lock_stopped_voter(options_)),
       store_(get_state_directory(options_)),
       state_(store_.load()) {
+  find_etcd_program(options_);  // Before anything is changed.
   check_other_voters();
   std::vector<State> states;
   if (const std::optional<Bytes> fallback = read_file_if_exists(get_fallback_path(options_))) {

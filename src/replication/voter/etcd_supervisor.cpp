@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/etcd/exit_cause.h"
+#include "replication/etcd/workarounds/exit_cause.h"
 
 namespace weir::replication {
 namespace {
@@ -96,6 +96,7 @@ void EtcdSupervisor::run(const std::stop_token& stop_token) {
 }
 
 void EtcdSupervisor::begin_rejoin() {
+  find_etcd_program(options_);  // A member that cannot run must not be replaced.
   const std::scoped_lock lock(mutex_);
   member_start_time_.reset();
   wal_reader_.reset();

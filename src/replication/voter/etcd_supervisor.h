@@ -1,7 +1,7 @@
 #pragma once
 
 #include "replication/etcd/etcd_process.h"
-#include "replication/etcd/wal_reader.h"
+#include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "util/threads.h"

@@ -4,7 +4,7 @@
 
 #include "fuzz_target.h"
 #include "net/server/connection.h"
-#include "replication/etcd/protobuf.h"
+#include "replication/etcd/workarounds/protobuf.h"
 #include "replication/model/locks.h"
 #include "replication/model/pins.h"
 #include "replication/model/repository_image.h"

@@ -17,6 +17,10 @@ namespace weir::replication {
 // The file whose presence means DiskStatus::is_joining.
 Path get_joining_flag_path(const Path& etcd_directory);
 
+// If the Raft entry is a transaction that starts with a put of `key`, returns the value, and
+// otherwise an empty view.
+ByteView find_put_value(ByteView raft_entry_data, std::string_view key);
+
 // Not thread-safe.
 class WalReader {
  public:

@@ -1,4 +1,4 @@
-#include "replication/etcd/wal_reader.h"
+#include "replication/etcd/workarounds/wal_reader.h"
 
 #include <fcntl.h>
 #include <isa-l/crc.h>
@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <map>
 
-#include "replication/etcd/protobuf.h"
+#include "replication/etcd/workarounds/protobuf.h"
 
 namespace weir::replication {
 namespace {
@@ -84,6 +84,13 @@ uint32_t update_crc(uint32_t crc, ByteView data) {
 
 Path get_joining_flag_path(const Path& etcd_directory) {
   return etcd_directory / "joining";
+}
+
+ByteView find_put_value(ByteView raft_entry_data, std::string_view key) {
+  // InternalRaftRequest.txn, TxnRequest.success, RequestOp.request_put, PutRequest.key and value.
+  const ProtobufMessage put =
+      ProtobufMessage(raft_entry_data).get_message(6).get_message(2).get_message(2);
+  return put.get_bytes(1) == key ? put.get_bytes(2) : ByteView();
 }
 
 WalReader::WalReader(const Path& etcd_directory, EntryVisitor visitor)

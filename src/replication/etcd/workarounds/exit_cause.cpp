@@ -1,4 +1,4 @@
-#include "replication/etcd/exit_cause.h"
+#include "replication/etcd/workarounds/exit_cause.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "replication/etcd/peer_sockets.h"
+#include "replication/etcd/workarounds/peer_sockets.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
