@@ -28,6 +28,10 @@ class RetrySchedule {
   // Call it after a failed attempt. Sleeps and returns true, unless a limit is reached.
   [[nodiscard]] bool wait_for_next_attempt();
 
+  bool is_first_attempt() const { return attempt_count_ == 1; }
+  // By `max_attempt_count`. Another limit may end the attempts earlier.
+  bool is_last_attempt() const { return attempt_count_ >= limits_.max_attempt_count; }
+
  private:
   const RetryLimits limits_;
   const Deadline deadline_;

@@ -15,6 +15,7 @@
 #include "git/patterns.h"
 #include "git/tree_diff.h"
 #include "util/algorithm.h"
+#include "util/retry.h"
 #include "util/schema.h"
 #include "wire/lock_requests.pb.h"
 #include "wire/locks.h"
@@ -117,7 +118,8 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   request.set_branch(get_server_branch(repository, options.branch));
   request.set_workspace_id(get_workspace_id(repository));
   uint64_t min_number = 1;
-  for (int attempt = 0; attempt < kMaxSupersededCount; ++attempt) {
+  RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount});
+  do {
     const auto now = std::chrono::system_clock::now().time_since_epoch();
     request.set_request_number(std::max<uint64_t>(min_number, now / std::chrono::microseconds(1)));
     proto::LockResponse response = send_lock_request(fetcher, request);
@@ -125,7 +127,7 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
       return response;
     }
     min_number = response.superseding_number() + 1;
-  }
+  } while (schedule.wait_for_next_attempt());
   throw Error(ErrorCode::overloaded, "other lock commands in this workspace came first {} times",
               kMaxSupersededCount);
 }

@@ -9,6 +9,7 @@
 #include "client/location/pinned_directory.h"
 #include "client/store/staged_file.h"
 #include "util/error.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -180,11 +181,12 @@ std::vector<VirtualWorkspace> VirtualWorkspace::list_mounted() {
 
 Path VirtualWorkspace::find_git_directory() const {
   // The first attempt misses a directory that an unmount moves at that moment.
-  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+  RetrySchedule schedule({.max_attempt_count = 2});
+  do {
     if (std::optional<Path> directory = try_find_git_directory(*this)) {
       return std::move(*directory);
     }
-  }
+  } while (schedule.wait_for_next_attempt());
   throw Error(ErrorCode::not_found,
               "the Git directory {} of {} is neither in it nor beside it; if you moved the "
               "workspace, move that directory beside it. A container needs a recursive bind mount "

@@ -9,6 +9,7 @@
 #include "client/store/pack_reader.h"
 #include "client/store/staged_file.h"
 #include "util/error.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -65,19 +66,20 @@ PackPointer open_pack(const Path& index_path, git::HashAlgorithm algorithm,
 PackList scan_packs(const std::vector<Path>& directories, git::HashAlgorithm algorithm,
                     const PackList& open_packs) {
   PackList packs;
-  for (int attempt = 0; attempt < kMaxScanAttempts; ++attempt) {
+  RetrySchedule schedule({.max_attempt_count = kMaxScanAttempts});
+  do {
     packs.clear();
     for (const Path& directory : directories) {
       for (const Path& path : list_directory(directory / "pack")) {
         if (path.extension() == ".idx" && !path.filename().native().starts_with('.')) {
-          packs.push_back(open_pack(path, algorithm, open_packs, attempt + 1 == kMaxScanAttempts));
+          packs.push_back(open_pack(path, algorithm, open_packs, schedule.is_last_attempt()));
         }
       }
     }
     if (std::erase(packs, nullptr) == 0) {
       break;
     }
-  }
+  } while (schedule.wait_for_next_attempt());
   std::ranges::sort(packs, std::greater(), [](const auto& pack) {
     return std::pair(pack->get_index().get_entry_count(), pack.get());
   });

@@ -23,6 +23,7 @@
 #include "client/workspace/history/revision.h"
 #include "git/hasher.h"
 #include "util/algorithm.h"
+#include "util/retry.h"
 #include "util/schema.h"
 #include "util/text.h"
 
@@ -123,14 +124,15 @@ class TreeSwitch {
   proto::SwitchResponse run() {
     flush_mapped_files(repository_.get_directory().work_tree);
     carry_index();
-    for (int attempt_count = 1;; ++attempt_count) {
+    RetrySchedule schedule({.max_attempt_count = kMaxSwitchAttempts});
+    while (true) {
       repository_.get_directory().check_not_moved();
       auto response = parse_message<proto::SwitchResponse>(
           call_mount_process(paths_.git_dir, kSwitchTreeMethod, request_.SerializeAsString()));
       if (response.undecided().empty()) {
         return response;
       }
-      if (attempt_count == kMaxSwitchAttempts) {
+      if (!schedule.wait_for_next_attempt()) {
         throw Error(ErrorCode::conflict, "nothing was changed, because {} keeps changing",
                     quote_text(response.undecided(0).change().path()));
       }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "replication/model/receipts.h"
+#include "util/retry.h"
 
 namespace weir::server {
 namespace {
@@ -317,7 +318,8 @@ void SegmentProposal::wait_for_majority() {
 }
 
 Bytes SegmentProposal::commit_encoded(ByteView encoded_command) {
-  for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
+  RetrySchedule schedule({.max_attempt_count = kMaxCommitAttempts});
+  do {
     transfer_->wait_for_majority();
     try {
       if (std::optional<Bytes> result = try_submit(encoded_command)) {
@@ -330,7 +332,7 @@ Bytes SegmentProposal::commit_encoded(ByteView encoded_command) {
       throw;
     }
     transfer_->discard_receipts();
-  }
+  } while (schedule.wait_for_next_attempt());
   throw Error(ErrorCode::unavailable, "the voters' receipts for the objects were revoked {} times",
               kMaxCommitAttempts);
 }

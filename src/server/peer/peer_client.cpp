@@ -117,7 +117,8 @@ std::unique_ptr<net::ResponseStream> PeerClient::open(const Peer& peer,
 void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subject,
                            Attempt attempt) {
   const Deadline deadline = get_deadline_after(kRetryPeriod);
-  Backoff backoff(50ms, 1s);
+  RetrySchedule schedule(
+      {.first_delay = 50ms, .max_delay = 1s, .stop_token = stop_source_.get_token()});
   for (int factor = 1;; factor = std::min(2 * factor, kMaxTimeoutFactor)) {
     std::vector<std::string> failures;
     bool is_transient = false;
@@ -142,7 +143,7 @@ void PeerClient::try_peers(const std::vector<Peer>& peers, std::string_view subj
     }
     if (!is_transient || outage_hint > 0s ||
         (factor == kMaxTimeoutFactor && Clock::now() > deadline) ||
-        !sleep_unless_stopped(stop_source_.get_token(), backoff.get_next_delay())) {
+        !schedule.wait_for_next_attempt()) {
       throw Error(ErrorCode::unavailable, "none of {} peers supplied {} [{}]", peers.size(),
                   subject, fmt::join(failures, "; "))
           .with_retry_after(outage_hint);

@@ -5,6 +5,7 @@
 #include "server/push/push_reporter.h"
 #include "server/push/receive_pack_request.h"
 #include "server/push/replayable_source.h"
+#include "util/retry.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -71,12 +72,13 @@ void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const Disk
   net::Headers headers = make_identity_headers(request.headers, voter.last_id);
   ReplayableSource body(request.body, spool_directory, disk);
   ReportRelay relay(response);
-  for (int attempt_count = 1;; ++attempt_count) {
+  RetrySchedule schedule({.max_attempt_count = kMaxAttemptCount});
+  while (true) {
     bool is_refused = false;
     try {
       // A voter that answers, but far more slowly than another, is left once.
       const auto is_still_needed = [&] {
-        return attempt_count > 1 || !body.can_rewind() || !peers.is_slow(voter.peer);
+        return !schedule.is_first_attempt() || !body.can_rewind() || !peers.is_slow(voter.peer);
       };
       const auto input =
           forwarder.send(voter.peer, request, body, headers, kTimeouts, is_still_needed);
@@ -90,7 +92,7 @@ void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const Disk
       return;
     } catch (const Error& error) {
       if (is_refused || error.get_code() != ErrorCode::unavailable ||
-          attempt_count == kMaxAttemptCount || !response.is_client_connected() ||
+          !schedule.wait_for_next_attempt() || !response.is_client_connected() ||
           !body.try_rewind()) {
         throw;
       }

@@ -11,6 +11,7 @@
 #include "server/push/update_check.h"
 #include "server/repository/branch_index.h"
 #include "server/repository/sweep_wait.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -91,7 +92,8 @@ class Push {
   }
 
   std::vector<RefRejection> execute_copy() {
-    for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
+    RetrySchedule schedule({.max_attempt_count = kMaxCommitAttempts});
+    do {
       const Snapshot snapshot = read_snapshot_outside_sweep(repository_);
       if (!pack_ || options_.epoch != snapshot.record.epoch) {
         verify_objects(snapshot);
@@ -111,7 +113,7 @@ class Push {
       if (!result.is_epoch_stale && !result.is_check_outdated) {
         return list_rejections(updates, result.rejections);
       }
-    }
+    } while (schedule.wait_for_next_attempt());
     throw Error(ErrorCode::unavailable,
                 "garbage collection, new locks or new rules interrupted the push {} times",
                 kMaxCommitAttempts);

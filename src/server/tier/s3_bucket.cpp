@@ -121,7 +121,8 @@ class S3Bucket::ObjectSource final : public Source {
 
   size_t read(MutableByteView buffer) override {
     buffer = buffer.first(std::min(buffer.size(), end_ - offset_));
-    for (int attempt_count = 1; response_ && !buffer.empty(); ++attempt_count) {
+    RetrySchedule schedule({.max_attempt_count = kMaxReadAttemptCount});
+    while (response_ && !buffer.empty()) {
       std::string cause = "the response ended early";
       try {
         const size_t length = response_->read(buffer);
@@ -133,7 +134,7 @@ class S3Bucket::ObjectSource final : public Source {
         bucket_.failure_count_.Increment();
         cause = error.what();
       }
-      if (attempt_count == kMaxReadAttemptCount) {
+      if (!schedule.wait_for_next_attempt()) {
         bucket_.health_.record_unreadable(key_, cause);
         throw bucket_.health_.make_outage_error("the object store cut a response: " + cause);
       }

@@ -21,6 +21,7 @@
 #include "client/workspace/history/revision.h"
 #include "client/workspace/sparse/resolution.h"
 #include "util/algorithm.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -230,12 +231,13 @@ class Checkout {
   }
 
   void create_plan() {
-    for (int attempt = 1;; ++attempt) {
+    RetrySchedule schedule({.max_attempt_count = kMaxPlanAttempts});
+    while (true) {
       plan_ = plan_checkout(repository_.get_objects(), old_index_, options_);
       if (plan_.missing_trees.empty()) {
         break;
       }
-      if (attempt == kMaxPlanAttempts) {
+      if (!schedule.wait_for_next_attempt()) {
         throw Error(ErrorCode::not_found, "cannot fetch tree {}", plan_.missing_trees.front());
       }
       fetcher_.fetch_trees(plan_.missing_trees);
