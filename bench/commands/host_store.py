@@ -101,20 +101,24 @@ def measure_merge(context: Context, server: WeirCluster, directory: Path, count:
 
 
 def measure_mix(context: Context, server: WeirCluster, directory: Path) -> None:
-    """Two jobs each read the same tenth of the directories."""
+    """A job reads a tenth of the directories, the same as one other job. The distinct content is
+    what one workspace downloads that runs all the jobs in turn."""
     source, url = context.options.source, server.get_url(server.cluster.create_repository())
     context.programs.run_git(source, "push", url, "HEAD^:refs/heads/main")
     command = ["rev-list", "--first-parent", f"-{WORKSPACE_COUNT}", "HEAD^"]
     commits = context.programs.run_git(source, *command).decode().split()
 
-    def measure_bytes(name: str, real_count: int, thread_count: int) -> float:
-        host, start_bytes = Host(context.programs.git, directory / name), server.read_sent_bytes()
+    def measure_bytes(real_count: int, workspace_count: int) -> float:
+        host, start_bytes = Host(context.programs.git, directory / "host"), server.read_sent_bytes()
 
         def run_job(index: int) -> None:
             options = ["--depth=1", "--revision", commits[index]]
             options += ["--virtual"] * (index >= real_count)
-            workspace = host.directory / str(index)
-            host.programs.run_weir(host.directory, "clone", url, workspace, *options)
+            workspace = host.directory / str(index % workspace_count)
+            if index < workspace_count:
+                host.programs.run_weir(host.directory, "clone", url, workspace, *options)
+            else:
+                host.programs.run_weir(workspace, "sync", commits[index])
             listing = ["ls-tree", "-rz", "--name-only", commits[index]]
             names = context.programs.run_git(source, *listing)
             for path in map(os.fsdecode, names.split(b"\0")[:-1] if index >= real_count else []):
@@ -122,7 +126,7 @@ def measure_mix(context: Context, server: WeirCluster, directory: Path) -> None:
                     (workspace / path).read_bytes()
 
         try:
-            with ThreadPoolExecutor(thread_count) as pool:
+            with ThreadPoolExecutor(workspace_count) as pool:
                 list(pool.map(run_job, range(WORKSPACE_COUNT)))
         finally:
             host.programs.run_weir(host.directory, "daemon", "stop")
@@ -131,8 +135,8 @@ def measure_mix(context: Context, server: WeirCluster, directory: Path) -> None:
         return server.read_sent_bytes() - start_bytes
 
     for count in context.options.real_counts:
-        metrics = {"in_turn_bytes": measure_bytes("in-turn", count, 1)}
-        metrics["at_once_bytes"] = measure_bytes("at-once", count, WORKSPACE_COUNT)
+        metrics = {"distinct_bytes": measure_bytes(count, 1)}
+        metrics["received_bytes"] = measure_bytes(count, WORKSPACE_COUNT)
         context.results.add_sample("mix", f"{count} real", metrics)
 
 

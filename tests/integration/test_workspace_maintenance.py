@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import random
+import shutil
 import signal
 import threading
 from pathlib import Path
@@ -106,6 +107,16 @@ def test_commands_do_not_wait_for_the_eviction_and_keep_what_they_need(cluster, 
     elif action == "move":
         assert measure_packs(other) // MEBIBYTE == 24
     workspace.check_integrity()
+
+
+def test_workspace_can_be_deleted_right_after_a_sync(origin):
+    workspace, _ = prepare_eviction(origin)
+    workspace.run_weir("sync", env=DETACHED)
+    with open(workspace.path / ".git/weir/maintenance-runs") as runs:
+        shutil.rmtree(workspace.path)
+        fcntl.flock(runs, fcntl.LOCK_EX)
+        assert len(runs.read()) == 1  # The process has ended before its first task.
+    assert not workspace.path.exists()
 
 
 def test_eviction_runs_in_the_sync_if_detached_processes_never_finish(cluster, origin):

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "client/commands/commit_graph_maintenance.h"
 #include "client/commands/evict.h"
@@ -34,6 +35,8 @@ constexpr std::chrono::hours kPathFilterRetryInterval{1};
 // A job's container may end with its last command, and kill every detached process.
 constexpr uint64_t kMaxUnfinishedRunCount = 2;
 constexpr int kNiceness = 10;
+// A script may delete the workspace right after its last command. A new file would make that fail.
+constexpr std::chrono::seconds kStartDelay{5};
 
 struct PackSizes {
   uint64_t history_bytes = 0;
@@ -242,6 +245,7 @@ void run_detached(absl::FunctionRef<void(LocalRepository&)> task) {
     throw_system_error("detach", "the maintenance process");
   }
   ::setpriority(PRIO_PROCESS, 0, kNiceness);
+  std::this_thread::sleep_for(kStartDelay);
   const PinnedDirectory git_directory(".");
   GitDirectory directory = GitDirectory::open_without_work_tree(git_directory.get_path());
   const bool is_linked_worktree = directory.common_dir != directory.git_dir;

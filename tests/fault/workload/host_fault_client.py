@@ -1,6 +1,7 @@
 """Faults of a client host. None of them may fail a command or change a file's content."""
 
 import contextlib
+import errno
 import json
 import os
 import shutil
@@ -75,9 +76,13 @@ class HostFaultClient(WeirClient):
         """A write in place would also damage the workspaces that have a hard link to `path`."""
         if content := bytearray(path.read_bytes()):
             content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
-            copy = self.directory.with_suffix(".damaged")
-            copy.write_bytes(content)
-            copy.replace(path)
+            copy = path.with_name("damaged-copy")  # The store may be on its own file system.
+            try:
+                copy.write_bytes(content)
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+            copy.replace(path)  # On a full file system, the damage is a truncation.
 
 
 def _send_signal(pid: int, number: signal.Signals) -> None:
