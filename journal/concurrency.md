@@ -44,3 +44,34 @@ from each other could hold all of each other's slots.
 The credential retry first caught the `unauthenticated` exception. The transport of `weir` accepts
 error statuses in order to read them itself, so the retry never ran there and credential helpers were
 ignored. Only the end-to-end test through an edge showed it. The retry now looks at the status.
+
+## Twins: threads, coalescers and retries
+
+A review of 0.2.0 counted seven thread helpers, five request coalescers, five retry mechanisms and eight counted loops. Those that did the same job
+were merged. The reasons for the others are argued from the code; no merged variant of them was built or timed.
+
+**Coalescers.** The batchers of missing objects and of piece claims were the same algorithm, and are now `RequestBatcher`.
+
+| Remains | Why it is not `RequestBatcher` |
+|---|---|
+| `SingleFlight` | Its keys are separate computations, each on its caller's thread. Batching would serialize them |
+| `ReadBarrier` | A caller must not join the read in progress, which may have started before an acknowledged write. Joining it is the purpose of the other two |
+| An edge's fills | A caller claims some blocks and reads others' bytes from the disk afterwards. It shares an outage with them, but no other failure, which may concern bytes that they do not need |
+
+**Retries.** Every counted loop of attempts, and the rounds among a node's peers, now use `RetrySchedule`.
+
+| Remains | Why it is not `RetrySchedule` |
+|---|---|
+| The client's `RetryPolicy` and `OperationRetryPolicy` | They choose the node and whether waiting can help, from the kinds of failure, and never sleep, so their tests need no clock. They share its `Backoff` |
+| `OutageWait` | It is called from inside a read, and decides by a budget that all requests share |
+| The backoff of etcd's restarts and of reclaiming space | It outlives the call: neither ever gives up, and other work runs between the attempts |
+
+**Threads.** There is one pool for work that computes, oneTBB's, and one with a queue for work that blocks, `WorkQueue`. A blocked task would idle a core of the first.
+
+| Remains | Why it is neither |
+|---|---|
+| `run_on_threads` | Its threads end with the call. oneTBB's idle workers spin, which cost a short client process more than its work ([storm.md](storm.md)). Calls nest, which would deadlock a bounded queue |
+| `run_pipeline` | It is oneTBB's pipeline, so compaction and indexing stay inside their arena's share of the cores |
+| `OrderedStages` | Its stages block on the network or the disk, and each serial stage must never wait behind another task |
+| The HTTP server's workers | They take requests from epoll, with no handoff, on stacks that do not count against `RLIMIT_DATA` |
+| `PeriodicTask` | One thread for each timer, so that a stalled peer delays no other timer |

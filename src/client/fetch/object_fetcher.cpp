@@ -76,9 +76,7 @@ std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& 
 }
 
 ObjectFetcher::ObjectFetcher(LocalRepository& repository, Progress& progress)
-    : repository_(repository),
-      progress_(progress),
-      batcher_(kMaxRunningBatchCount, std::bind_front(&ObjectFetcher::fetch_batch, this)) {}
+    : repository_(repository), progress_(progress), batcher_(kMaxRunningBatchCount) {}
 
 Remote& ObjectFetcher::get_remote() {
   const std::scoped_lock lock(remote_mutex_);
@@ -130,7 +128,9 @@ std::vector<MissingObject> ObjectFetcher::fetch_objects(std::vector<RequestedBlo
   std::erase_if(objects, [&](const RequestedBlob& object) {
     return repository_.get_objects().contains(object.id);
   });
-  return batcher_.fetch(objects, stop_token);
+  return batcher_.send_requests(objects, stop_token, [&](const std::vector<RequestedBlob>& batch) {
+    return fetch_batch(batch, stop_token);
+  });
 }
 
 std::vector<MissingObject> ObjectFetcher::fetch_batch(std::vector<RequestedBlob> objects,

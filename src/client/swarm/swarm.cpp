@@ -1,7 +1,7 @@
 #include "client/swarm/swarm.h"
 
-#include "client/swarm/claim_batcher.h"
 #include "client/swarm/piece_prefetch.h"
+#include "util/request_batcher.h"
 #include "wire/swarm.h"
 
 namespace weir::client {
@@ -107,6 +107,23 @@ class Swarm final : public PieceSource {
     return nullptr;
   }
 
+  struct PieceClaim {
+    Bytes id;
+    bool is_bulk = false;
+  };
+
+  // Each request in flight needs a connection, so without batches the readers of one mount would
+  // cost the tracker dozens of handshakes.
+  ClaimedPiece claim_piece(SwarmMembership& membership, Remote& remote, const PieceClaim& claim) {
+    const auto send_batch = [&](const std::vector<PieceClaim>& claims) {
+      std::vector<Bytes> ids(claims.size());
+      std::ranges::transform(claims, ids.begin(), &PieceClaim::id);
+      const bool is_bulk = std::ranges::any_of(claims, &PieceClaim::is_bulk);
+      return membership.claim_pieces(remote, ids, is_bulk);
+    };
+    return claims_.send_requests({&claim, 1}, remote.get_stop_token(), send_batch).at(0);
+  }
+
   std::optional<Path> get_piece_file(Remote remote, const RemoteRequest& request) {
     const Bytes id = wire::compute_piece_id(request.endpoint, request.body.value_or(""));
     if (const std::shared_ptr<PiecePrefetch> prefetch = find_prefetch(id)) {
@@ -119,7 +136,7 @@ class Swarm final : public PieceSource {
     try {
       const File marker = membership->open_download_marker();
       const ClaimedPiece piece =
-          claims_.claim_piece(*membership, remote, id, is_bulk_transfer({&request, 1}));
+          claim_piece(*membership, remote, {id, is_bulk_transfer({&request, 1})});
       membership->download_piece(remote, request, piece);
       return membership->get_piece_path(piece);
     } catch (const Error& error) {
@@ -144,7 +161,8 @@ class Swarm final : public PieceSource {
   const std::string repository_url_;
   const std::function<void(std::string_view)> warn_;
   SourcePolicy policy_;
-  ClaimBatcher claims_;
+  RequestBatcher<PieceClaim, ClaimedPiece> claims_{/*max_running_count=*/1,
+                                                   wire::kMaxPiecesPerClaim};
   std::atomic<uint64_t> received_bytes_ = 0;
 
   std::mutex membership_mutex_;
