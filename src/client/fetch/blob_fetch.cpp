@@ -169,7 +169,11 @@ class BlobFetch {
   // Fetches the large blobs that are known by now, which take longest, and then `slices`.
   void fetch_in_parallel(const std::vector<RemoteRequest>& slices) {
     const std::vector<RequestedBlobs::LargeBlob> large_blobs = requested_.take_large_blobs();
-    run_on_workers<Buffers>(large_blobs.size() + slices.size(), thread_count_,
+    // One thread receives at a time. More than one for each core would only add their buffers.
+    const size_t thread_count = transfer_remote_.uses_one_connection()
+                                    ? std::min(thread_count_, large_blobs.size() + get_core_count())
+                                    : thread_count_;
+    run_on_workers<Buffers>(large_blobs.size() + slices.size(), thread_count,
                             [&](size_t task, Buffers& buffers) {
                               if (task < large_blobs.size()) {
                                 fetch_large(large_blobs[task]);

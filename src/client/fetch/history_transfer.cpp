@@ -115,8 +115,7 @@ void HistoryTransfer::open_packs() {
   for (IncomingPack& pack : packs_) {
     if (!pack.is_resumed) {
       pack.store.refresh();  // It may have listed a pack that is now removed.
-      pack.writer = std::make_unique<PackWriter>(
-          pack.store, PackWriterOptions{.expected_entry_count = pack.slices.object_count});
+      pack.writer = create_incoming_pack(pack.store, pack.slices.object_count);
     }
   }
 }

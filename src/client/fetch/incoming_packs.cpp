@@ -1,15 +1,27 @@
 #include "client/fetch/incoming_packs.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
 #include "client/store/staged_file.h"
+#include "util/shared_permissions.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
 
 constexpr std::string_view kDirectoryName = "weir-incoming-1";
+
+// A power loss may undo it, which costs a download.
+void create_volatile_directory(const Path& path) {
+  if (::mkdir(path.c_str(), ACCESSPERMS) == 0) {
+    apply_shared_permissions(path);
+  } else if (errno != EEXIST) {
+    throw_system_error("create", quote_text(path.native()));
+  }
+}
 
 }  // namespace
 
@@ -20,7 +32,7 @@ IncomingPacks::IncomingPacks(const ObjectStore& store) : store_(store) {
   lock_ = File::open(store.get_directory(), O_RDONLY | O_DIRECTORY);
   if (lock_->try_lock()) {
     directory_ = store.get_directory() / kDirectoryName;
-    create_directories_durably(directory_);
+    create_volatile_directory(directory_);
   } else {
     directory_ = private_directory_.emplace(store.get_directory()).get_path();
   }
@@ -61,6 +73,13 @@ void IncomingPacks::publish(const PackList& packs) const {
   sync_directory(pack_directory);
   keep_only({});
   store_.refresh();
+}
+
+std::unique_ptr<PackWriter> create_incoming_pack(const ObjectStore& store, uint64_t entry_count) {
+  create_volatile_directory(store.get_directory());
+  create_volatile_directory(store.get_directory() / "pack");
+  return std::make_unique<PackWriter>(
+      store, PackWriterOptions{.expected_entry_count = entry_count, .syncs_directory = false});
 }
 
 void remove_private_incoming_packs(const Path& objects_directory) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/store/object_store.h"
+#include "client/store/pack_writer.h"
 
 namespace weir::client {
 
@@ -29,6 +29,10 @@ class IncomingPacks {
   std::optional<File> lock_;
   std::optional<TemporaryDirectory> private_directory_;
 };
+
+// Starts a pack in `store`, which is at a path from get_objects_directory(). Its content becomes
+// durable, but its name only by publish().
+std::unique_ptr<PackWriter> create_incoming_pack(const ObjectStore& store, uint64_t entry_count);
 
 // Removes the private directories that killed fetches left. No fetch may be running.
 void remove_private_incoming_packs(const Path& objects_directory);

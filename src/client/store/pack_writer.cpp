@@ -105,7 +105,8 @@ std::optional<Path> PackWriter::commit() {
   }
   const git::ObjectId checksum = write_header_and_trailer();
   std::vector<git::PackIndexEntry> entries = std::move(entries_);
-  return publish_pack(store_, file_.get_file(), entries, checksum, options_.is_promisor);
+  return publish_pack(store_, file_.get_file(), entries, checksum, options_.is_promisor,
+                      options_.syncs_directory);
 }
 
 void PackWriter::hash_locked(ByteView data) {
@@ -144,7 +145,7 @@ git::ObjectId PackWriter::write_header_and_trailer() {
 
 std::optional<Path> install_pack(const ObjectStore& store, const git::ObjectId& checksum,
                                  bool is_promisor, PackFileInstaller install_data,
-                                 PackFileInstaller install_index) {
+                                 PackFileInstaller install_index, bool syncs_directory) {
   const Path directory = get_pack_directory(store);
   const std::string stem = directory / fmt::format("pack-{}", checksum);
   Path pack_path = stem + ".pack";
@@ -157,19 +158,23 @@ std::optional<Path> install_pack(const ObjectStore& store, const git::ObjectId& 
   if (!install_data(pack_path)) {
     return std::nullopt;
   }
-  sync_directory(directory);
+  if (syncs_directory) {
+    sync_directory(directory);
+  }
   if (!install_index(stem + ".idx")) {
     remove_pack_files(pack_path);
     return std::nullopt;
   }
-  sync_directory(directory);
+  if (syncs_directory) {
+    sync_directory(directory);
+  }
   store.refresh();
   return pack_path;
 }
 
 Path publish_pack(const ObjectStore& store, const File& file,
                   std::span<git::PackIndexEntry> entries, const git::ObjectId& checksum,
-                  bool is_promisor) {
+                  bool is_promisor, bool syncs_directory) {
   StagedFile index_file(get_pack_directory(store), kPackFileMode);
   git::write_pack_index(index_file.get_file(), entries, checksum);
   file.sync();
@@ -182,7 +187,8 @@ Path publish_pack(const ObjectStore& store, const File& file,
     index_file.rename_to(path);
     return true;
   };
-  return install_pack(store, checksum, is_promisor, rename_data, rename_index).value();
+  return install_pack(store, checksum, is_promisor, rename_data, rename_index, syncs_directory)
+      .value();
 }
 
 void remove_stale_pack_files(const ObjectStore& store) {

@@ -17,6 +17,8 @@ struct PackWriterOptions {
   std::optional<uint32_t> expected_entry_count;
   // For a large pack that will not be read soon. It needs `expected_entry_count` to be of use.
   bool bypasses_cache = false;
+  // If false, the files are synced but their names are not: the caller moves them, and syncs that.
+  bool syncs_directory = true;
 };
 
 // Builds one pack in a temporary file. Nothing is visible before commit(), and the destructor
@@ -85,13 +87,13 @@ using PackFileInstaller = absl::FunctionRef<bool(const Path&)>;
 // after a power loss. Returns its path, or nullopt if an installer has failed.
 std::optional<Path> install_pack(const ObjectStore& store, const git::ObjectId& checksum,
                                  bool is_promisor, PackFileInstaller install_data,
-                                 PackFileInstaller install_index);
+                                 PackFileInstaller install_index, bool syncs_directory = true);
 
 // The last step of PackWriter::commit(): indexes the complete pack `file`, whose trailer is
 // `checksum`, syncs it and renames it into `store`. Returns its new path.
 Path publish_pack(const ObjectStore& store, const File& file,
                   std::span<git::PackIndexEntry> entries, const git::ObjectId& checksum,
-                  bool is_promisor);
+                  bool is_promisor, bool syncs_directory = true);
 
 // Removes what killed pack writers left in the store's directory. Live writers are not disturbed.
 void remove_stale_pack_files(const ObjectStore& store);

@@ -86,6 +86,7 @@ class Remote {
   // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they
   // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
   Remote for_transfer(bool is_small) const;
+  bool uses_one_connection() const { return connection_mutex_ != nullptr; }
 
   // Returns values that were current at some moment during the call.
   wire::RefList list_refs(const wire::RefsRequest& request);
