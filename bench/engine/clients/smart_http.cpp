@@ -132,16 +132,21 @@ void SmartHttpClient::push_refs(const std::vector<PushCommand>& commands,
 }
 
 void SmartHttpClient::push_entries(const std::vector<PushCommand>& commands, ByteView entries,
-                                   uint32_t entry_count) {
+                                   uint32_t entry_count, std::string_view push_option) {
   Bytes body;
   for (const PushCommand& command : commands) {
     std::string line = fmt::format("{} {} {}", command.old_id, command.new_id, command.ref_name);
     if (body.empty()) {
       line += fmt::format("{}report-status object-format={}", '\0', git::to_string(algorithm_));
+      line += push_option.empty() ? "" : " push-options";
     }
     git::append_packet(body, line);
   }
   body += git::kFlushPacket;
+  if (!push_option.empty()) {
+    git::append_packet(body, push_option);
+    body += git::kFlushPacket;
+  }
   const size_t pack_offset = body.size();
   body.append(git::encode_pack_header(entry_count)).append(entries);
   body += git::hash_bytes(algorithm_, ByteView(body).substr(pack_offset)).get_bytes();

@@ -53,9 +53,9 @@ class SmartHttpClient {
 
   // Sends `commands` with a pack of `objects`. Throws conflict unless every command is accepted.
   void push_refs(const std::vector<PushCommand>& commands, const std::vector<git::Object>& objects);
-  // The same for `entry_count` pack entries, back to back.
+  // The same for `entry_count` pack entries, back to back. `push_option` may be empty.
   void push_entries(const std::vector<PushCommand>& commands, ByteView entries,
-                    uint32_t entry_count);
+                    uint32_t entry_count, std::string_view push_option = {});
 
  private:
   Bytes send_request(std::string_view path, net::Headers headers, ByteView body);

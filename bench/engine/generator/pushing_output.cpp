@@ -65,7 +65,7 @@ void PushingOutput::finish_repository(const RefMap& refs) {
   for (const PushCommand& temporary : temporary_refs_) {
     commands.push_back({temporary.ref_name, temporary.new_id, zero_id});
   }
-  client_.push_entries(commands, entries_, static_cast<uint32_t>(ids_.size()));
+  client_.push_entries(commands, entries_, static_cast<uint32_t>(ids_.size()), "import");
 }
 
 void PushingOutput::start_batch_push() {
