@@ -65,8 +65,9 @@ class BaseFinder {
   }
 
   void visit_changes(absl::FunctionRef<void(const Change&)> visit) const {
+    ChangeReader change_reader = graph_.open_change_reader();
     for (const CommitPosition position : commits_) {
-      for (const Change& change : graph_.get_record(position).changes) {
+      for (const Change& change : change_reader.read_or_skip(graph_.get_record(position).changes)) {
         visit(change);
       }
     }

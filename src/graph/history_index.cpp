@@ -34,7 +34,8 @@ std::unique_lock<std::mutex> lock_for_request(std::mutex& mutex) {
 }  // namespace
 
 HistoryIndex::HistoryIndex(Path file_path)
-    : sparse_matchers_(kSparseMatcherCacheBytes, 1),
+    : graph_({.directory = file_path.parent_path()}),
+      sparse_matchers_(kSparseMatcherCacheBytes, 1),
       checkpoints_(kCheckpointCacheBytes, 1),
       file_(std::move(file_path)) {}
 

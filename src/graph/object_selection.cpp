@@ -186,11 +186,14 @@ class Selector {
     std::vector<Ordinal> whole_trees;
     std::vector<Ordinal> base_trees = list_have_trees();
     const size_t have_base_count = base_trees.size();
+    ChangeReader change_reader = graph_.open_change_reader();
     for (const CommitPosition position : std::views::reverse(commits)) {
       const CommitRecord& record = graph_.get_record(position);
       if (record.has_changes && (record.parents.empty() || !range_.shallow.contains(position))) {
-        collector.add_changes(record.changes);
-        continue;
+        if (const auto changes = change_reader.try_read(record.changes)) {
+          collector.add_changes(*changes);
+          continue;
+        }
       }
       if (record.commit != request_.commit_without_content &&
           (base_trees.empty() || !collector.try_add_difference(record.tree, base_trees))) {

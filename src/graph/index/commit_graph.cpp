@@ -1,28 +1,17 @@
 #include "graph/index/commit_graph.h"
 
-#include <memory>
+#include <algorithm>
 #include <mutex>
 
 namespace weir::graph {
-namespace {
 
-template <typename Element>
-std::span<const Element> copy_to_arena(std::span<const Element> elements,
-                                       std::pmr::memory_resource& arena) {
-  if (elements.empty()) {
-    return {};
-  }
-  auto* const copy = static_cast<Element*>(arena.allocate(elements.size_bytes(), alignof(Element)));
-  std::uninitialized_copy(elements.begin(), elements.end(), copy);
-  return {copy, elements.size()};
-}
-
-}  // namespace
-
-CommitPosition CommitGraph::append(CommitRecord record) {
-  visited_path_count_ += std::ssize(record.changes);
-  record.parents = copy_to_arena(record.parents, parent_arena_);
-  record.changes = copy_to_arena(record.changes, change_arena_);
+CommitPosition CommitGraph::append(CommitRecord record, std::span<const Change> changes) {
+  visited_path_count_ += std::ssize(changes);
+  auto* const parents = std::pmr::polymorphic_allocator<CommitPosition>(&parent_arena_)
+                            .allocate(record.parents.size());
+  std::ranges::copy(record.parents, parents);
+  record.parents = {parents, record.parents.size()};
+  record.changes = changes_.append(changes);
   records_.push_back(record);
   const CommitPosition position = count_++;
   const std::unique_lock lock(positions_mutex_);

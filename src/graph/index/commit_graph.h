@@ -6,8 +6,7 @@
 #include <shared_mutex>
 #include <span>
 
-#include "graph/index/path_table.h"
-#include "storage/index/object_set.h"
+#include "graph/index/change_store.h"
 
 namespace weir::graph {
 
@@ -17,21 +16,13 @@ using storage::Ordinal;
 // position is also a generation number.
 using CommitPosition = uint32_t;
 
-// A tree or blob that a commit has at a path where none of its parents has it.
-struct Change {
-  Ordinal object;
-  PathId path : kPathIdBits;
-  uint32_t is_tree : 1;
-  uint32_t is_moved : 1;  // A parent has the same object at another path.
-};
-
 struct CommitRecord {
   Ordinal commit;
   Ordinal tree;
   int64_t commit_time = 0;  // Seconds since 1970.
   std::span<const CommitPosition> parents;
   // Includes the root tree unless a parent has the same one. It is empty if `has_changes` is false.
-  std::span<const Change> changes;
+  ChangeListLocation changes;
   // False if the commit has too many changes to list: a query reads its tree instead.
   bool has_changes = true;
 };
@@ -39,14 +30,17 @@ struct CommitRecord {
 // The append-only table of the indexed commits of one repository.
 //
 // One thread at a time may call append(). Any thread may call the const methods at the same time.
-// A record, and the arrays that it refers to, stay in place until the graph is destroyed.
+// A record, and its array of parents, stay in place until the graph is destroyed.
 class CommitGraph {
  public:
-  // Copies `record` and its arrays. Its parents must be in the graph and its commit must not.
-  CommitPosition append(CommitRecord record);
+  explicit CommitGraph(ChangeStoreOptions options = {}) : changes_(std::move(options)) {}
+
+  // Copies `record` with `changes`. Its parents must be in the graph and its commit must not.
+  CommitPosition append(CommitRecord record, std::span<const Change> changes = {});
 
   std::optional<CommitPosition> find_position(Ordinal commit) const;
   const CommitRecord& get_record(CommitPosition position) const { return records_[position]; }
+  ChangeReader open_change_reader() const { return ChangeReader(changes_); }
   CommitPosition get_count() const { return count_; }
 
   // The changes of all records, and the paths that were visited without a change for records
@@ -56,7 +50,7 @@ class CommitGraph {
 
  private:
   std::pmr::monotonic_buffer_resource parent_arena_;
-  std::pmr::monotonic_buffer_resource change_arena_;
+  ChangeStore changes_;
   tbb::concurrent_vector<CommitRecord> records_;
   std::atomic<CommitPosition> count_ = 0;  // The records below it are complete.
   int64_t visited_path_count_ = 0;

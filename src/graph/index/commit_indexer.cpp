@@ -162,8 +162,8 @@ class CommitIndexer {
                    .tree = commit.tree,
                    .commit_time = commit.commit_time,
                    .parents = parents,
-                   .changes = changes,
-                   .has_changes = tree_changes.has_value()});
+                   .has_changes = tree_changes.has_value()},
+                  changes);
   }
 
   std::vector<Change> intern_paths(const TreeChanges& tree_changes) {

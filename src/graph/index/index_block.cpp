@@ -15,7 +15,12 @@ constexpr uint64_t kMovedFlag = 2;
 constexpr int kFlagBits = 2;
 
 void encode_commit(const storage::ObjectReader& reader, const CommitGraph& graph,
-                   const CommitRecord& record, Encoder& encoder) {
+                   const CommitRecord& record, ChangeReader& change_reader, Encoder& encoder) {
+  const std::optional<std::span<const Change>> changes = change_reader.try_read(record.changes);
+  if (!changes) {
+    throw Error(ErrorCode::corruption, "the changes of commit {} cannot be read",
+                reader.get_id(record.commit));
+  }
   const auto write_id = [&](Ordinal object) {
     encoder.write_raw(reader.get_id(object).get_bytes());
   };
@@ -27,8 +32,8 @@ void encode_commit(const storage::ObjectReader& reader, const CommitGraph& graph
   for (const CommitPosition parent : record.parents) {
     write_id(graph.get_record(parent).commit);
   }
-  encoder.write_varint(record.changes.size());
-  for (const Change& change : record.changes) {
+  encoder.write_varint(changes->size());
+  for (const Change& change : *changes) {
     encoder.write_varint(uint64_t{change.path} << kFlagBits | (change.is_tree ? kTreeFlag : 0) |
                          (change.is_moved ? kMovedFlag : 0));
     if (change.path != kRootPath) {
@@ -52,8 +57,9 @@ Bytes IndexBlock::encode(const storage::ObjectReader& reader, const PathTable& p
     encoder.write_string(entry.name);
   }
   encoder.write_varint(range.commit_end - range.commit_begin);
+  ChangeReader change_reader = graph.open_change_reader();
   for (CommitPosition position = range.commit_begin; position < range.commit_end; ++position) {
-    encode_commit(reader, graph, graph.get_record(position), encoder);
+    encode_commit(reader, graph, graph.get_record(position), change_reader, encoder);
   }
   return payload;
 }
@@ -145,10 +151,10 @@ void IndexBlock::append_to(PathTable& paths, CommitGraph& graph) const {
     }
     CommitRecord record = commit.record;
     record.parents = parents;
-    record.changes = std::span(changes_).subspan(changes_begin, commit.changes_end - changes_begin);
     if (parents.size() == commit.parents_end - parents_begin &&
         !graph.find_position(record.commit)) {
-      graph.append(record);
+      graph.append(record,
+                   std::span(changes_).subspan(changes_begin, commit.changes_end - changes_begin));
     }
     parents_begin = commit.parents_end;
     changes_begin = commit.changes_end;

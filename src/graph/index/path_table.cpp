@@ -14,8 +14,8 @@ PathTable::PathTable() {
 }
 
 PathId PathTable::intern(PathId parent, std::string_view name, bool is_directory) {
-  if (const auto known = ids_.find(std::tuple(parent, is_directory, name)); known != ids_.end()) {
-    return known->second;
+  if (const auto known = ids_.find(Key(parent, is_directory, name)); known != ids_.end()) {
+    return *known;
   }
   const PathId path = count_;
   if (path == kMaxPathCount) {
@@ -25,7 +25,7 @@ PathId PathTable::intern(PathId parent, std::string_view name, bool is_directory
   const std::string_view stored_name(characters, name.copy(characters, name.size()));
   const auto depth = static_cast<uint16_t>(entries_[parent].depth + 1);
   entries_.push_back({stored_name, parent, depth, is_directory});
-  ids_.emplace(std::tuple(parent, is_directory, stored_name), path);
+  ids_.insert(path);
   count_ = path + 1;
   return path;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <tbb/concurrent_vector.h>
 
 #include <atomic>
@@ -39,10 +39,30 @@ class PathTable {
   PathId get_count() const { return count_; }
 
  private:
+  using Key = std::tuple<PathId, bool, std::string_view>;
+
+  // Hashes and compares an id by its entry, so that `ids_` takes 5 bytes a slot and not 33.
+  struct KeyLookup {
+    using is_transparent = void;
+
+    static Key get_key(const Key& key) { return key; }
+    Key get_key(PathId path) const {
+      const Entry& entry = (*entries)[path];
+      return {entry.parent, entry.is_directory, entry.name};
+    }
+    size_t operator()(const auto& key) const { return absl::Hash<Key>()(get_key(key)); }
+    bool operator()(const auto& left, const auto& right) const {
+      return get_key(left) == get_key(right);
+    }
+
+    const tbb::concurrent_vector<Entry>* entries;
+  };
+
   std::pmr::monotonic_buffer_resource names_;
   tbb::concurrent_vector<Entry> entries_;
   std::atomic<PathId> count_ = 1;  // The entries below it are complete.
-  absl::flat_hash_map<std::tuple<PathId, bool, std::string_view>, PathId> ids_;
+  absl::flat_hash_set<PathId, KeyLookup, KeyLookup> ids_{0, KeyLookup{&entries_},
+                                                         KeyLookup{&entries_}};
 };
 
 }  // namespace weir::graph

@@ -28,8 +28,9 @@ BlobOrigins find_blob_origins(const CommitGraph& graph, std::span<const Ordinal>
     prefilter.add_key(blob);
   }
   BlobOrigins origins;
+  ChangeReader change_reader = graph.open_change_reader();
   for (CommitPosition end = graph.get_count(); end > 0 && !pending.empty(); --end) {
-    for (const Change& change : graph.get_record(end - 1).changes) {
+    for (const Change& change : change_reader.read_or_skip(graph.get_record(end - 1).changes)) {
       if (prefilter.may_contain(change.object) && !change.is_tree &&
           pending.erase(change.object) > 0) {
         origins[change.object] = {change.path, end - 1};
@@ -43,13 +44,14 @@ std::optional<CommitPosition> find_replacing_commit(const CommitGraph& graph,
                                                     std::span<const BlobOrigin> origins) {
   const CommitPosition commit_count = graph.get_count();
   CommitPosition position = commit_count;
+  ChangeReader change_reader = graph.open_change_reader();
   KeyPrefilter prefilter;
   for (const BlobOrigin& origin : origins) {
     prefilter.add_key(origin.path);
     position = std::min(position, origin.commit + 1);
   }
   for (; position < commit_count; ++position) {
-    for (const Change& change : graph.get_record(position).changes) {
+    for (const Change& change : change_reader.read_or_skip(graph.get_record(position).changes)) {
       if (prefilter.may_contain(change.path) &&
           std::ranges::any_of(origins, [&](const BlobOrigin& origin) {
             return origin.path == change.path && origin.commit < position;
@@ -64,8 +66,11 @@ std::optional<CommitPosition> find_replacing_commit(const CommitGraph& graph,
 std::vector<Ordinal> list_other_versions(const CommitGraph& graph, const BlobOrigin& origin,
                                          size_t max_count) {
   std::vector<Ordinal> blobs;
-  const auto add_version = [&blobs, &graph, path = origin.path](CommitPosition position) {
-    const std::span<const Change> changes = graph.get_record(position).changes;
+  ChangeReader change_reader = graph.open_change_reader();
+  const auto add_version = [&blobs, &graph, &change_reader,
+                            path = origin.path](CommitPosition position) {
+    const std::span<const Change> changes =
+        change_reader.read_or_skip(graph.get_record(position).changes);
     const auto match =
         std::ranges::find_if(changes, [path](const Change& change) { return change.path == path; });
     if (match != changes.end()) {

@@ -18,13 +18,14 @@ ObjectVersions list_object_versions(const CommitGraph& graph, storage::ObjectSet
       kMinScannedChangeCount + kScannedChangesPerObject * objects.cardinality();
   uint64_t change_count = 0;
   CommitPosition position = graph.get_count();
+  ChangeReader change_reader = graph.open_change_reader();
   while (position > 0 && !objects.isEmpty() && change_count < max_change_count) {
     const CommitRecord& record = graph.get_record(--position);
-    change_count += record.changes.size() + 1;
+    change_count += record.changes.count + 1;
     if (objects.removeChecked(record.commit)) {
       result.commits.push_back(record.commit);
     }
-    for (const Change& change : record.changes) {
+    for (const Change& change : change_reader.read_or_skip(record.changes)) {
       if (objects.removeChecked(change.object)) {
         versions[PathId{change.path}].push_back(change.object);
       }

@@ -48,7 +48,7 @@ std::optional<git::ObjectId> find_base_of_large_push(Repository& repository,
   for (const graph::CommitPosition position :
        graph::list_commits(graph, {.included = {tips[0]}, .excluded = {tips[1], tips[2]}})) {
     const graph::CommitRecord& commit = graph.get_record(position);
-    change_count += commit.has_changes ? commit.changes.size() : kMinLargeMoveBlobCount;
+    change_count += commit.has_changes ? commit.changes.count : kMinLargeMoveBlobCount;
   }
   if (change_count < kMinLargeMoveBlobCount) {
     return std::nullopt;

@@ -38,7 +38,7 @@ std::vector<TreeOrdinals> list_candidate_runs(const storage::ObjectReader& reade
                                               const storage::ObjectSet& objects) {
   const auto count_changes = [&](graph::CommitPosition position) -> uint64_t {
     const graph::CommitRecord& commit = graph.get_record(position);
-    return commit.has_changes ? commit.changes.size() : UINT64_MAX;
+    return commit.has_changes ? commit.changes.count : UINT64_MAX;
   };
   std::vector<graph::CommitPosition> commits;
   for (const storage::Ordinal ordinal : objects) {

@@ -130,8 +130,10 @@ FuzzTarget make_index_block_target() {
     graph::PathTable paths;
     graph::CommitGraph commits;
     graph::IndexBlock::decode(reader, input).append_to(paths, commits);
+    graph::ChangeReader change_reader = commits.open_change_reader();
     for (graph::CommitPosition position = 0; position < commits.get_count(); ++position) {
-      for (const graph::Change& change : commits.get_record(position).changes) {
+      for (const graph::Change& change :
+           change_reader.read_or_skip(commits.get_record(position).changes)) {
         paths.get_text(change.path);
       }
     }

@@ -79,7 +79,9 @@ TEST_F(HistoryIndexTest, AMergeListsOnlyWhatNoParentHas) {
   const CommitList positions = index.get_positions(reader, std::array{reader.get_ordinal(merge)});
 
   std::vector<std::string> paths;
-  for (const Change& change : index.get_graph().get_record(positions[0]).changes) {
+  ChangeReader change_reader = index.get_graph().open_change_reader();
+  for (const Change& change :
+       change_reader.read_or_skip(index.get_graph().get_record(positions[0]).changes)) {
     paths.push_back(index.get_paths().get_text(change.path));
   }
   EXPECT_THAT(paths, ElementsAre("", "c"));
