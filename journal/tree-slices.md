@@ -33,3 +33,19 @@ A new filter name was rejected: Git reads `partialclonefilter`, and refuses a na
 
 A wrong guess: the trees inside the cone would be enough. `git status` then fetched every directory beside the cone, with all its subtrees, because Git checks that each
 tree of a sparse index exists when it writes the index. The plan therefore includes those trees, without their subtrees.
+
+A second one: `git ls-files` expands the sparse index, and so missed the trees outside the cone one at a time. It was stopped after three minutes. The sixteenth
+lazy fetch of trees in a run now fetches all trees of HEAD, and the command takes 4.4 s.
+
+Virtual workspaces refused the filter, because a mount read trees only from the store. They now read through a reader that fetches an absent tree.
+
+The `team-00` profile (60,000 files), a client on 2 cores, a sync across 500 commits and the merge, trees as [edits](tree-edits.md). Two runs each:
+
+| | Clone, MB | Clone, client CPU-s | Sync, MB | Sync, client CPU-s |
+|---|---|---|---|---|
+| Real files, all trees | 98.9 | 4.0, 4.5 | 1.72 | 1.24, 1.17 |
+| Real files, `tree:0` | 22.1 | 3.4, 6.8 | 0.55 | 0.92, 1.12 |
+| Virtual, all trees | 79.4 | 1.5, 1.5 | 1.39 | 0.79, 0.80 |
+| Virtual, `tree:0` | 2.6 | 0.41, 0.43 | 0.23 | 0.29, 0.30 |
+
+The virtual rows leave out the mount's own process. A real clone's CPU is mostly the kernel's, for creating files, and varied with the machine's load.

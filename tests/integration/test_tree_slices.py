@@ -106,7 +106,8 @@ def test_equal_swapped_and_moved_directories_arrive_once(wide):
     check_all_trees(workspace)
 
 
-@pytest.mark.parametrize("options", [["--depth", "1"], []], ids=["shallow", "whole history"])
+@pytest.mark.parametrize("options", [["--depth", "1"], [], ["--depth", "1", "--virtual"]], ids=" ".join)
+@pytest.mark.usefixtures("daemon")
 def test_a_treeless_workspace_gets_the_trees_of_its_profile_as_deltas(wide, options):
     workspace = wide.clone(*options, "--filter", "tree:0", "--profile", "large")
     directories = ["a1", "a3/m3"]
@@ -127,9 +128,39 @@ def test_a_treeless_workspace_gets_the_trees_of_its_profile_as_deltas(wide, opti
     workspace.check_integrity()
 
 
-def test_a_treeless_workspace_syncs_from_a_local_commit(wide):
-    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small")
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=" ".join)
+@pytest.mark.usefixtures("daemon")
+def test_a_treeless_workspace_fetches_the_trees_that_git_or_a_sync_misses(wide, options):
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small", *options)
     workspace.commit_files({"a1/m1/src/file-0.cpp": "local"})
     target = wide.commit(make_edits(1))
     sync(workspace, target)
     wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+
+    # A staged file outside the profile is carried to the next commit.
+    blob = workspace.run("hash-object", "-w", "--stdin", stdin="staged").stdout.strip()
+    workspace.run("update-index", "--add", "--cacheinfo", f"100644,{blob},a4/m4/src/staged")
+    workspace.run_weir("sync", wide.commit(make_edits(2)))
+    assert workspace.get_output("diff", "--cached", "--name-only") == "a4/m4/src/staged"
+
+    workspace.run("config", "--worktree", "index.sparse", "false")
+    target = wide.commit(make_edits(3))
+    sync(workspace, target)
+    expected_paths = wide.source.get_output("ls-tree", "-r", "--name-only", target)
+    assert workspace.get_output("ls-files") == expected_paths
+    wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=" ".join)
+@pytest.mark.usefixtures("daemon")
+def test_a_profile_directory_with_an_equal_copy_outside_it_is_complete(wide, options):
+    target = wide.commit({f"{path}/deep/er/file": "same" for path in ["a0copy", "a1/m1/copy"]})
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small", *options)
+    wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+
+
+def test_git_gets_all_trees_at_once_when_it_expands_the_sparse_index(wide):
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small")
+    fetch_count, paths = count_lazy_fetches(workspace, "ls-files")
+    assert fetch_count <= 16
+    assert paths.strip() == wide.source.get_output("ls-tree", "-r", "--name-only", "main")

@@ -9,6 +9,7 @@
 #include "client/commands/after_checkout.h"
 #include "client/commands/clone_builder.h"
 #include "client/commands/virtual_clone.h"
+#include "client/location/mount_table.h"
 #include "client/location/virtual_workspace.h"
 #include "client/store/staged_file.h"
 #include "util/text.h"
@@ -133,7 +134,7 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
                 quote_text(options.destination.native()));
   }
   if (options.is_virtual) {
-    check_virtual_clone(options);
+    check_fuse_available();
   }
   const Config user_config = Config::load_global();
   CloneBuilder builder(options, user_config, progress);

@@ -6,7 +6,6 @@
 #include "client/virtual/git_settings.h"
 #include "client/virtual/mount_client.h"
 #include "client/virtual/virtual_working_tree.h"
-#include "git/filter.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -35,16 +34,6 @@ std::optional<VirtualWorkspace> find_destination_workspace(const Path& destinati
 }
 
 }  // namespace
-
-void check_virtual_clone(const CloneOptions& options) {
-  const git::ObjectFilter filter =
-      options.filter.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(options.filter);
-  if (filter.tree_depth_limit || !filter.keeps_type(git::ObjectType::tree)) {
-    throw Error(ErrorCode::invalid_input, "filter {} leaves out trees, which --virtual needs",
-                quote_text(options.filter));
-  }
-  check_fuse_available();
-}
 
 void mount_new_clone(const Path& work_tree, const CloneOptions& options, Progress& progress,
                      CloneResult& result) {

@@ -4,9 +4,6 @@
 
 namespace weir::client {
 
-// Throws invalid_input if a virtual workspace cannot be made with `options` on this machine.
-void check_virtual_clone(const CloneOptions& options);
-
 // Turns the repository at `work_tree`, which has history and no files, into a mounted workspace at
 // the head of `result`, and completes `result`. A failure removes the repository.
 void mount_new_clone(const Path& work_tree, const CloneOptions& options, Progress& progress,

@@ -277,6 +277,16 @@ void ObjectFetcher::merge_packs() {
   }
 }
 
+std::optional<git::Object> TreeFetchingReader::try_read(const git::ObjectId& id) const {
+  LocalRepository& repository = fetcher_.get_repository();
+  std::optional<git::Object> tree = repository.get_objects().try_read(id);
+  if (tree || repository.has_all_trees()) {
+    return tree;
+  }
+  fetcher_.fetch_trees({id});
+  return repository.get_objects().try_read(id);
+}
+
 GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command) {
   const std::string url = repository.get_remote_url();
   // The node file exists only if the remote is a cluster.

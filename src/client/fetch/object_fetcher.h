@@ -37,6 +37,7 @@ class ObjectFetcher {
   // The arguments must outlive the fetcher.
   ObjectFetcher(LocalRepository& repository, Progress& progress);
 
+  LocalRepository& get_repository() const { return repository_; }
   Progress& get_progress() const { return progress_; }
 
   // For requests that fetch no object. Throws invalid_input if no remote is configured. The
@@ -125,6 +126,22 @@ class FetchingReader final : public git::ObjectSource {
 
  private:
   LocalRepository& repository_;
+  ObjectFetcher& fetcher_;
+};
+
+// Reads trees from a repository. If its filter leaves out trees, an absent one is fetched with all
+// its subtrees. Thread-safe.
+class TreeFetchingReader final : public git::ObjectSource {
+ public:
+  // `fetcher` must outlive the reader.
+  explicit TreeFetchingReader(ObjectFetcher& fetcher) : fetcher_(fetcher) {}
+
+  git::HashAlgorithm get_algorithm() const override {
+    return fetcher_.get_repository().get_algorithm();
+  }
+  std::optional<git::Object> try_read(const git::ObjectId& id) const override;
+
+ private:
   ObjectFetcher& fetcher_;
 };
 

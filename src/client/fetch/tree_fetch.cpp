@@ -1,6 +1,7 @@
 #include "client/fetch/tree_fetch.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -67,6 +68,28 @@ std::vector<std::string> list_absent_directories(const ObjectStore& store,
   return directories;
 }
 
+// Stops at the first absent tree.
+bool has_all_subtrees(const ObjectStore& store, const git::ObjectId& root_tree) {
+  absl::flat_hash_set<git::ObjectId> visited = {git::get_empty_tree_id(store.get_algorithm())};
+  for (std::vector pending = {root_tree}; !pending.empty();) {
+    const git::ObjectId tree = pending.back();
+    pending.pop_back();
+    if (!visited.insert(tree).second) {
+      continue;
+    }
+    if (!store.contains(tree)) {
+      return false;
+    }
+    const Bytes content = store.read(tree, git::ObjectType::tree);
+    for (const git::TreeEntry& entry : git::TreeView(store.get_algorithm(), content)) {
+      if (entry.is_tree()) {
+        pending.push_back(entry.id);
+      }
+    }
+  }
+  return true;
+}
+
 void download_trees(Remote& remote, ObjectStore& store, const wire::CheckoutRequest& query,
                     TransferProgress& progress) {
   const Bytes body = query.encode();
@@ -88,8 +111,9 @@ void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher,
                       const std::optional<git::ObjectId>& base_tree) {
   ObjectStore& store = repository.get_objects();
   const std::vector<std::string> absent =
-      list_absent_directories(store, root_tree, cone.get_directories());
-  if (absent.empty()) {
+      cone.is_full() ? cone.get_directories()
+                     : list_absent_directories(store, root_tree, cone.get_directories());
+  if (cone.is_full() ? has_all_subtrees(store, root_tree) : absent.empty()) {
     return;
   }
   wire::CheckoutRequest query{.target_tree = root_tree};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/fetch/tree_fetch.h"
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
 #include "client/remote_helper/miss_run.h"
@@ -23,6 +24,8 @@ constexpr size_t kMaxWantsForPrefetch = 256;
 constexpr size_t kMaxWantsPerPlan = 1'000'000;
 // This many take a second or more.
 constexpr uint64_t kWarnedUnbatchedFetchCount = 50;
+// These take about as long as one fetch of the trees of 2 million files.
+constexpr uint64_t kMaxSingleTreeFetchCount = 16;
 
 uint64_t get_prefetch_limit(const LocalRepository& repository) {
   return std::max<int64_t>(0, repository.get_config()
@@ -141,6 +144,20 @@ void fetch_requested_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
   throw_if_missing(result.missing);
 }
 
+// A command that expands a sparse index, such as `git ls-files`, misses thousands of trees in turn.
+void fetch_missed_trees(LocalRepository& repository, ObjectFetcher& fetcher,
+                        std::vector<git::ObjectId> trees, MissRun& run) {
+  fetcher.fetch_trees(std::move(trees));
+  const std::optional<git::ObjectId> head = repository.read_head().commit;
+  if (++run.tree_fetch_count == kMaxSingleTreeFetchCount && head) {
+    fetcher.get_progress().warn(
+        "Git reads trees that the workspace's filter leaves out; fetching all trees of HEAD");
+    fetch_cone_trees(repository, fetcher, read_commit_tree(repository, fetcher, *head), {},
+                     std::nullopt);
+  }
+  write_miss_run(repository.get_directory(), run);
+}
+
 // Returns the ids that are left for the cluster.
 std::vector<git::ObjectId> take_from_host_store(LocalRepository& repository, ObjectFetcher& fetcher,
                                                 std::vector<git::ObjectId> ids) {
@@ -185,7 +202,9 @@ std::vector<git::ObjectId> fetch_missed_objects(LocalRepository& repository, Obj
       (type == git::ObjectType::tree ? trees : commits_and_tags).push_back(wants[index]);
     }
   }
-  fetcher.fetch_trees(std::move(trees));
+  if (!trees.empty()) {
+    fetch_missed_trees(repository, fetcher, std::move(trees), run);
+  }
   if (!request.blobs.empty()) {
     run.previous_id = request.blobs.front().id;
     fetch_requested_blobs(repository, fetcher, std::move(request));

@@ -7,7 +7,7 @@
 namespace weir::client {
 namespace {
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 constexpr std::chrono::seconds kMaxGap{5};
 // The first miss adds nothing: most commands that miss once do not miss again.
 constexpr uint64_t kSecondFetchBudgetBytes = 4 * kMebibyte;
@@ -45,9 +45,12 @@ MissRun read_miss_run(const GitDirectory& directory) {
     const Bytes content = read_file(path);
     Decoder decoder(content, "miss run");
     decoder.expect_version(kFormatVersion);
-    return {decoder.read_varint(), decoder.read_varint(),
-            git::ObjectId::parse_hex(directory.algorithm, decoder.read_string()),
-            decoder.read_varint(), Bytes(decoder.read_string())};
+    return {decoder.read_varint(),
+            decoder.read_varint(),
+            git::ObjectId::try_parse_hex(decoder.read_string()),
+            decoder.read_varint(),
+            Bytes(decoder.read_string()),
+            decoder.read_varint()};
   } catch (const Error&) {
     return {};
   }
@@ -59,9 +62,10 @@ void write_miss_run(const GitDirectory& directory, const MissRun& run) {
   encoder.write_varint(kFormatVersion);
   encoder.write_varint(run.fetch_count);
   encoder.write_varint(run.prefetched_bytes);
-  encoder.write_string(run.previous_id->to_hex());
+  encoder.write_string(run.previous_id ? run.previous_id->to_hex() : "");
   encoder.write_varint(run.unbatched_fetch_count);
   encoder.write_string(run.withheld_ids);
+  encoder.write_varint(run.tree_fetch_count);
   try {
     write_file(get_path(directory), content);
   } catch (const Error&) {

@@ -13,9 +13,10 @@ namespace weir::client {
 struct MissRun {
   uint64_t fetch_count = 0;
   uint64_t prefetched_bytes = 0;             // The sum of wire::PredictedBlob::cost_bytes.
-  std::optional<git::ObjectId> previous_id;  // A blob of the last fetch. Unset in an empty run.
+  std::optional<git::ObjectId> previous_id;  // A blob of the last fetch that had one.
   uint64_t unbatched_fetch_count = 0;        // The small fetches that added no predicted blob.
   Bytes withheld_ids;  // The predicted blobs that the last fetch left out for the limit, joined.
+  uint64_t tree_fetch_count = 0;  // The other fields count only fetches of blobs.
 
   // The size of the next fetch's prediction, if the run's limit is `limit_bytes`.
   uint64_t get_budget_bytes(uint64_t limit_bytes) const;
@@ -27,7 +28,6 @@ struct MissRun {
 // Returns an empty run unless the last one was written within a few seconds.
 MissRun read_miss_run(const GitDirectory& directory);
 
-// `run.previous_id` must be set.
 void write_miss_run(const GitDirectory& directory, const MissRun& run);
 
 }  // namespace weir::client

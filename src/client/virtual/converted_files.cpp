@@ -38,7 +38,7 @@ ConvertedFiles::ConvertedFiles(const WorkingDirectory& directory, ObjectFetcher&
     : directory_(directory),
       fetcher_(fetcher),
       target_(std::move(target)),
-      paths_(directory.objects, target_.id),
+      paths_(trees_, target_.id),
       attributes_(directory.attribute_settings,
                   [this](const std::string& path) { return read_attribute_file(path); }) {
   fetch_all(fetcher, attribute_files);
@@ -53,7 +53,7 @@ ConvertedFiles::ConvertedFiles(const WorkingDirectory& directory, ObjectFetcher&
 
 void ConvertedFiles::add_changed_files(const SelectedTree& old_tree) {
   if (may_convert_changed_files_) {
-    compare_trees(directory_.objects, "", old_tree, target_,
+    compare_trees(trees_, "", old_tree, target_,
                   [this](const std::string& path, const git::ObjectId& id) { add_file(path, id); });
   }
 }
@@ -61,8 +61,7 @@ void ConvertedFiles::add_changed_files(const SelectedTree& old_tree) {
 void ConvertedFiles::add_path(const std::string& path) {
   const std::optional<git::PathEntry> entry = paths_.find_entry(path);
   if (entry && entry->mode == git::kModeTree) {
-    compare_trees(directory_.objects, path.empty() ? path : path + '/', {},
-                  {entry->id, target_.cone},
+    compare_trees(trees_, path.empty() ? path : path + '/', {}, {entry->id, target_.cone},
                   [this](const std::string& file, const git::ObjectId& id) { add_file(file, id); });
   } else if (entry && S_ISREG(entry->mode)) {
     add_file(path, entry->id);

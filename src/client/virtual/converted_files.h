@@ -35,6 +35,7 @@ class ConvertedFiles {
 
   const WorkingDirectory& directory_;
   ObjectFetcher& fetcher_;
+  const TreeFetchingReader trees_{fetcher_};
   const SelectedTree target_;
   bool may_convert_changed_files_ = false;
   std::set<std::pair<std::string, git::ObjectId>> written_files_;

@@ -25,7 +25,7 @@ proto::FileVersion encode_version(const std::optional<IndexRecord>& record) {
 
 // Whether `target` newly needs the place of the added file `path` for a directory, or that of one
 // of its directories for a file.
-bool has_type_conflict(const ObjectStore& objects, std::string_view path, PathResolver& head,
+bool has_type_conflict(const git::ObjectSource& objects, std::string_view path, PathResolver& head,
                        PathResolver& target) {
   if (const auto directory = target.find_entry(path)) {
     const git::ObjectId old_tree = head.find_entry(path).value_or(git::PathEntry()).id;
@@ -42,8 +42,9 @@ bool has_type_conflict(const ObjectStore& objects, std::string_view path, PathRe
 
 }  // namespace
 
-IndexOverlay read_index_overlay(LocalRepository& repository, const proto::MountStatus& status,
-                                const SelectedTree& head, bool is_forced) {
+IndexOverlay read_index_overlay(LocalRepository& repository, const git::ObjectSource& trees,
+                                const proto::MountStatus& status, const SelectedTree& head,
+                                bool is_forced) {
   const proto::CheckoutState& checkout = status.checkout();
   if (status.is_index_described() && SelectedTree::decode(checkout.selection()) == head) {
     return {checkout.staged_entries().begin(), checkout.staged_entries().end()};
@@ -55,10 +56,10 @@ IndexOverlay read_index_overlay(LocalRepository& repository, const proto::MountS
   if (!is_forced) {
     check_merged(index);
   }
-  return compare_index(repository.get_objects(), index, head, is_forced);
+  return compare_index(trees, index, head, is_forced);
 }
 
-std::vector<std::string> carry_index_overlay(const ObjectStore& objects,
+std::vector<std::string> carry_index_overlay(const git::ObjectSource& objects,
                                              const IndexOverlay& overlay,
                                              const PlanOptions& options,
                                              proto::SwitchRequest& request) {

@@ -22,7 +22,7 @@ struct DirectoryResult {
   std::vector<DirectoryPair> children;
 };
 
-Bytes read_tree(const ObjectStore& objects, const git::ObjectId& id) {
+Bytes read_tree(const git::ObjectSource& objects, const git::ObjectId& id) {
   const bool is_empty = id.is_zero() || id == git::get_empty_tree_id(objects.get_algorithm());
   return is_empty ? Bytes() : objects.read(id, git::ObjectType::tree);
 }
@@ -34,7 +34,7 @@ void append_all(std::vector<Element>& output, std::vector<Element>& input) {
 
 class TreeComparer {
  public:
-  TreeComparer(const ObjectStore& objects, const git::SparseProfile& old_cone,
+  TreeComparer(const git::ObjectSource& objects, const git::SparseProfile& old_cone,
                const git::SparseProfile& new_cone, std::optional<NewFileVisitor> visit)
       : objects_(objects), old_cone_(old_cone), new_cone_(new_cone), visit_(visit) {}
 
@@ -97,7 +97,7 @@ class TreeComparer {
     }
   }
 
-  const ObjectStore& objects_;
+  const git::ObjectSource& objects_;
   const git::SparseProfile& old_cone_;
   const git::SparseProfile& new_cone_;
   const bool is_cone_same_ = old_cone_ == new_cone_;
@@ -106,7 +106,7 @@ class TreeComparer {
 
 }  // namespace
 
-TreeComparison compare_trees(const ObjectStore& objects, const std::string& prefix,
+TreeComparison compare_trees(const git::ObjectSource& objects, const std::string& prefix,
                              const SelectedTree& old_tree, const SelectedTree& new_tree,
                              std::optional<NewFileVisitor> visit) {
   const TreeComparer comparer(objects, old_tree.cone, new_tree.cone, visit);

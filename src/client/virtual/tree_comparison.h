@@ -26,7 +26,7 @@ using NewFileVisitor = absl::FunctionRef<void(const std::string& path, const git
 
 // Compares the directories at `prefix`, which are the trees `old_tree.id` and `new_tree.id`. Throws
 // invalid_input for a name that no working tree may have.
-TreeComparison compare_trees(const ObjectStore& objects, const std::string& prefix,
+TreeComparison compare_trees(const git::ObjectSource& objects, const std::string& prefix,
                              const SelectedTree& old_tree, const SelectedTree& new_tree,
                              std::optional<NewFileVisitor> visit = std::nullopt);
 
@@ -34,7 +34,7 @@ TreeComparison compare_trees(const ObjectStore& objects, const std::string& pref
 class PathResolver {
  public:
   // `objects` must outlive it. A zero `root` is the empty tree.
-  PathResolver(const ObjectStore& objects, const git::ObjectId& root)
+  PathResolver(const git::ObjectSource& objects, const git::ObjectId& root)
       : objects_(objects), root_(root) {}
 
   std::optional<git::PathEntry> find_entry(std::string_view path);
@@ -42,7 +42,7 @@ class PathResolver {
   std::optional<git::PathEntry> find_leaf(std::string_view path);
 
  private:
-  const ObjectStore& objects_;
+  const git::ObjectSource& objects_;
   const git::ObjectId root_;
   absl::flat_hash_map<git::ObjectId, absl::flat_hash_map<std::string, git::PathEntry>> trees_;
 };

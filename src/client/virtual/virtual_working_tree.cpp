@@ -109,7 +109,7 @@ class TreeSwitch {
         intent_(intent),
         old_tree_(std::move(old_tree)),
         new_tree_(std::move(new_tree)),
-        comparison_(compare_trees(repository.get_objects(), "", old_tree_, new_tree_)),
+        comparison_(compare_trees(trees_, "", old_tree_, new_tree_)),
         converted_(directory_, fetcher, new_tree_, comparison_.attribute_files) {
     if (!directory_.supports_links) {
       throw Error(ErrorCode::invalid_input, "a virtual workspace needs core.symlinks=true");
@@ -194,7 +194,7 @@ class TreeSwitch {
           return directory_.root.get_status_below(path).has_value();
         }};
     std::vector<std::string> conflicts =
-        carry_index_overlay(repository_.get_objects(), read_overlay(), options, request_);
+        carry_index_overlay(trees_, read_overlay(), options, request_);
     for (std::string& line : conflicts) {
       line = escape_text(line) + " (staged change)";
     }
@@ -219,7 +219,7 @@ class TreeSwitch {
   IndexOverlay read_overlay() {
     const proto::MountStatus status = get_mount_status(repository_);
     try {
-      return read_index_overlay(repository_, status, old_tree_, intent_.is_forced);
+      return read_index_overlay(repository_, trees_, status, old_tree_, intent_.is_forced);
     } catch (const Error&) {
       if (intent_.is_forced) {
         return {};  // A damaged index is replaced like any other.
@@ -311,7 +311,8 @@ class TreeSwitch {
   const VirtualStatePaths paths_{repository_.get_directory().git_dir};
   const WorkingDirectory directory_{repository_};
   const Directory local_files_ = Directory::open_root(paths_.root / kLocalFileDirectoryName);
-  PathResolver new_paths_{repository_.get_objects(), new_tree_.id};
+  const TreeFetchingReader trees_{fetcher_};
+  PathResolver new_paths_{trees_, new_tree_.id};
   const TreeComparison comparison_;
   ConvertedFiles converted_;
   proto::SwitchRequest request_;

@@ -93,7 +93,8 @@ ListingPointer TreeCatalog::get_listing(const git::ObjectId& tree) {
 ListingPointer TreeCatalog::read_listing(const git::ObjectId& tree) const {
   const bool is_empty = tree.is_zero() || tree == git::get_empty_tree_id(get_algorithm());
   return std::make_shared<const TreeListing>(
-      get_algorithm(), is_empty ? Bytes() : objects_.read(tree, git::ObjectType::tree));
+      get_algorithm(),
+      is_empty ? Bytes() : TreeFetchingReader(fetcher_).read(tree, git::ObjectType::tree));
 }
 
 git::ObjectId TreeCatalog::resolve_directory(git::ObjectId tree, std::string_view prefix) {

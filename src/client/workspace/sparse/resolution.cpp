@@ -8,13 +8,16 @@
 namespace weir::client {
 namespace {
 
-// Does nothing if the filter keeps all trees.
+// Does nothing if the filter keeps all trees. An index that is not sparse lists every file.
 void fetch_selected_trees(LocalRepository& repository, ObjectFetcher& fetcher,
                           const git::ObjectId& tree, const git::SparseProfile& cone) {
   if (!repository.has_all_trees()) {
     const std::optional<git::ObjectId> head = repository.read_head().commit;
     fetch_cone_trees(
-        repository, fetcher, tree, cone,
+        repository, fetcher, tree,
+        uses_sparse_index(repository.get_config(), /*is_state_written=*/true)
+            ? cone
+            : git::SparseProfile(),
         head ? std::optional(read_commit_tree(repository, fetcher, *head)) : std::nullopt);
   }
 }
