@@ -27,3 +27,7 @@ that the kernel sets for any fatal signal. No other interface gives a thread's p
 ## What remains
 Reasoned, not tested: the kernel's own locks are not killable. A process that waits for an inode or a directory that another blocked request
 holds ends only after that one. Writeback of a mapping is never interrupted, and failing it would lose the write.
+
+## Versions of libfuse
+Debian 12 has 3.14. The directory `fuse/` also compiled without a warning against the headers of 3.16.2, 3.17.4 and 3.18.2. Linked with conda-forge's 3.18.2,
+`weir` passed the 110 tests of mounts, their signals, watchers, writes, failures and syncs. CI builds only with 3.14.

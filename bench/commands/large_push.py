@@ -90,13 +90,13 @@ def measure_push(context: Context, source: Path, client: str) -> Metrics:
 
         tip = programs.run_git(large, "ls-remote", "origin", "main").split()[0]
         check_equal("tip", tip, programs.run_git(large, "rev-parse", "main").strip())
-        return {
-            **metrics,
+        metrics |= {
             "server_cpu_seconds": server.read_cpu_seconds() - cpu_seconds,
             "stored_bytes": count_stored_bytes(server) - stored_bytes,
             "small_push_median_seconds": statistics.median(durations),
             "small_push_max_seconds": max(durations),
         }
+    return metrics
 
 
 def run_benchmark(context: Context) -> None:
