@@ -44,7 +44,7 @@ class WatcherGroup:
     def connect_watchers(self, poller: select.epoll) -> None:
         self.position = read_position(self.url)
         while self.disconnected:
-            connection = socket.create_connection((self.parts.hostname, self.parts.port))
+            connection = socket.create_connection((self.parts.hostname, self.parts.port or 80))
             self.send_watch_request(connection, self.disconnected[-1])
             self.connections[connection.fileno()] = connection, self.disconnected.pop()
             poller.register(connection, select.EPOLLIN)

@@ -10,6 +10,7 @@ namespace weir::server {
 namespace {
 
 constexpr std::string_view kBranchPrefix = "refs/heads/";
+constexpr size_t kNearTipCount = 32;
 
 }  // namespace
 
@@ -43,9 +44,12 @@ bool BranchIndex::are_on_branches(const Snapshot& snapshot,
   return unreached.empty() && positions.size() == commits.size();
 }
 
-// Most commits are tips or on a protected branch, and then the other tips need not be listed.
+// Most commits are tips, or on a protected branch, or on a branch that ends soon after them. Then
+// the other tips need not be listed.
 void BranchIndex::erase_reached_commits(const Snapshot& snapshot, graph::CommitSet& commits) {
-  for (const BranchTips* branches : {&protected_tips_, &all_tips_}) {
+  const std::pair<const BranchTips*, size_t> searches[] = {
+      {&protected_tips_, SIZE_MAX}, {&all_tips_, kNearTipCount}, {&all_tips_, SIZE_MAX}};
+  for (const auto& [branches, max_tip_count] : searches) {
     std::unique_lock lock(mutex_);
     update_index(snapshot);
     absl::erase_if(commits, [&](graph::CommitPosition commit) {
@@ -57,10 +61,11 @@ void BranchIndex::erase_reached_commits(const Snapshot& snapshot, graph::CommitS
     }
     graph::CommitRange range{.min_position = std::ranges::min(commits)};
     for (auto tip = branches->by_position.lower_bound({range.min_position, ""});
-         tip != branches->by_position.end(); ++tip) {
+         tip != branches->by_position.end() && range.included.size() < max_tip_count; ++tip) {
       range.included.push_back(tip->first);
     }
     lock.unlock();
+    get_work_counters().scanned_ref_count += range.included.size();
     for (const graph::CommitPosition commit : graph::list_commits(history_.get_graph(), range)) {
       commits.erase(commit);
     }
