@@ -108,6 +108,16 @@ def measure_mix(context: Context, server: WeirCluster, directory: Path) -> None:
     command = ["rev-list", "--first-parent", f"-{WORKSPACE_COUNT}", "HEAD^"]
     commits = context.programs.run_git(source, *command).decode().split()
 
+    def list_job_paths(index: int) -> list[str]:
+        names = context.programs.run_git(source, "ls-tree", "-rz", "--name-only", commits[index])
+        return [
+            path
+            for path in map(os.fsdecode, names.split(b"\0")[:-1])
+            if zlib.crc32(f"{index // 2} {os.path.dirname(path)}".encode()) % 10 == 0
+        ]
+
+    jobs = list(map(list_job_paths, range(WORKSPACE_COUNT)))
+
     def measure_bytes(real_count: int, workspace_count: int) -> float:
         host, start_bytes = Host(context.programs.git, directory / "host"), server.read_sent_bytes()
 
@@ -119,11 +129,8 @@ def measure_mix(context: Context, server: WeirCluster, directory: Path) -> None:
                 host.programs.run_weir(host.directory, "clone", url, workspace, *options)
             else:
                 host.programs.run_weir(workspace, "sync", commits[index])
-            listing = ["ls-tree", "-rz", "--name-only", commits[index]]
-            names = context.programs.run_git(source, *listing)
-            for path in map(os.fsdecode, names.split(b"\0")[:-1] if index >= real_count else []):
-                if zlib.crc32(f"{index // 2} {os.path.dirname(path)}".encode()) % 10 == 0:
-                    (workspace / path).read_bytes()
+            for path in jobs[index] if index >= real_count else []:
+                (workspace / path).read_bytes()
 
         try:
             with ThreadPoolExecutor(workspace_count) as pool:

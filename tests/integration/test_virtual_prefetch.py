@@ -109,7 +109,7 @@ def test_mounts_wait_for_a_clone_that_downloads_their_files(metered, size):
 
 
 def test_a_few_reads_do_not_wait_for_a_clone(metered):
-    files = {f"dir{index}/file": str(index) for index in range(1000)}
+    files = {f"dir{index}/file": str(index) for index in range(2000)}
     metered.commit(files)
     mount = metered.mount("mount")
     texts = []
@@ -120,6 +120,17 @@ def test_a_few_reads_do_not_wait_for_a_clone(metered):
     with DelayingProxy(metered.cluster, "/checkout-slice", read_file) as proxy:
         metered.clone(name="real", env=metered.env | {"http_proxy": proxy.url})
     assert texts == ["7"]
+
+
+def test_clone_requests_only_the_files_that_a_mount_has_not_read(metered):
+    files = {f"dir{index % 10}/{index}": make_content(index)[:5000] for index in range(400)}
+    metered.commit(files)
+    metered.config_path.write_text("[weir]\nprefetchLimit = 0\n")
+    mount = metered.mount("mount")
+    for path in list(files)[:120]:
+        assert (mount.path / path).read_bytes() == files[path]
+    metered.check_workspace(metered.clone(name="real", env=metered.env), "main")
+    assert metered.get_sent_bytes() < 1.1 * len(files) * 5000
 
 
 def test_concurrent_mounts_of_different_commits_download_once(metered):

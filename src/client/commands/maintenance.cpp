@@ -21,7 +21,6 @@
 #include "git/filter.h"
 #include "util/child_process.h"
 #include "util/text.h"
-#include "wire/protocol.h"
 
 namespace weir::client {
 namespace {
@@ -49,13 +48,9 @@ struct PackSizes {
 PackSizes measure_packs(const ObjectStore& objects) {
   PackSizes sizes;
   for (const PackPointer& pack : objects.get_packs()) {
-    const uint64_t size = pack->get_data().size();
-    const uint32_t entry_count = pack->get_index().get_entry_count();
-    if (entry_count > 1 || (entry_count == 1 && size < wire::kLargeBlobBytes / 2)) {
-      const git::EntryHeader first_entry = git::parse_entry_header(
-          objects.get_algorithm(), pack->get_data_from(git::kPackHeaderSize));
-      (first_entry.type == git::EntryType::blob ? sizes.blob_bytes : sizes.history_bytes) += size;
-    }
+    const PackKind kind = classify_pack(*pack);
+    sizes.history_bytes += kind == PackKind::history ? pack->get_data().size() : 0;
+    sizes.blob_bytes += kind == PackKind::small_blobs ? pack->get_data().size() : 0;
   }
   return sizes;
 }

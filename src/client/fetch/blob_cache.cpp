@@ -43,14 +43,13 @@ BlobCache::BlobCache(const ObjectStore& objects, HostStore* host_store)
       memory_entries_(kMemoryBytes, /*shard_count=*/1) {}
 
 void BlobCache::remove_present_blobs(std::vector<wire::RequestedObject>& blobs) const {
-  const std::unique_ptr<StoredBundles> bundles = open_bundles();
   std::erase_if(blobs, [&](const wire::RequestedObject& blob) {
-    return is_within_depth(bundles.get(), blob.id, kMaxDeltaDepth);
+    return is_within_depth(blob.id, kMaxDeltaDepth);
   });
 }
 
 bool BlobCache::is_usable_base(const git::ObjectId& id) const {
-  return is_within_depth(open_bundles().get(), id, kMaxDeltaDepth - 1);
+  return is_within_depth(id, kMaxDeltaDepth - 1);
 }
 
 uint64_t BlobCache::get_capacity_bytes() const {
@@ -152,7 +151,7 @@ std::optional<BlobCache::Blob> BlobCache::try_read(const git::ObjectId& id, size
 
 std::optional<BlobCache::Blob> BlobCache::read_from_bundles(const git::ObjectId& id,
                                                             size_t max_depth) {
-  std::optional<Bytes> entry = read_entry(open_bundles().get(), id, SIZE_MAX);
+  std::optional<Bytes> entry = read_entry(id, SIZE_MAX);
   if (!entry) {
     return std::nullopt;
   }
@@ -184,18 +183,11 @@ std::optional<BlobCache::Blob> BlobCache::read_from_packs(const git::ObjectId& i
   return std::nullopt;
 }
 
-std::unique_ptr<StoredBundles> BlobCache::open_bundles() const {
-  return host_store_ != nullptr ? std::make_unique<StoredBundles>(host_store_->get_directory())
-                                : nullptr;
-}
-
-bool BlobCache::is_within_depth(StoredBundles* bundles, const git::ObjectId& id,
-                                size_t max_depth) const {
+bool BlobCache::is_within_depth(const git::ObjectId& id, size_t max_depth) const {
   try {
-    if (const std::optional<Bytes> entry = read_entry(bundles, id, kMaxEntryHeaderBytes)) {
+    if (const std::optional<Bytes> entry = read_entry(id, kMaxEntryHeaderBytes)) {
       const git::EntryHeader header = git::parse_entry_header(id.get_algorithm(), *entry);
-      if (!header.is_delta() ||
-          (max_depth > 0 && is_within_depth(bundles, header.base_id, max_depth - 1))) {
+      if (!header.is_delta() || (max_depth > 0 && is_within_depth(header.base_id, max_depth - 1))) {
         return true;
       }
     }
@@ -205,12 +197,12 @@ bool BlobCache::is_within_depth(StoredBundles* bundles, const git::ObjectId& id,
   }
 }
 
-std::optional<Bytes> BlobCache::read_entry(StoredBundles* bundles, const git::ObjectId& id,
-                                           size_t max_size) const {
+std::optional<Bytes> BlobCache::read_entry(const git::ObjectId& id, size_t max_size) const {
   if (const std::shared_ptr<const Bytes> entry = memory_entries_.find(id)) {
     return entry->substr(0, max_size);
   }
-  return bundles != nullptr ? bundles->read_entry(id, max_size) : std::nullopt;
+  return host_store_ != nullptr ? host_store_->get_bundles().read_entry(id, max_size)
+                                : std::nullopt;
 }
 
 std::optional<PackedLocation> BlobCache::find_in_store_packs(const git::ObjectId& id) const {
@@ -227,7 +219,7 @@ std::optional<PackedLocation> BlobCache::find_in_store_packs(const git::ObjectId
 
 void BlobCache::add_records(ByteView records) {
   const bool is_stored =
-      host_store_ != nullptr && open_bundles()->add_bundle(records) &&
+      host_store_ != nullptr && host_store_->get_bundles().add_bundle(records) &&
       host_store_->get_directory().get_options().max_bytes >= kMinSufficientStoreBytes;
   wire::RecordReader reader(records);
   while (const std::optional<wire::Record> record = reader.read_next()) {

@@ -3,7 +3,6 @@
 #include <future>
 
 #include "client/host_store/host_store.h"
-#include "client/host_store/stored_bundles.h"
 #include "client/store/pack_reader.h"
 #include "client/transport/remote.h"
 #include "wire/records.h"
@@ -54,11 +53,8 @@ class BlobCache {
   std::optional<Blob> read_from_bundles(const git::ObjectId& id, size_t max_depth);
   std::optional<Blob> read_from_packs(const git::ObjectId& id);
 
-  // The handle is null without a host store.
-  std::unique_ptr<StoredBundles> open_bundles() const;
-  bool is_within_depth(StoredBundles* bundles, const git::ObjectId& id, size_t max_depth) const;
-  std::optional<Bytes> read_entry(StoredBundles* bundles, const git::ObjectId& id,
-                                  size_t max_size) const;
+  bool is_within_depth(const git::ObjectId& id, size_t max_depth) const;
+  std::optional<Bytes> read_entry(const git::ObjectId& id, size_t max_size) const;
   std::optional<PackedLocation> find_in_store_packs(const git::ObjectId& id) const;
   void add_records(ByteView records);
 

@@ -25,6 +25,7 @@ constexpr size_t kMaxThreadCount = 16;
 constexpr size_t kMinBlobsForPlan = 128;
 // A plan that has more than this many blobs for each requested one is not followed.
 constexpr uint64_t kMaxPlanExcessFactor = 2;
+constexpr size_t kMaxRepeatedBlobDivisor = 32;
 // Bytes from other hosts cost the cluster nothing.
 constexpr uint64_t kMaxSharedPlanExcessFactor = 8;
 constexpr Milliseconds kSharedPlanStallTimeout = std::chrono::seconds(4);
@@ -298,7 +299,13 @@ BaseReader create_base_reader(const ObjectStore& store) {
 BlobFetchResult download_objects(Remote& remote, ObjectStore& store, const BlobRequest& request,
                                  BlobConsumer& consumer, TransferProgress& progress) {
   const BaseReader read_base = create_base_reader(store);
-  const auto download = [&](const BlobRequest& part, BlobConsumer& part_consumer) {
+  const auto download = [&](BlobRequest part, BlobConsumer& part_consumer) {
+    // The slices of a plan would repeat what the host store has supplied.
+    const size_t stored_count = request.blobs.size() - part.blobs.size();
+    if (stored_count > request.blobs.size() / kMaxRepeatedBlobDivisor &&
+        !remote.find_tracker_affinity()) {
+      part.checkout.reset();
+    }
     return BlobFetch(remote, &store, read_base, part, part_consumer, progress).run();
   };
   HostStore* host_store = remote.get_host_store();

@@ -8,7 +8,6 @@
 #include "client/fetch/blob_cache.h"
 #include "client/fetch/blob_packs.h"
 #include "client/fetch/workers.h"
-#include "client/host_store/stored_bundles.h"
 #include "client/store/pack_reader.h"
 #include "client/store/pack_writer.h"
 #include "git/delta.h"
@@ -91,7 +90,7 @@ class StoredBlobCopier {
         progress_(progress),
         reader_(store.get_algorithm(), kBaseCacheBytes) {
     const PackList packs = stored_packs_.open_other_packs(store);
-    StoredBundles bundles(host_store.get_directory());
+    StoredBundles& bundles = host_store.get_bundles();
     const bool has_bundles = !bundles.is_empty();
     if (packs.empty() && !has_bundles) {
       return;

@@ -20,7 +20,7 @@ constexpr size_t kMinListedIdCount = 32;
 // The kernel compares each new lock with all others, so a small download locks only the ids with
 // the smallest hashes. Two sets then take turns with a probability that grows with their overlap.
 constexpr size_t kLockedIdCount = 3;
-constexpr size_t kRepeatedIdDivisor = 128;
+constexpr size_t kRepeatedIdDivisor = 512;
 constexpr size_t kMaxRememberedListCount = 1024;
 constexpr Milliseconds kFirstPollInterval{1};
 constexpr Milliseconds kMaxPollInterval{10};

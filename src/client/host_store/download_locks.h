@@ -35,7 +35,7 @@ class DownloadLocks {
   // Waits until no other process or thread downloads `key`.
   std::optional<File> lock_key(ByteView key) const;
   // The same for a set of objects or chunks. It waits for a large download once this object's
-  // downloads would repeat more than 1/128 of it, so a few reads pass a clone at once.
+  // downloads would repeat more than 1/512 of it, so a few reads pass a clone at once.
   std::optional<File> lock_ids(std::span<const git::ObjectId> ids,
                                const DownloadTimeouts& timeouts = {},
                                const std::stop_token& stop_token = {});

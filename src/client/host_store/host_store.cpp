@@ -42,12 +42,6 @@ PackList subtract_packs(PackList packs, const PackList& excluded) {
   return packs;
 }
 
-// Commits and trees are in other packs than blobs, and a pack starts with a whole object.
-git::EntryHeader read_first_entry(const Pack& pack) {
-  return git::parse_entry_header(pack.get_index().get_pack_checksum().get_algorithm(),
-                                 pack.get_data_from(git::kPackHeaderSize));
-}
-
 }  // namespace
 
 std::optional<StoreOptions> prepare_host_store(const Config& config) {
@@ -150,12 +144,12 @@ void HostStore::update_packs(const PackList& old_packs, const ObjectStore& objec
   }
   bool has_added_pack = false;
   for (const PackPointer& pack : subtract_packs(packs, old_packs)) {
-    if (!pack->is_promisor() || pack->get_index().get_entry_count() == 0) {
+    if (!pack->is_promisor()) {
       continue;
     }
     if (const std::optional<git::ObjectId> id = find_sole_large_blob(*pack)) {
       chunks_.update_pack_path(*id, pack->get_path());
-    } else if (read_first_entry(*pack).type == git::EntryType::blob) {
+    } else if (classify_pack(*pack) == PackKind::small_blobs) {
       packs_.add_pack(*pack);
       has_added_pack = true;
     }
@@ -165,14 +159,26 @@ void HostStore::update_packs(const PackList& old_packs, const ObjectStore& objec
   }
 }
 
-std::optional<git::ObjectId> find_sole_large_blob(const Pack& pack) {
-  if (pack.get_index().get_entry_count() != 1) {
-    return std::nullopt;
+// A pack starts with a whole object.
+PackKind classify_pack(const Pack& pack) {
+  const git::PackIndex& index = pack.get_index();
+  if (index.get_entry_count() == 0) {
+    return PackKind::empty;
   }
-  const git::EntryHeader header = read_first_entry(pack);
-  const bool is_large_blob =
-      header.type == git::EntryType::blob && header.inflated_size >= wire::kLargeBlobBytes;
-  return is_large_blob ? std::optional(pack.get_index().get_id(0)) : std::nullopt;
+  const git::EntryHeader header = git::parse_entry_header(index.get_pack_checksum().get_algorithm(),
+                                                          pack.get_data_from(git::kPackHeaderSize));
+  if (header.type != git::EntryType::blob) {
+    return PackKind::history;
+  }
+  return index.get_entry_count() == 1 && header.inflated_size >= wire::kLargeBlobBytes
+             ? PackKind::large_blob
+             : PackKind::small_blobs;
+}
+
+std::optional<git::ObjectId> find_sole_large_blob(const Pack& pack) {
+  return pack.get_index().get_entry_count() == 1 && classify_pack(pack) == PackKind::large_blob
+             ? std::optional(pack.get_index().get_id(0))
+             : std::nullopt;
 }
 
 }  // namespace weir::client

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "client/host_store/download_locks.h"
+#include "client/host_store/stored_bundles.h"
 #include "client/host_store/stored_chunks.h"
 #include "client/host_store/stored_packs.h"
 #include "client/store/config.h"
@@ -30,6 +31,7 @@ class HostStore {
 
   StoreDirectory& get_directory() { return directory_; }
   StoredPacks& get_packs() { return packs_; }
+  StoredBundles& get_bundles() { return bundles_; }
   StoredChunks& get_chunks() { return chunks_; }
   DownloadLocks& get_locks() { return locks_; }
 
@@ -52,8 +54,13 @@ class HostStore {
   StoreDirectory directory_;
   DownloadLocks locks_{directory_};
   StoredPacks packs_{directory_};
+  StoredBundles bundles_{directory_};
   StoredChunks chunks_{directory_};
 };
+
+// Commits and trees are in other packs than blobs, and a large blob has a pack to itself.
+enum class PackKind : uint8_t { empty, history, small_blobs, large_blob };
+PackKind classify_pack(const Pack& pack);
 
 // Returns the id of the blob if `pack` holds one large blob and nothing else.
 std::optional<git::ObjectId> find_sole_large_blob(const Pack& pack);

@@ -16,6 +16,8 @@ namespace {
 
 constexpr uint64_t kFirstLevelBucketCount = 2048;
 constexpr uint64_t kMaxBundleBytes = (1 << 24) - 1;
+constexpr size_t kMaxOpenBundleCount = 64;
+constexpr std::chrono::seconds kMaxOpenTime{1};
 constexpr Milliseconds kLockTimeout{100};
 constexpr Milliseconds kLockPollInterval{1};
 
@@ -25,6 +27,10 @@ uint64_t get_tag(const git::ObjectId& id) {
 
 uint64_t get_bucket_index(size_t level, uint64_t tag) {
   return tag % (kFirstLevelBucketCount << (4 * level));
+}
+
+Path get_level_name(size_t level) {
+  return fmt::format("bundle-index-v1-{}", level);
 }
 
 Path get_bundle_name(uint64_t number) {
@@ -39,16 +45,13 @@ uint64_t choose_bundle_number() {
 
 std::optional<Bytes> StoredBundles::read_entry(const git::ObjectId& id, size_t max_size) {
   const std::optional<Slot> slot = find_slot(get_tag(id));
-  if (slot && (!last_bundle_ || last_bundle_number_ != slot->bundle_number)) {
-    last_bundle_number_ = slot->bundle_number;
-    last_bundle_ = directory_.try_open_file(get_bundle_name(last_bundle_number_), O_RDONLY);
-  }
-  if (!slot || !last_bundle_) {
+  const FilePointer bundle = slot ? open_bundle(slot->bundle_number) : nullptr;
+  if (!bundle) {
     return std::nullopt;
   }
   Bytes entry(std::min<size_t>(slot->size, max_size), '\0');
   try {
-    last_bundle_->read_at(slot->offset, entry);
+    bundle->read_at(slot->offset, entry);
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -61,12 +64,13 @@ bool StoredBundles::add_bundle(ByteView records) {
       !directory_.add_file(get_bundle_name(number), records)) {
     return false;
   }
-  const File* first_level = open_level(0, /*is_writable=*/true);
-  if (first_level == nullptr) {
+  // A lock belongs to the open file, so each call has its own.
+  Levels levels = {open_file(get_level_name(0), O_RDWR | O_CREAT)};
+  if (!levels.front()) {
     return false;
   }
   // Two writers of one bucket would lose a slot. A stopped one only delays the others.
-  const int descriptor = first_level->get_descriptor();
+  const int descriptor = levels.front()->get_descriptor();
   poll_until([&] { return ::flock(descriptor, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK; },
              kLockTimeout, kLockPollInterval);
   const absl::Cleanup unlock = [&] { ::flock(descriptor, LOCK_UN); };
@@ -74,28 +78,61 @@ bool StoredBundles::add_bundle(ByteView records) {
     wire::RecordReader reader(records);
     while (const std::optional<wire::Record> record = reader.read_next()) {
       if (!record->entry.empty()) {
-        insert_slot({get_tag(record->id), record->entry.size(), number,
-                     static_cast<uint64_t>(record->entry.data() - records.data())});
+        insert_slot(levels, {get_tag(record->id), record->entry.size(), number,
+                             static_cast<uint64_t>(record->entry.data() - records.data())});
       }
     }
   } catch (const Error&) {
     return false;
   }
+  const std::scoped_lock lock(mutex_);
+  levels_ = levels;
   return true;
 }
 
-const File* StoredBundles::open_level(size_t level, bool is_writable) {
-  std::optional<File>& file = levels_.at(level);
+void StoredBundles::close_files() {
+  const std::scoped_lock lock(mutex_);
+  close_time_ = {};
+  close_old_files();
+}
+
+StoredBundles::FilePointer StoredBundles::open_file(const Path& name, int flags) const {
+  std::optional<File> file = directory_.try_open_file(name, flags);
+  return file ? std::make_shared<const File>(std::move(*file)) : nullptr;
+}
+
+StoredBundles::FilePointer StoredBundles::open_level(size_t level) {
+  const std::scoped_lock lock(mutex_);
+  close_old_files();
+  FilePointer& file = levels_.at(level);
   if (!file) {
-    file = directory_.try_open_file(fmt::format("bundle-index-v1-{}", level),
-                                    is_writable ? O_RDWR | O_CREAT : O_RDWR);
+    file = open_file(get_level_name(level), O_RDONLY);
   }
-  return file ? &*file : nullptr;
+  return file;
+}
+
+StoredBundles::FilePointer StoredBundles::open_bundle(uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  if (bundles_.size() >= kMaxOpenBundleCount) {
+    bundles_.clear();
+  }
+  FilePointer& file = bundles_[number];
+  if (!file) {
+    file = open_file(get_bundle_name(number), O_RDONLY);
+  }
+  return file;
+}
+
+void StoredBundles::close_old_files() {
+  if (Clock::now() >= close_time_) {
+    levels_ = {};
+    bundles_.clear();
+    close_time_ = get_deadline_after(kMaxOpenTime);
+  }
 }
 
 // The file is sparse, and what lies past its end is empty too.
-StoredBundles::Bucket StoredBundles::read_bucket(size_t level, uint64_t tag) {
-  const File* file = open_level(level, /*is_writable=*/false);
+StoredBundles::Bucket StoredBundles::read_bucket(const File* file, size_t level, uint64_t tag) {
   const auto offset = static_cast<off_t>(get_bucket_index(level, tag) * sizeof(Bucket));
   Bucket bucket{};
   const bool is_read = file != nullptr && ::pread(file->get_descriptor(), bucket.data(),
@@ -105,7 +142,7 @@ StoredBundles::Bucket StoredBundles::read_bucket(size_t level, uint64_t tag) {
 
 std::optional<StoredBundles::Slot> StoredBundles::find_slot(uint64_t tag) {
   for (size_t level = 0; level < kLevelCount; ++level) {
-    for (const Slot& slot : read_bucket(level, tag)) {
+    for (const Slot& slot : read_bucket(open_level(level).get(), level, tag)) {
       if (slot.size == 0) {
         return std::nullopt;
       }
@@ -118,14 +155,17 @@ std::optional<StoredBundles::Slot> StoredBundles::find_slot(uint64_t tag) {
 }
 
 // Eviction leaves the table alone. The slot of an evicted bundle goes when it overflows.
-void StoredBundles::insert_slot(Slot slot) {
+void StoredBundles::insert_slot(Levels& levels, Slot slot) const {
   for (size_t level = 0; level < kLevelCount; ++level) {
-    const File* file = open_level(level, /*is_writable=*/true);
-    if (file == nullptr) {
+    FilePointer& file = levels.at(level);
+    if (!file) {
+      file = open_file(get_level_name(level), O_RDWR | O_CREAT);
+    }
+    if (!file) {
       throw Error(ErrorCode::io_failure, "cannot open level {} of the bundle index", level);
     }
     const uint64_t tag = slot.tag;
-    Bucket bucket = read_bucket(level, tag);
+    Bucket bucket = read_bucket(file.get(), level, tag);
     for (Slot& other : bucket) {
       std::swap(slot, other);
       if (slot.size == 0 || slot.tag == tag) {

@@ -6,26 +6,32 @@
 
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
+#include <memory>
+#include <mutex>
 
 #include "client/host_store/store_directory.h"
 #include "git/object_id.h"
+#include "util/clock.h"
 
 namespace weir::client {
 
-// A handle for one operation. It keeps the table's files open, so a long-lived one would miss their
-// replacement. It is for one thread; any number of handles and processes may work at once.
+// It keeps recently used files open for a second, so it notices their eviction or replacement that
+// late. Thread-safe; any number of these objects and of processes may work at once.
 class StoredBundles {
  public:
   // `directory` must outlive this object.
   explicit StoredBundles(StoreDirectory& directory) : directory_(directory) {}
 
-  bool is_empty() { return open_level(0, /*is_writable=*/false) == nullptr; }
+  bool is_empty() { return open_level(0) == nullptr; }
   // Returns the first `max_size` bytes of the blob's unverified pack entry, which is a whole blob
   // or a REF_DELTA.
   std::optional<Bytes> read_entry(const git::ObjectId& id, size_t max_size = SIZE_MAX);
   // `records` is a well-formed message of wire/records.h. Returns false if it was not stored.
   bool add_bundle(ByteView records);
+  void close_files();
 
  private:
   // A level has 16 times the slots of the one before, and gets the slots that overflow from it. So
@@ -42,15 +48,26 @@ class StoredBundles {
   };
   using Bucket = std::array<Slot, kSlotsPerBucket>;  // Newest first.
 
-  const File* open_level(size_t level, bool is_writable);
-  Bucket read_bucket(size_t level, uint64_t tag);
+  using FilePointer = std::shared_ptr<const File>;
+  using Levels = std::array<FilePointer, kLevelCount>;
+
+  // These return null after any failure.
+  FilePointer open_file(const Path& name, int flags) const;
+  FilePointer open_level(size_t level);
+  FilePointer open_bundle(uint64_t number);
+  // Needs `mutex_`.
+  void close_old_files();
+
+  static Bucket read_bucket(const File* file, size_t level, uint64_t tag);
   std::optional<Slot> find_slot(uint64_t tag);
-  void insert_slot(Slot slot);
+  // It opens the `levels` that it needs.
+  void insert_slot(Levels& levels, Slot slot) const;
 
   StoreDirectory& directory_;
-  std::array<std::optional<File>, kLevelCount> levels_;
-  std::optional<File> last_bundle_;
-  uint64_t last_bundle_number_ = 0;
+  std::mutex mutex_;
+  Deadline close_time_;
+  Levels levels_;
+  absl::flat_hash_map<uint64_t, FilePointer> bundles_;  // By number.
 };
 
 }  // namespace weir::client

@@ -241,6 +241,7 @@ class Mount {
     alternate_.release_if_idle();
     blobs_.close_idle_blobs();
     if (HostStore* host_store = fetcher_.get_remote().get_host_store()) {
+      host_store->get_bundles().close_files();
       host_store->get_directory().evict_if_due();
     }
     nodes_.compact_journal();
