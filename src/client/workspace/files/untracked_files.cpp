@@ -158,6 +158,37 @@ void collect_special_paths(const Path& work_tree, std::string_view prefix,
   }
 }
 
+// Returns the entries of the tracked directories `prefixes` that are not checked out from `index`,
+// and the directories that cannot be read.
+std::vector<std::string> list_unindexed_paths(const Path& work_tree, const EncodedIndex& index,
+                                              std::span<const std::string_view> prefixes) {
+  std::mutex mutex;
+  std::vector<std::string> paths;
+  const auto add_path = [&](std::string_view path) {
+    const std::scoped_lock lock(mutex);
+    paths.emplace_back(path);
+  };
+  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
+  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
+    const std::string_view prefix = prefixes[prefix_index];
+    std::error_code error;
+    for (fs::directory_iterator entry(work_tree / prefix, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      const std::string path = std::string(prefix).append(get_base_name(entry->path().native()));
+      const IndexRecord* record = index.find(path);
+      if (record != nullptr ? record->skips_worktree()
+                            : path != ".git" && !std::ranges::binary_search(prefixes, path + '/',
+                                                                            std::greater<>())) {
+        add_path(path);
+      }
+    }
+    if (error) {
+      add_path(strip_trailing_slash(prefix));
+    }
+  });
+  return paths;
+}
+
 // `git clean` leaves the pipes, sockets and entries named .git in each directory that stays. This
 // removes those at or below `paths`, which hold no tracked file.
 void remove_special_files(const GitDirectory& directory, const git::SparseProfile& cone,
@@ -206,22 +237,22 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory) {
 
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone, const EncodedIndex& index) {
-  clean_scope(directory, cone, {.mode = mode});
-  const std::vector<std::string_view> prefixes =
+  std::vector<std::string_view> prefixes =
       list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
-  std::mutex mutex;
-  std::vector<std::string> paths;
-  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
-  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
-    std::vector<std::string> found_paths;
-    collect_special_paths(directory.work_tree, prefixes[prefix_index], found_paths);
-    const std::scoped_lock lock(mutex);
-    std::ranges::move(found_paths, std::back_inserter(paths));
-  });
-  std::erase_if(paths, [&](const std::string& path) {
-    return path == ".git" || std::ranges::binary_search(prefixes, path + '/', std::greater<>()) ||
-           index.find(path) != nullptr;
-  });
+  if (prefixes.empty()) {
+    prefixes.emplace_back();
+  }
+  // Git reads every directory twice, so it runs only if there is something to remove.
+  std::vector<std::string> paths = list_unindexed_paths(directory.work_tree, index, prefixes);
+  if (mode != CleanMode::ignored_too) {
+    paths = omit_ignored_paths(directory, paths);
+  }
+  if (paths.empty()) {
+    return;
+  }
+  clean_scope(directory, cone, {.mode = mode});
+  paths = list_unindexed_paths(directory.work_tree, index, prefixes);
+  std::erase_if(paths, [&](const std::string& path) { return index.find(path) != nullptr; });
   remove_special_files(directory, cone, {.mode = mode}, std::move(paths));
 }
 
