@@ -89,7 +89,7 @@ class Agent:
             self.programs.run_git(self.home, "init", "--template=", self.workspace)
             command = ["remote", "add", "--no-tags", "-t", BRANCH, "origin", self.url]
             self.programs.run_git(self.workspace, *command)
-            self.programs.run_git(self.workspace, "fetch", *options, "origin", revision)
+            self.fetch_commit(revision, options)
         else:
             options += ["--no-checkout", "--single-branch", "--no-tags", "--template="]
             self.programs.run_git(self.home, "clone", *options, self.url, self.workspace)
@@ -108,11 +108,15 @@ class Agent:
             options = ["--force", "--no-flush"] if self.scenario.no_flush else []
             self.report = self.query_weir("sync", *options, revision)
 
+    def fetch_commit(self, commit: str, options: list[str]) -> None:
+        """Git offers only refs as haves, so without one the next fetch would get every tree."""
+        self.programs.run_git(self.workspace, "fetch", *options, "origin", f"+{commit}:refs/job")
+
     def force_sync(self, commit: str) -> None:
         """Runs the last line of checkout.sh in docs/users/build-agents.md, or Git's equivalent."""
         if self.uses_git:
             options = [f"--depth={self.scenario.depth}"] if self.scenario.depth else []
-            self.programs.run_git(self.workspace, "fetch", *options, "origin", commit)
+            self.fetch_commit(commit, options)
             self.programs.run_git(self.workspace, "checkout", "--force", commit)
             self.programs.run_git(self.workspace, "clean", "-ffd")
         else:
