@@ -15,3 +15,64 @@ is on the server minutes earlier, and the agents are idle then.
 
 A follower of a busy trunk fetches every 45 s whatever happens, so events would be discarded. A poll needs no cursor, which a recovery
 or a restore would invalidate, and no thread of a node.
+
+At first any fetch delayed the next listing by 45 s. In the first fleet run, which followed HEAD and `topic/*` and pushed the branch 25 s
+before its merge, 14 of 15 agents had just fetched the trunk and missed the branch: they still downloaded 1.2 to 5.8 MB. A studio's trunk
+always moves, so that would have been the normal case. Now the refs are listed every 10 s, and only a ref that was fetched in the last 35 s
+waits.
+
+## Each step's base
+
+Blobs were first always planned from HEAD, and those already followed were removed from the request. A second push of 200 files to a
+branch of 200 then took the plan's slices for all 400: 821 kB in place of 414. Now a ref's blobs are requested from its last followed
+value, which other followers share, and a second pass from HEAD finds what was evicted.
+
+## The sync after following was slower than a download
+
+One whole-tree workspace on 2 cores of the busy machine, 40,125 changed files, one run each under `perf record`:
+
+| | User, s | System, s | Received |
+|---|---|---|---|
+| No following | 1.53 | 2.39 | 86 MB |
+| Followed, with the host store's ordinary path | 2.31 | 1.89 | 1 kB |
+| **Followed, with deltas applied to the checked-out files** | 1.22 | 1.81 | 1 kB |
+
+A download applies each delta to the checked-out file, and keeps only the delta until the files are written. The host store's path inflated
+the base from the pack, kept whole blobs until its 256 MiB were full, and inflated the rest a second time. It now does as the download does.
+
+Of the remaining 3.0 s, 1.9 s are the system calls on each file, and 0.5 s is SHA-1. Two more options were not built:
+
+| Option | Estimated gain | Why not |
+|---|---|---|
+| Trust a linked pack's checksum, and hash no blob | 0.3 s | Each base would be inflated again at the write, which costs more |
+| Check the entries that are not requested by CRC-32, and not the pack by SHA-1 | 0.15 s | A workspace would store objects that no hash has checked |
+
+An agent with a `team-` profile and 1,403 changed files takes 0.18 CPU-seconds there, before that change, with 2 requests and 4 kB. Its history
+phase has 3% of the samples. The rest is the start of the processes and the checkout, which following cannot do ahead
+without touching the working tree. One such follower had spent 0.14 s and 3.2 MB.
+
+## Faults that the tests found
+
+| Fault | Fix |
+|---|---|
+| The follower locked its directory, and then waited for that lock when it staged a file there | It locks `scratch/` |
+| A followed pack has two links inside the store, so the evictor took it for a workspace's and never counted it | The evictor counts the links that it has seen, and charges an inode once |
+| A shallow sync far ahead got tree edits against a followed commit that it does not import. It retried 12 times, and received 588 kB in place of 38 | Bases are read from the increments too |
+
+A paused follower could also hold the lock of the store's byte counter, so the wait for that lock is now bounded.
+`WEIR_TEST_CALL_STRIDE=1 pytest tests/integration/test_following_faults.py` kills the follower, fills its disk and pauses it at each of about 440
+calls, and runs a round, an eviction or a kill at each call of a sync. No case gave a wrong tree.
+
+## 12,000 followers of a trunk
+
+`bench/run followers --seconds 45`, on an idle 32-core machine that runs three voters with TLS and the simulated clients. Each client has its own
+connections and a `team-` profile. A push has 7 generated commits, which change about 30 files together. The cores include etcd and the pushes.
+
+| Pushes a day | Lag p50, s | Lag p99, s | Busy cores of the voters | Sent, MB/s |
+|---|---|---|---|---|
+| 20,000; one run | 19.9 | 42.0 | 3.5 | 35 |
+| 200,000 | 20.0, 20.1, 20.1 | 42.1, 42.1, 42.1 | 5.2, 5.4, 5.1 | 755, 760, 758 |
+
+The target was 60 s and 6 cores. The schedule alone sets the lag: a round has a p99 of 86 ms at most. Ten times the pushes cost only half as much CPU
+time again, since the 2,600 requests a second stay the same. At the peak each follower receives 27 kB for each push, so the voters' links are the nearer limit.
+In a profile with 3,000 followers, history plans and slices took three quarters of the request handlers' time; followers rarely share a pair of have and want.

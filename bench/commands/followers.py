@@ -33,10 +33,8 @@ def run_followers(options: argparse.Namespace, arguments: list[Any], push_rate: 
 
     with ThreadPoolExecutor(process_count) as pool:
         samples = list(pool.map(run_process, range(process_count)))
-    return {
-        name: (sum if name.endswith("count") else max)(sample[name] for sample in samples)
-        for name in samples[0]
-    }
+    values = {name: [sample[name] for sample in samples] for name in samples[0]}
+    return {name: sum(row) if name.endswith("count") else max(row) for name, row in values.items()}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
