@@ -226,11 +226,13 @@ def commit_edit(user):
         (edit_file, [["add", HERO]], "uncommitted"),
         (lambda user: (user.clone.path / HERO).unlink(), [], "uncommitted"),
         (lambda user: edit_file(user, "art/new.psd"), [], "uncommitted"),
+        (edit_file, [["update-index", "--assume-unchanged", HERO]], "uncommitted"),
+        (edit_file, [["update-index", "--skip-worktree", HERO]], "uncommitted"),
         (edit_file, [["stash"]], "refs/stash"),
         (commit_edit, [], "refs/heads/main"),
         (commit_edit, [["branch", "draft"], ["reset", "--hard", "HEAD~"]], "refs/heads/draft"),
     ],
-    ids=["modified", "staged", "deleted", "new", "stashed", "committed", "other_branch"],
+    ids="modified staged deleted new assumed skipped stashed committed other_branch".split(),
 )
 def test_unlock_refuses_an_unsubmitted_edit_unless_forced(alice, make_edit, git_commands, location):
     alice.run_weir("lock", "--new", HERO, "art/new.psd", "art/tree.psd")
@@ -275,6 +277,22 @@ def test_push_keeps_the_lock_of_a_file_with_a_newer_edit(alice, command):
     alice.clone.run("commit", "-qm", "Save again", HERO)
     alice.run_weir(*command)
     assert alice.list_locks() == {"art/tree.psd": "alice"}
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",)])
+@pytest.mark.parametrize("command", [["stash"], ["update-index", "--assume-unchanged", HERO]])
+def test_submit_keeps_the_lock_of_an_edit_that_git_status_omits(origin, daemon, options, command):
+    origin.commit({HERO: "v1"})
+    workspace = origin.clone(*options)
+    workspace.run_weir("lock", HERO)
+    workspace.commit_files({HERO: "v2"})
+    (workspace.path / HERO).write_text("saved after the commit")
+    workspace.run(*command)
+    assert workspace.run_weir("submit", "--unlock", check=False).returncode == 3
+    workspace.run("update-index", "--no-assume-unchanged", HERO)
+    workspace.commit_files({HERO: "saved after the commit"})
+    workspace.run_weir("submit", "--unlock")
+    assert workspace.get_json("locks")["locks"] == []
 
 
 def test_unlocking_push_from_a_subdirectory_and_from_a_bare_clone(origin, git, tmp_path):

@@ -60,14 +60,32 @@ std::vector<std::string> list_edited_paths(const LocalRepository& repository, co
   return absl::StrSplit(paths, '\0', absl::SkipEmpty());
 }
 
-// The uncommitted files whose locks the push would release.
+// The files that the newest stash edits, unless HEAD has the same version.
+std::vector<std::string> list_stashed_paths(const LocalRepository& repository) {
+  if (!repository.get_refs().resolve("refs/stash") || !repository.read_head().commit) {
+    return {};
+  }
+  const auto list_differences = [&](const char* base) -> LockedPathSet {
+    return absl::StrSplit(run_git(repository.get_directory(), {{"diff-tree", "-r", "--name-only",
+                                                                "-z", base, "refs/stash", "--"}}),
+                          '\0', absl::SkipEmpty());
+  };
+  std::vector<std::string> paths;
+  std::ranges::set_intersection(list_differences("refs/stash^"), list_differences("HEAD"),
+                                std::back_inserter(paths));
+  return paths;
+}
+
+// The uncommitted or stashed files whose locks the push would release.
 std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const PushOptions& options,
                                                std::span<const RefPush> refs) {
   if (run_git(Path("."), {{"rev-parse", "--is-inside-work-tree"}}) != "true\n") {
     return {};
   }
   LocalRepository repository = LocalRepository::discover();
-  const std::vector<std::string> uncommitted_paths = list_uncommitted_paths(repository, fetcher);
+  std::vector<std::string> uncommitted_paths;
+  std::ranges::set_union(list_uncommitted_paths(repository, fetcher),
+                         list_stashed_paths(repository), std::back_inserter(uncommitted_paths));
   if (uncommitted_paths.empty()) {
     return {};
   }
@@ -105,10 +123,10 @@ void reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOptions& op
   const std::vector<std::string> paths = list_endangered_paths(fetcher, options, refs);
   for (RefPush& ref : refs) {
     if (!paths.empty() && ref.status == PushStatus::pending) {
-      ref.reject(
-          fmt::format("it would unlock {}, which has an uncommitted edit; commit or discard the "
-                      "edit, or keep the locks",
-                      quote_text(paths.front())));
+      ref.reject(fmt::format(
+          "it would unlock {}, which has an uncommitted edit in the working tree or the "
+          "newest stash; commit or discard the edit, or keep the locks",
+          quote_text(paths.front())));
     }
   }
 }

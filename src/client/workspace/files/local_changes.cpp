@@ -80,7 +80,8 @@ std::vector<IndexRecord> list_unproved_records(const GitDirectory& directory,
   std::vector<IndexRecord> records;
   std::ranges::copy_if(index.records, std::back_inserter(records), [&](const IndexRecord& record) {
     const std::string_view path = record.get_path();
-    return record.skips_worktree() || paths.contains(absl::string_view(path.data(), path.size()));
+    return record.skips_worktree() || record.is_assumed_unchanged() ||
+           paths.contains(absl::string_view(path.data(), path.size()));
   });
   return records;
 }
@@ -92,8 +93,10 @@ class FileScanner {
         attributes_(tree_.get_checkin_attributes(index)),
         comparator_(tree_, attributes_),
         is_thorough_(check == FileCheck::by_content),
-        looks_at_skipped_(is_thorough_ || (is_sparse_checkout_enabled(repository.get_config()) &&
-                                           !expects_files_outside_cone(repository.get_config()))) {
+        ignores_flags_(check != FileCheck::by_stat),
+        looks_at_skipped_(ignores_flags_ ||
+                          (is_sparse_checkout_enabled(repository.get_config()) &&
+                           !expects_files_outside_cone(repository.get_config()))) {
     if (is_thorough_) {
       cone_ = read_sparse_state(repository).value_or(SparseState()).cone;
     }
@@ -136,7 +139,7 @@ class FileScanner {
     const auto is_compared = [this](const IndexRecord& record) {
       return !record.is_unmerged() && !record.is_sparse_directory() &&
              (looks_at_skipped_ || !record.skips_worktree()) &&
-             (is_thorough_ || !record.is_assumed_unchanged());
+             (ignores_flags_ || !record.is_assumed_unchanged());
     };
     for_each_batch(records, is_compared, [this](const DirectoryBatch<const IndexRecord>& batch) {
       const std::optional<Directory> directory = tree_.root.open_below(batch.prefix);
@@ -173,6 +176,7 @@ class FileScanner {
   const Attributes attributes_;
   const FileComparator comparator_;
   const bool is_thorough_;
+  const bool ignores_flags_;
   const bool looks_at_skipped_;
   std::optional<git::SparseProfile> cone_;  // If set, its files must exist whatever the index says.
   PathList modified_;
@@ -186,7 +190,7 @@ LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetc
                                 const EncodedIndex& index, FileCheck check) {
   const FetchingReader objects(repository, fetcher);
   FileScanner scanner(repository, index, check);
-  if (check == FileCheck::by_stat && has_file_monitor(repository.get_config())) {
+  if (check != FileCheck::by_content && has_file_monitor(repository.get_config())) {
     scanner.scan(objects, list_unproved_records(repository.get_directory(), index));
   } else {
     scanner.scan(objects, index.records);
@@ -206,7 +210,7 @@ LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetc
     head = {git::kModeTree, read_commit_tree(repository, fetcher, *commit)};
   }
   changes.staged = list_staged_paths(objects, index, head,
-                                     check == FileCheck::by_stat ? &index.cache_tree : nullptr);
+                                     check != FileCheck::by_content ? &index.cache_tree : nullptr);
   return changes;
 }
 
@@ -222,7 +226,8 @@ std::vector<std::string> LocalChanges::list_paths() const {
 std::vector<std::string> list_uncommitted_paths(LocalRepository& repository,
                                                 ObjectFetcher& fetcher) {
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
-  return find_local_changes(repository, fetcher, index, FileCheck::by_stat).list_paths();
+  return find_local_changes(repository, fetcher, index, FileCheck::by_stat_despite_flags)
+      .list_paths();
 }
 
 void add_changed_submodules(const LocalRepository& repository, LocalChanges& changes) {

@@ -25,6 +25,8 @@ struct LocalChanges {
 enum class FileCheck : uint8_t {
   // As `git status`: reads only the files whose stat data differs from the index.
   by_stat,
+  // The same, also for files with the assume-unchanged or skip-worktree bit.
+  by_stat_despite_flags,
   // Hashes every file of the profile, whatever the flags and the TREE extension of the index say.
   by_content,
 };
@@ -32,7 +34,7 @@ enum class FileCheck : uint8_t {
 LocalChanges find_local_changes(LocalRepository& repository, ObjectFetcher& fetcher,
                                 const EncodedIndex& index, FileCheck check);
 
-// The paths whose staged or working version differs from HEAD, by FileCheck::by_stat.
+// The paths whose staged or working version differs from HEAD, whatever their flags say.
 std::vector<std::string> list_uncommitted_paths(LocalRepository& repository,
                                                 ObjectFetcher& fetcher);
 
