@@ -1,8 +1,11 @@
 """`weir sync --force`, and submodules."""
 
 import os
+import shutil
 
 import pytest
+from support.disks import cut_power, mount, needs_mounts
+from support.fault_points import record_calls
 from support.programs import run_command, run_weir
 from support.workspaces import Origin, Workspace, make_executable, make_submodule
 
@@ -115,6 +118,108 @@ def test_a_forced_sync_resets_and_replaces_submodules(origin, library):
     origin.commit({".gitmodules": None, "lib": None, "lib/file": "vendored"})
     workspace.run_weir("sync", "--force", "--clean", "main")
     origin.check_workspace(workspace, "main")
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",)])
+@pytest.mark.parametrize("directory", ["lib", "lib/lib"])
+def test_a_sync_keeps_an_ignored_file_in_a_submodule(origin, library, daemon, options, directory):
+    def commit_library(files):
+        """The library has an earlier commit of its own as a submodule."""
+        inner = make_submodule(library.commit({**files, ".gitmodules": None, "lib": None}))
+        modules = f'[submodule "lib"]\npath = lib\nurl = {library.url}\n'
+        outer = make_submodule(library.commit({".gitmodules": modules, "lib": inner}))
+        origin.commit({"lib": outer})
+
+    commit_library({".gitignore": "settings\n"})
+    workspace = origin.clone("--recurse-submodules", *options)
+    path = workspace.path / directory / "settings"
+    path.write_text("local")
+    commit_library({"settings": "tracked"})
+    result = workspace.run_weir("sync", "--recurse-submodules", check=False)
+    assert result.returncode == 3 and "settings" in result.stderr
+    assert path.read_text() == "local"
+    path.unlink()
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert path.read_text() == "tracked"
+    workspace.run_weir("verify", "--clean")
+
+
+def test_a_forced_sync_enters_only_the_submodules_of_the_working_tree(origin, library, tmp_path):
+    neighbor = origin.git.init(tmp_path / "neighbor")
+    (neighbor.path / ".gitattributes").touch()
+    workspace = origin.clone("--recurse-submodules")
+    modules = (workspace.path / ".gitmodules").read_text()
+    origin.commit({".gitmodules": modules + '[submodule "other"]\npath = ../neighbor\n'})
+    workspace.run_weir("sync", "--force", "--clean")
+    assert (neighbor.path / ".gitattributes").exists()
+    origin.commit({"unlisted": make_submodule(library.commit({"file": "2"}))})
+    workspace.run_weir("sync", "--force")
+
+
+def test_a_sync_follows_the_update_setting_of_a_submodule(origin, library):
+    workspace = origin.clone("--recurse-submodules")
+    workspace.run("config", "submodule.lib.update", "none")
+    origin.commit({"lib": make_submodule(library.commit({"file": "2"}))})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (workspace.path / "lib/file").read_text() == "1"
+
+
+@pytest.mark.parametrize("state", ["skip_worktree", "damaged_index", "attributes", "interrupted"])
+def test_a_forced_sync_writes_the_files_of_a_submodule_from_any_state(origin, library, state):
+    origin.commit({"lib": make_submodule(library.commit({"file": "1\n"}))})
+    workspace = origin.clone("--recurse-submodules")
+    submodule = Workspace(origin.git, workspace.path / "lib")
+    path = submodule.path / "file"
+    os.utime(path, (1, 1))
+    submodule.run("config", "core.trustCtime", "false")
+    submodule.run("update-index", "--refresh")
+    path.write_text("2\n")
+    if state == "skip_worktree":
+        submodule.run("update-index", "--skip-worktree", "file")
+    elif state == "damaged_index":
+        (workspace.path / ".git/modules/lib/index").write_text("")
+    elif state == "attributes":
+        (submodule.path / ".gitattributes").write_text("* eol=crlf\n")
+    else:
+        os.utime(path, (1, 1))
+        assert submodule.get_git_status() == []
+        (workspace.path / ".git/weir-submodules-unflushed").touch()
+    workspace.run_weir("sync", "--force", "--clean")
+    assert path.read_bytes() == b"1\n"
+    os.utime(path, (2, 2))
+    submodule.run("update-index", "--refresh")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert path.stat().st_mtime == 2
+
+
+def test_what_git_writes_for_a_command_is_flushed(origin, library):
+    workspace = origin.clone()
+    git_directory = workspace.path / ".git"
+    for arguments in (["sync", "--recurse-submodules"], ["sync", "--force"], ["push", "-u"]):
+        calls = record_calls(arguments, workspace.path)
+        workspace.path.with_suffix(".log").unlink()
+        assert ("sync", git_directory / "config") in calls
+        if arguments[0] == "sync":
+            marker_position = calls.index(("remove", git_directory / "weir-submodules-unflushed"))
+            assert calls[marker_position - 1][0] == "syncfs"
+
+
+@needs_mounts
+@pytest.mark.parametrize("options", [(), ("--force",), ("--force", "--no-flush")])
+def test_submodules_survive_a_power_loss_on_ext4(origin, library, tmp_path, options):
+    disk, image, surviving_image = tmp_path / "disk", tmp_path / "before", tmp_path / "after"
+    workspace = Workspace(origin.git, disk / "workspace")
+    run_command(["mkfs.ext4", "-q", "-F", "-b", "4096", image, "32m"])
+    with mount(image, disk, "-o", "loop"):
+        run_weir("clone", "--recurse-submodules", origin.url, workspace.path)
+        origin.commit({"lib": make_submodule(library.commit({"file": "2"}))})
+        workspace.run_weir("sync", "--recurse-submodules", *options)
+        cut_power(disk, commits_journal=True)
+    shutil.copyfile(image, surviving_image)
+    with mount(surviving_image, disk, "-o", "loop"):
+        assert (workspace.path / "lib/file").read_text() == "2"
+        workspace.run_weir("sync", "--force")
+        workspace.run_weir("verify", "--clean")
 
 
 def test_a_forced_sync_ignores_untracked_attributes(origin):

@@ -1,7 +1,7 @@
 #include "client/commands/after_checkout.h"
 
 #include "client/commands/maintenance.h"
-#include "client/fetch/object_fetcher.h"
+#include "client/commands/submodules.h"
 #include "client/host_store/host_store.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
@@ -9,47 +9,6 @@
 
 namespace weir::client {
 namespace {
-
-struct SubmoduleUpdate {
-  bool initializes = false;  // Otherwise only the active submodules are updated.
-  bool is_forced = false;
-  CleanMode clean_mode = CleanMode::none;
-};
-
-void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update) {
-  const GitDirectory& directory = repository.get_directory();
-  if (!exists(directory.work_tree / ".gitmodules")) {
-    return;
-  }
-  const auto run_submodule_command = [&](std::vector<std::string> arguments) {
-    arguments.insert(arguments.begin(), {"submodule", "--quiet"});
-    if (update.is_forced) {
-      arguments.insert(arguments.begin(), {"-c", "core.hooksPath=/dev/null"});
-    }
-    const GitResult result = try_run_git_with_token(repository, {std::move(arguments)});
-    if (result.exit_code != 0) {
-      throw Error(ErrorCode::conflict, "HEAD has moved, but Git cannot update the submodules: {}",
-                  result.describe_errors());
-    }
-  };
-  std::vector<std::string> arguments = {"update", "--recursive"};
-  if (update.initializes) {
-    arguments.emplace_back("--init");
-    if (repository.get_config().get_bool("clone.filterSubmodules") == true &&
-        !repository.get_filter().empty()) {
-      arguments.push_back("--filter=" + repository.get_filter());
-    }
-  }
-  if (update.is_forced) {
-    run_submodule_command({"sync", "--recursive"});
-    arguments.insert(arguments.end(), {"--force", "--checkout"});
-  }
-  run_submodule_command(std::move(arguments));
-  if (update.clean_mode != CleanMode::none) {
-    const char* flags = update.clean_mode == CleanMode::ignored_too ? "-ffdqx" : "-ffdq";
-    run_submodule_command({"foreach", "--recursive", "git", "clean", flags});
-  }
-}
 
 // It also covers the submodules that the user has initialized with Git.
 void adapt_submodules_to_mount(const LocalRepository& repository) {

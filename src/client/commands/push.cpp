@@ -229,6 +229,9 @@ PushSummary push(const LocalRepository& repository, const PushCommand& command) 
                               list_ref_prefixes(repository, remote, std::move(refspecs)));
   git_push.added_environment = {exchange.get_environment_variable()};
   const GitResult result = try_run_git(repository.get_directory(), git_push);
+  if (command.sets_upstream || repository.get_config().get_bool("push.autoSetupRemote") == true) {
+    sync_config(repository.get_directory());
+  }
 
   PushSummary summary{.report = exchange.read_report()};
   if (summary.report.error) {

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -240,6 +241,15 @@ void update_config(const GitDirectory& directory, const std::vector<ConfigChange
   if (!differences.empty()) {
     locks.replace_file(path, edit_config(path, old_config, std::move(differences)));
   }
+}
+
+void sync_config(const GitDirectory& directory) {
+  for (const char* name : {"config", "config.worktree"}) {
+    if (const auto file = File::open_if_exists(directory.common_dir / name, O_RDONLY)) {
+      file->sync();
+    }
+  }
+  sync_directory(directory.common_dir);
 }
 
 }  // namespace weir::client

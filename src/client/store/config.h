@@ -62,4 +62,8 @@ enum class ConfigScope : uint8_t {
 void update_config(const GitDirectory& directory, const std::vector<ConfigChange>& changes,
                    ConfigScope scope = ConfigScope::repository);
 
+// Makes the repository's configuration files durable. Git replaces them without a flush, so a power
+// loss could leave them filled with zeros.
+void sync_config(const GitDirectory& directory);
+
 }  // namespace weir::client

@@ -1,6 +1,7 @@
 #include "client/virtual/submodule_links.h"
 
 #include "client/location/virtual_workspace.h"
+#include "client/store/config.h"
 #include "client/store/git_command.h"
 #include "client/store/staged_file.h"
 #include "util/text.h"
@@ -37,6 +38,7 @@ void repair_links(const Path& work_tree, const Path& parent_link, const Path& re
   if (submodule != parent / old_path) {
     command.arguments.push_back(submodule.lexically_relative(repository));
     run_git(Path("/"), command);
+    sync_config({.git_dir = repository, .common_dir = repository});
   }
   const Path git_file = submodule / ".git";
   // A mount of release 0.2.0 has no parent link.

@@ -33,6 +33,7 @@ void enable_worktree_config(const LocalRepository& repository) {
     if (value && (key != "core.bare" || shared.get_bool(key) == true)) {
       run_git(directory,
               {{"config", "--file", directory.common_dir / "config.worktree", key, *value}});
+      sync_config(directory);
       changes.push_back({key, {}});
     }
   }

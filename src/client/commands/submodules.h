@@ -1,0 +1,24 @@
+// Updates the submodules through `git submodule`, with the guarantees of a sync that Git lacks.
+//
+// Git flushes neither the files nor the configuration that it writes, so the file system is
+// flushed after it. A marker in the Git directory is durable meanwhile. After a power loss a
+// submodule's index may vouch for a file that the disk lacks, so a forced update that finds the
+// marker rewrites every file.
+
+#pragma once
+
+#include "client/store/local_repository.h"
+#include "client/workspace/working_tree.h"
+
+namespace weir::client {
+
+struct SubmoduleUpdate {
+  bool initializes = false;  // Otherwise only the active submodules are updated.
+  bool is_forced = false;
+  CleanMode clean_mode = CleanMode::none;
+};
+
+// Throws conflict if Git fails, as when an unforced update would overwrite local work.
+void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update);
+
+}  // namespace weir::client
