@@ -83,3 +83,41 @@ A tree of 40,000 small files in 2,040 directories and a local server, on a 32-co
 | The same with `--clean` and a serial listing, s; another run | | 0.277 to 0.304 |
 | `git rev-parse` in a mount, ms; 4 means of 100 | 2.5 to 3.1 | 3.5 to 3.9 |
 | Create, write and `fsync` in a mount, ms; 4 means of 200 | 1.8 to 2.9 | 2.2 to 3.1 |
+
+## Pass 2
+
+A new reviewer took the promises of docs/users, with following, the host store, tree edits and `--no-flush`.
+13 faults: 2 losses, 5 wrong answers, no leak, 1 outage and 5 others. Six of the first eight involve submodules, where a sync had only Git's guarantees.
+
+| # | Fault | Fix | Test |
+|---|---|---|---|
+| 1 | Loss: a sync without `--force` overwrote an ignored file in a submodule | Git checks out with `--no-overwrite-ignore` | `test_forced_sync.py` |
+| 2 | Loss: a power loss after `weir push -u`, or after a clone or forced sync with submodules, left zeros in `.git/config` | The file is flushed after each Git command that writes it | `test_forced_sync.py` |
+| 3 | Wrong answer: the files of a submodule were not on disk when the sync had exited with 0 | The file system is flushed. After an interruption, a forced sync writes them again | `test_forced_sync.py` |
+| 4 | Wrong answer: a forced sync kept a submodule's edit that had the skip-worktree bit | That index is rebuilt | `test_forced_sync.py` |
+| 5 | Wrong answer: it wrote a submodule's files by an untracked `.gitattributes`, which `--clean` then removed | That file goes first | `test_forced_sync.py` |
+| 6 | Wrong answer: `weir unlock` missed an edit with the assume-unchanged or skip-worktree bit | The check ignores both bits | `test_locks.py` |
+| 7 | Wrong answer: `weir submit --unlock` released a file with a stashed edit | It checks the newest stash, as `weir unlock` does | `test_locks.py` |
+| 8 | Outage: a damaged index in a submodule failed every forced sync | As for 4 | `test_forced_sync.py` |
+
+Weir's own checkout would give a submodule every guarantee at once. It was not tried, since it refuses settings that Git accepts, such as a split index.
+With 5 unchanged submodules, on a busy machine and in 4 alternating runs, `sync --force --clean` went from 0.34-0.38 s to 0.42-0.48 s, and
+`sync --recurse-submodules` from 0.12-0.13 s to 0.30-0.34 s. An update of submodules now also waits for the disk under `--no-flush`.
+
+Nine random runs found nothing in the new parts. Each had five workspaces on one host store: followers, mounts, shallow and treeless clones.
+Between moves of directories, merges, force-pushes, evictions, `git gc` and deletions of the store, 192 syncs matched Git's checkout.
+
+| Not fixed | Class |
+|---|---|
+| A stopped rebase in a submodule survives a forced sync. The files are right | Other |
+| A sync leaves a detached commit of a submodule without a warning. The reflog has it | Other |
+| `git fsck` reports a missing tree under `tree:0` with a profile. `weir verify` and `git gc` succeed | Other |
+| A follower uses the present profile, so the directories that a followed branch adds to it are downloaded by the sync | Other |
+| `chmod -R` of a workspace changes the packs that another one shares | Other |
+| A power loss while Git itself runs can still damage the configuration or a submodule's repository | The rest of 2 and 3, by reading |
+| Without `--clean`, an untracked `.gitattributes` still applies in a submodule | The rest of 5, documented |
+| After `git remote set-url`, a mount and a follower send their `WEIR_TOKEN` to the new origin | Documented, and not counted |
+
+The reviewer also checked the change of `test_a_clone_from_a_known_cluster_survives_the_node_in_its_url` ([token-scope.md](token-scope.md)).
+The old test needed one node's list to count for another node, which is the leak. The new one has the same faults and assertion, and
+`remote_test.cpp` asserts the refusal.
