@@ -86,7 +86,7 @@ A tree of 40,000 small files in 2,040 directories and a local server, on a 32-co
 
 ## Pass 2
 
-A new reviewer took the promises of docs/users, with following, the host store, tree edits and `--no-flush`.
+Another model that had not written the code took the promises of docs/users, with following, the host store, tree edits and `--no-flush`.
 13 faults: 2 losses, 5 wrong answers, no leak, 1 outage and 5 others. Six of the first eight involve submodules, where a sync had only Git's guarantees.
 
 | # | Fault | Fix | Test |
@@ -118,6 +118,6 @@ Between moves of directories, merges, force-pushes, evictions, `git gc` and dele
 | Without `--clean`, an untracked `.gitattributes` still applies in a submodule | The rest of 5, documented |
 | After `git remote set-url`, a mount and a follower send their `WEIR_TOKEN` to the new origin | Documented, and not counted |
 
-The reviewer also checked the change of `test_a_clone_from_a_known_cluster_survives_the_node_in_its_url` ([token-scope.md](token-scope.md)).
+That model also checked the change of `test_a_clone_from_a_known_cluster_survives_the_node_in_its_url` ([token-scope.md](token-scope.md)).
 The old test needed one node's list to count for another node, which is the leak. The new one has the same faults and assertion, and
 `remote_test.cpp` asserts the refusal.
