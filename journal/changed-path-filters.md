@@ -24,12 +24,14 @@ there is no state to keep in step with `git gc`. The work has its own process an
 
 ## Result
 
-| `git log -- PATH`, 200,000 commits, seconds | Without | With |
+| `git log -- PATH`, seconds | Without | With |
 |---|---|---|
-| Git 2.39, a file and its directory | 1.60, 1.43 | 0.24, 0.35 |
-| Git 2.56 | 1.31, 1.26 | 0.32, 0.31 |
+| 200,000 commits, Git 2.39, a file and its directory | 1.60, 1.43 | 0.24, 0.35 |
+| The same, Git 2.56 | 1.31, 1.26 | 0.32, 0.31 |
+| 2 million commits of the preset `deep`, two files and two directories, both versions | 17.1 to 20.6 | 4.5 to 6.3 |
 
-The graph grows from 12 to 28 MB. A test lets each of the two versions write, and compares the logs that each reads with those of a
+At 2 million commits each batch took 90 to 106 CPU-s, of which 42 are the rewrite of the graph, with 750 MB of heap.
+At 200,000 commits the graph grows from 12 to 28 MB. A test lets each of the two versions write, and compares the logs that each reads with those of a
 repository without filters, on paths with 2-, 3- and 4-byte characters.
 
 ## Git's own filters can be wrong

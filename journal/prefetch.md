@@ -64,3 +64,21 @@ at many paths, which is the likely reason for its 8 fetches.
 ## Keeping art out
 A list of file extensions would need upkeep. A blob that takes more than 128 KiB on the server is never
 predicted. Text rarely does, since its versions are deltas, and compressed art nearly always does.
+
+## Long runs
+Past `weir.prefetchLimit` a command made one request for each blob, with no message. `git log -S` over 25 releases of Git
+(19,945 commits, 47,406 blobs) was stopped after 420 s. A higher limit would only move that cliff. Now the helper records the predicted blobs
+that it withholds, and a miss of one of them allows one more batch: the command has shown that it reads what is predicted.
+
+| Step | Lazy fetches | Seconds |
+|---|---|---|
+| Batches past the limit | 145 | 30.8 |
+| Compare trees, since change lists lack the blobs of deleted files | 82 | 17.7 to 19.8 |
+| Predict blobs up to 1 MiB once the run has missed one; a file's versions only if every missed blob has its path | 41 | 16.6 |
+| In place of the first of those, predict a blob of up to 2 MiB that is stored in a third of its size | 40 | 11.8, 13.2, 15.5 |
+| A full clone, in turn with the last row | | 6.7, 6.6, 6.4 |
+
+That is Git 2.56 on loopback, with a load of about 40 on 32 cores. Git 2.39 took 12.2 s against 6.6. Fifty of the 82 fetches were for translations, which take 130 to
+200 KiB. The third row fetched art ahead too, and failed the test that it does not. `git grep REV` of an old release takes 0.36 s against 0.25.
+
+A run of commits that only delete files is still not predicted, since nothing says which commit deleted a blob. It gets the warning that names `weir hydrate`.

@@ -14,7 +14,7 @@ namespace {
 
 // Without filters, Git takes less than 0.1 s for the log of a path in a shorter history.
 constexpr uint64_t kMinFilteredCommitCount = 10'000;
-// Git writes the whole graph after each batch, which takes a tenth as long at 2 million commits.
+// Git writes the whole graph after each batch, which adds about 40 s at 2 million commits.
 constexpr int64_t kDefaultBatchCommitCount = 250'000;
 // `git commit-graph write` holds its locks for seconds.
 constexpr std::chrono::hours kMaxGitLockAge{1};
