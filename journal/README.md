@@ -80,7 +80,8 @@ later one supersedes says so at its top.
 
 - [Virtual workspaces: the mount, its journal and its processes](virtual-workspaces.md)
 - [Stock Git in a mount](virtual-git.md)
-- [Reading content in a mount](virtual-reads.md)
+- [Reading content in a mount](virtual-reads.md) (superseded in part)
+- [Read lists](read-lists.md)
 - [A mount's writes against its syncs, and damage against a torn tail](virtual-write-order.md)
 - [A path is not an identity](workspace-identity.md)
 - [Output directories](output-directories.md)
@@ -116,8 +117,10 @@ later one supersedes says so at its top.
 - [The HTTP client](http-client.md)
 - [The shared cache](shared-cache.md) (superseded)
 - [The host store](host-store.md)
+- [One content layer](content-layer.md)
 - [Showing, evicting and renewing promises](client-promises.md)
-- [Keeping a long-lived workspace in shape](client-maintenance.md)
+- [Keeping a long-lived workspace in shape](client-maintenance.md) (superseded in part)
+- [Collecting garbage outside the user's wait](detached-maintenance.md)
 
 ## Security
 

@@ -1,5 +1,7 @@
 # Keeping a long-lived workspace in shape
 
+Superseded in part: maintenance now runs in [a detached process](detached-maintenance.md).
+
 ## The problem
 
 One workspace followed 30,000 pushes (20,000 files, three edits each) with 1,500 syncs. Its `.git` held 263 MB,

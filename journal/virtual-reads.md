@@ -1,5 +1,7 @@
 # Reading content in a mount
 
+Superseded in part: bundles are now [found by id](content-layer.md) and have deltas, and [read lists](read-lists.md) travel.
+
 The job: after the 40,000-file sync, 8 threads read and hash 10,000 files, 133 MB in 770 of 6,206 directories.
 
 ## First design: a pack for each miss

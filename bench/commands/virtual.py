@@ -265,13 +265,14 @@ def measure_long_life(context: Context, server: WeirCluster, directory: Path) ->
     server.cluster.create_repository("long")
     context.programs.run_git(source, "push", url, "main")
     log = context.programs.run_git(source, "log", "--reverse", "--format=%H", "--name-only")
-    lines = log.decode().split()[LONG_LIFE_FILE_COUNT + 1 :]
+    lines = log.decode().split()
+    del lines[:LONG_LIFE_FILE_COUNT + 1]
+    changes = list(zip(*[iter(lines)] * (EDIT_COUNT + 1)))
     with create_client(context, "virtual") as client:
         client.clone(url, "--revision", lines[0], "--depth=1")
         for index in range(LONG_LIFE_FILE_COUNT):
             (client.path / format_path(index)).read_bytes()
-        for index in range(options.syncs):
-            commit, *paths = lines[index * (EDIT_COUNT + 1) :][: EDIT_COUNT + 1]
+        for index, (commit, *paths) in enumerate(changes):
             client.sync(commit)
             for path in paths:
                 check_equal("version", (client.path / path).read_text().split()[1], str(index))

@@ -91,6 +91,18 @@ def test_listed_files_arrive_in_a_few_requests(metered, source):
     assert metered.get_sent_bytes() - start_bytes < 1.15 * len(listed) * FILE_BYTES
 
 
+def test_history_of_the_previous_release_is_prefetched(metered):
+    files = make_files(["dir/file"])
+    metered.commit(files)
+    workspace = metered.mount("workspace")
+    workspace.run_weir("unmount")
+    [state_directory] = workspace.path.glob("*/weir-virtual")
+    (state_directory / "reads").write_bytes(b"weir reads 1\n\x7f\x08dir/file")
+    workspace.run_weir("mount", env=metered.env)
+    wait_for_prefetch(metered, files.values())
+    assert read_list(workspace) == []
+
+
 def test_unusual_names_and_large_files_travel(metered):
     names = ["line\nfeed", 'quo"te', " space ", "back\\slash", "ünï", "#hash"]
     files = make_files(f"{index}/{name}" for index, name in enumerate(names))

@@ -111,6 +111,14 @@ def test_nothing_listens_outside_a_configured_network(origin, add_host, config):
     assert not host.get_daemon_status()["running"]
 
 
+def test_pieces_count_towards_the_bound_of_the_host_store(origin, add_host):
+    origin.commit(make_files(0))
+    host = add_host("host", config="peerNetwork = 127.0.0.0/8\ncacheSize = 2m")
+    host.clone()
+    origin.check_workspace(host.workspace, "main")
+    assert 0 < sum(path.stat().st_size for path in host.list_pieces()) < 2 << 20
+
+
 def damage_pieces(host):
     for path in host.list_pieces():
         path.write_bytes(path.read_bytes()[:-1] + b"?")

@@ -189,6 +189,24 @@ def test_small_store_does_not_download_a_directory_for_each_file(metered, cache_
     assert list_stored_blobs(workspace) == set()
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+def test_store_on_a_full_file_system_makes_room_for_new_content(metered, daemon):
+    files = {f"dir{index}/file": make_content(index) for index in range(60)}
+    metered.commit(files)
+    metered.config_path.write_text("[weir]\ncacheSize = 1g\nprefetchLimit = 0\n")
+    metered.cache.mkdir()
+    run_command(["mount", "-t", "tmpfs", "-o", "size=2m", "none", metered.cache])
+    try:
+        workspace = metered.mount("workspace")
+        for path, content in files.items():
+            assert (workspace.path / path).read_bytes() == content
+        assert metered.get_sent_bytes() < 1.1 * len(files) * FILE_BYTES
+        assert count_bundles(metered.cache, files["dir0/file"]) == 0
+    finally:
+        daemon.stop()
+        run_command(["umount", "--lazy", metered.cache])
+
+
 @pytest.mark.parametrize("is_hydrated", [True, False])
 def test_large_files_that_are_read_in_turn_are_loaded_once(metered, daemon, is_hydrated):
     files = {f"large{index}": random.Random(index).randbytes(8 << 20) for index in range(12)}

@@ -164,8 +164,11 @@ void LargeBlobReader::read_ahead(uint64_t end_offset, size_t max_batch_count) {
 void LargeBlobReader::count_returned_bytes(size_t begin, uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);
   const auto batch = batches_.find(begin);
-  if (batch != batches_.end() && (batch->second.returned_bytes += byte_count) >=
-                                     offsets_[batch->second.end] - offsets_[begin]) {
+  if (batch == batches_.end()) {
+    return;
+  }
+  batch->second.returned_bytes += byte_count;
+  if (batch->second.returned_bytes >= offsets_[batch->second.end] - offsets_[begin]) {
     batches_.erase(batch);
   }
 }
