@@ -107,11 +107,11 @@ void HistoryCache::fetch_history(Remote& remote, const git::ObjectId& tip,
   // A node leaves out the trees that a boundary commit shares with any have.
   increment.prerequisites =
       increment.boundary.empty() ? find_prerequisites(increment, objects) : request.haves;
-  publish_increment(std::move(increment));
+  publish_increment(increment);
   load_increments();
 }
 
-void HistoryCache::publish_increment(HistoryIncrement increment) const {
+void HistoryCache::publish_increment(const HistoryIncrement& increment) const {
   increment.write_record();
   const Path destination = get_next_increment_directory(directory_);
   fs::create_directories(destination.parent_path());
@@ -185,7 +185,7 @@ void HistoryCache::merge_increments(std::span<const HistoryIncrement> increments
   objects.refresh();
   merge_small_packs(objects, {.max_small_pack_count = 1});
   merged.packs = objects.get_packs();
-  publish_increment(std::move(merged));
+  publish_increment(merged);
   for (const HistoryIncrement& increment : increments) {
     fs::remove_all(increment.directory);
   }

@@ -34,7 +34,7 @@ class HistoryCache {
   // Returns an empty directory whose alternates are the workspace and every increment.
   Path create_scratch_directory(std::string_view name) const;
   void merge_increments(std::span<const HistoryIncrement> increments) const;
-  void publish_increment(HistoryIncrement increment) const;
+  void publish_increment(const HistoryIncrement& increment) const;
 
   const Path directory_;
   LocalRepository& repository_;
