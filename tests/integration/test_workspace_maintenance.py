@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from support import wait_until
 from support.metering_proxy import DelayingProxy
+from support.mounts import get_git_directory, list_stored_blobs
 from support.workspaces import Workspace
 
 MEBIBYTE = 1 << 20
@@ -107,6 +108,28 @@ def test_commands_do_not_wait_for_the_eviction_and_keep_what_they_need(cluster, 
     elif action == "move":
         assert measure_packs(other) // MEBIBYTE == 24
     workspace.check_integrity()
+
+
+@pytest.mark.usefixtures("daemon")
+@pytest.mark.parametrize("kind", ["linked worktree", "virtual"])
+def test_detached_process_finds_any_kind_of_git_directory(origin, kind):
+    first = origin.commit({"art": random.Random(0).randbytes(9 * MEBIBYTE)})
+    workspace = origin.clone(*["--virtual"] * (kind == "virtual"))
+    git_directory = get_git_directory(workspace)
+    if kind == "virtual":
+        workspace.run_weir("hydrate")
+        shutil.rmtree(git_directory / "weir/hydrated")
+    else:
+        workspace.run("worktree", "add", "--detach", origin.directory / "linked")
+        workspace.run("rm", "art")
+        workspace = Workspace(origin.git, origin.directory / "linked")
+    commit = origin.commit({"art": "small"})
+    workspace.run_weir("sync", commit, env=DETACHED)
+    with open(git_directory / "weir/maintenance-runs") as runs:
+        fcntl.flock(runs, fcntl.LOCK_EX)
+    assert (git_directory / "weir/maintenance.log").read_text() == ""
+    assert origin.source.resolve_revision(f"{first}:art") not in list_stored_blobs(workspace)
+    origin.check_workspace(workspace, commit)
 
 
 def test_workspace_can_be_deleted_right_after_a_sync(origin):
