@@ -124,3 +124,33 @@ Alternating on one 2-core VM for each depth, with dropped caches. Git 2.56 has t
 **A wrong guess** was that a blobless clone is Git's best. For a whole tree of this size a plain one is faster, so the ratio is 2.1 to 3.0, and 1.6 to 2.1 at depth 1.
 Ten times would be 2.6 to 4.3 s, or 5 to 9 CPU-seconds. A profile of 29 has 9.4 in first touches of page cache, 4.5 in writeback, 2.6 in creating files, 2.4 in inflating, 2.0 in SHA-1 and TLS, and 1.3 in the tunnel.
 The last three alone are 5.7. Direct I/O for the packs would save about 3, and the next sync would pay most of that to read its bases, so it was not done. 0.1.0 took 19.2 to 19.8 s against 15.8 to 16.4 s on one VM.
+
+## An agent with a profile
+One agent of the 3,000-agent storm changes about 1,280 files. Fifteen such agents ran one at a time on two cores of a loaded machine, over loopback with TLS, and with `syncfs`.
+Each used 0.227 CPU-seconds, without the kernel's writeback threads, and wrote 32.6 MB. [Tree edits](tree-edits.md) and [delta groups](delta-groups.md) have the received bytes.
+
+| Part | Share of a profile of six agents | Least work |
+|---|---|---|
+| Inflating 6,200 base trees | 9% | All of it, while the clone's trees are deflated |
+| Building, checking and storing their 4.8 MB of results | 13% | The write, and about a third of the rest |
+| SHA-1 and TLS | 11% | All of it |
+| Reading bases, applying deltas and writing the blob pack | 14% | Most of it |
+| Inspecting and writing files | 20% | Most of it: the leases protect saves |
+| The dynamic loader and three Git processes | 6% | See [start-up-time.md](start-up-time.md) |
+| Everything else, no part above 2.5% | 27% | |
+
+The last column is judged, not measured, and puts this design's limit near 0.15 CPU-seconds. Of the written bytes, about 16 MB are files, 7 MB the blob pack (4.8 of them copied bases), 5 MB trees and
+0.9 MB the host store's copy of the tree edits.
+
+| Change | Before | After |
+|---|---|---|
+| Tree edits | 0.227 CPU-seconds | 0.223 |
+| One thread for each core, when slices take turns on one connection | 8,760 page faults, 0.229 CPU-seconds | 7,550, 0.220 |
+| No `fsync` of the directories of incoming packs; timed together with the row above | 26 calls | 17 |
+
+| Reasoned about only | Why not |
+|---|---|
+| Append trees to the pack as they are built, saving 1,170 page faults | A slice is verified at its end, and a retry cannot take entries out of a pack |
+| Direct I/O for the tree pack | The checkout reads it next |
+| Declare the blob pack's entry count | It is not known, and a second pack costs four `fsync` calls |
+| Compress the stored trees | It saves an eighth of 4.8 MB |

@@ -116,3 +116,23 @@ data in gigabytes, so the method of the flush was set by a switch: `syncfs` is t
 **`syncfs`** takes 26 to 33% off the slowest, so its choice had to survive without the locks. A checkout now reads the machine's dirty bytes before its download too, and uses `syncfs` if
 either reading is low. Agents that start together all see a clean machine, and a build that was already writing shows in both readings. An agent that starts late takes the others for foreign writers,
 which costs it the difference above. How often that happens was not measured, since the machine was never clean.
+
+## Against 0.1.0 on one idle machine
+32 agents with `team-` profiles, on 32 cores and ext4 without a journal. In `bench/run fleet`, the slowest agent took 1.55, 1.31 and 1.66 s, against 1.43, 1.40 and 1.39 s for
+0.1.0. Everything before the flush was 0.15 s faster, and the flush took 0.87 to 1.22 s against 0.76. A script then repeated the storm on the same workspaces and servers, with
+switches in one binary, and the variants in turn:
+
+| Variant | Slowest agent, s | Write requests | CPU-seconds |
+|---|---|---|---|
+| 0.1.0 | 1.14, 1.12, 1.13, 1.15 | 45,900 | 11.2 |
+| As it was | 1.01, 1.35, 1.24, 1.11 | 46,100 | 11.4 |
+| Whole files, in place of their changed pages | 1.13, 1.20, 1.11, 1.15 | 43,600 | 11.0 |
+| `sync_file_range` after each file, then `syncfs` | 1.27, 1.39, 1.28, 1.33 | 44,600 | 21.2 |
+| `fsync` for each file, on 4 threads | 1.44, 1.40, 1.53, 1.43 | 91,100 | 13.7 |
+| Both `sync_file_range` and that | 1.95, 2.08, 2.09, 1.99 | 90,100 | 37.9 |
+| `--force --no-flush` | 0.50, 0.51, 0.56, 0.48 | 5,800 until the commands ended | 10.4 |
+
+**A wrong guess** was that the kernel's one writeback thread was the limit, and that 32 processes would submit faster. They only contend.
+
+In the second row a median of 1.5 agents chose `fsync` for each file: they reached their checkouts late, and took the others' files for a foreign writer. So a sync now also
+reads the dirty bytes before it fetches its history.

@@ -22,7 +22,7 @@ from support.fault_points import (
     record_calls,
     try_fault_points,
 )
-from support.metering_proxy import MeteringProxy
+from support.metering_proxy import DelayingProxy, MeteringProxy
 from support.programs import inject_faults, make_environment
 from support.workspaces import Workspace, make_executable, make_link, read_working_tree
 
@@ -268,6 +268,22 @@ def test_each_step_is_durable_before_the_next(origin, extra_file_count):
         if position in positions:
             assert list(filter(is_essential, disk.list_paths())) == [], call
         disk.apply_call(*call)
+
+
+@pytest.mark.parametrize("is_dirty_at_start", [False, True])
+def test_only_data_from_before_a_sync_counts_as_foreign(origin, cluster, is_dirty_at_start):
+    scenario = SyncScenario(origin, extra_file_count=150)
+    meminfo, log = origin.directory / "meminfo", origin.directory / "calls"
+
+    def set_dirty(is_dirty=True):
+        meminfo.write_text(f"\nDirty: {10**7 * is_dirty} kB\n")
+
+    set_dirty(is_dirty_at_start)
+    with DelayingProxy(cluster, "history-plan", set_dirty) as proxy:
+        environment = inject_faults(WEIR_MEMINFO=meminfo, WEIR_FAULT_LOG=log, http_proxy=proxy.url)
+        scenario.workspace.run_weir(*scenario.arguments, env=environment)
+    is_in_memory = run_command(["stat", "-f", "-c", "%T", log]).stdout.strip() == "tmpfs"
+    assert ("\nsyncfs " in log.read_text()) == (is_in_memory or not is_dirty_at_start)
 
 
 @needs_mounts

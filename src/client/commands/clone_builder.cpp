@@ -199,9 +199,9 @@ std::vector<ConfigChange> CloneBuilder::get_shallow_settings(const std::string& 
 CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
                                               ObjectFetcher& fetcher) const {
   if (target_ && !repository.read_head().commit) {
-    return check_out(repository, fetcher,
-                     {{branch_, peel_to_commit(repository, fetcher, *target_)}}, options_.selection,
-                     /*is_forced=*/false, result_.flush_marker->get_mode());
+    return check_out(
+        repository, fetcher, {{branch_, peel_to_commit(repository, fetcher, *target_)}},
+        {.selection = options_.selection, .flush_mode = result_.flush_marker->get_mode()});
   }
   // The branch may have been rewritten since an interrupted clone checked it out.
   const Head head = repository.read_head();
@@ -209,7 +209,7 @@ CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
       PromisorObjects(repository.get_objects()).contains(*head.commit)) {
     return check_out(repository, fetcher,
                      {{branch_, peel_to_commit(repository, fetcher, *target_)}, head.commit},
-                     options_.selection);
+                     {.selection = options_.selection});
   }
   if (target_ && branch_) {
     return sync(repository, fetcher, {.fetches_refs = false});  // The branch may have moved.

@@ -4,6 +4,7 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/sync_target.h"
 #include "client/store/promisor_objects.h"
+#include "client/workspace/checkout/file_flusher.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/history/special_refs.h"
@@ -65,6 +66,8 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
     throw Error(ErrorCode::invalid_input,
                 "HEAD is detached, so there is no branch to fast-forward; name a revision");
   }
+  // Agents that start together reach their checkouts at different times.
+  const uint64_t initial_dirty_bytes = read_dirty_bytes();
   repository.get_reflog().prefetch_signature();
   check_only_commits_replaced(repository);
   const auto [target, matches_remote] = find_sync_target(repository, fetcher, options);
@@ -80,7 +83,8 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
                               ->check_out(target, {.selection = options.selection,
                                                    .is_forced = options.is_forced,
                                                    .clean_mode = options.clean_mode,
-                                                   .flush_mode = options.flush_mode});
+                                                   .flush_mode = options.flush_mode,
+                                                   .initial_dirty_bytes = initial_dirty_bytes});
   if (branch && !target.branch_base) {
     set_upstream_of_new_branch(repository, *branch);
   }

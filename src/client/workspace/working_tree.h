@@ -23,6 +23,8 @@ struct CheckoutOptions {
   bool is_forced = false;
   CleanMode clean_mode = CleanMode::none;  // Any other needs `is_forced`.
   FlushMode flush_mode = FlushMode::wait;  // Any other needs a FlushMarker. A mount ignores it.
+  // The result of read_dirty_bytes() when the command began. Unset reads it at the checkout.
+  std::optional<uint64_t> initial_dirty_bytes;
 };
 
 struct CheckoutResult {

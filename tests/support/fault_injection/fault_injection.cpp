@@ -7,6 +7,7 @@
 //   WEIR_STOP_AT=N         sends SIGSTOP before call N
 //   WEIR_DISK_FULL_AT=N    fails call N and all later ones that need space with ENOSPC
 //   WEIR_SYNC_FAILS_UNDER=DIRECTORY   fails the sync of each regular file below it with EIO
+//   WEIR_MEMINFO=FILE      opens FILE in place of /proc/meminfo
 //   WEIR_TLS_FAULT=corrupt|stall      changes a byte of each large TLS write, or delays it by 10 s
 
 #include <dlfcn.h>
@@ -124,6 +125,10 @@ bool should_fail_sync(int descriptor) {
 }
 
 int open_file(int directory, const char* path, int flags, va_list arguments) {
+  if (const char* replacement = std::getenv("WEIR_MEMINFO");
+      replacement != nullptr && std::string_view(path) == "/proc/meminfo") {
+    path = replacement;
+  }
   const bool creates = (flags & O_CREAT) != 0;
   const mode_t mode = creates || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
   const Fault fault = creates ? count_call("create", directory, path) : Fault::none;

@@ -64,7 +64,8 @@ class Checkout {
  public:
   Checkout(LocalRepository& repository, ObjectFetcher& fetcher, CheckoutIntent intent,
            const git::ObjectId& target_tree, const git::SparseProfile& old_cone,
-           FlushMode flush_mode = FlushMode::wait)
+           FlushMode flush_mode = FlushMode::wait,
+           std::optional<uint64_t> initial_dirty_bytes = std::nullopt)
       : repository_(repository),
         fetcher_(fetcher),
         progress_(fetcher.get_progress()),
@@ -73,6 +74,8 @@ class Checkout {
         target_tree_(target_tree),
         flush_mode_(flush_mode),
         keeps_blobs_(repository.get_config().get_bool("weir.keepblobs").value_or(true)),
+        initial_dirty_bytes_(
+            std::min(initial_dirty_bytes.value_or(UINT64_MAX), read_dirty_bytes())),
         tree_(repository, intent_.is_forced),
         lockable_(repository),
         options_(get_plan_options()),
@@ -439,7 +442,7 @@ class Checkout {
   const git::ObjectId target_tree_;
   const FlushMode flush_mode_;
   const bool keeps_blobs_;
-  const uint64_t initial_dirty_bytes_ = read_dirty_bytes();
+  const uint64_t initial_dirty_bytes_;
   const WorkingDirectory tree_;
   const LockablePolicy lockable_;
   PlanOptions options_;
@@ -474,12 +477,13 @@ void undo_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
 }  // namespace
 
 CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
-                         const CheckoutTarget& target, const std::optional<Selection>& selection,
-                         bool is_forced, FlushMode flush_mode) {
+                         const CheckoutTarget& target, const CheckoutOptions& options) {
   const auto [intent, tree, cone] =
-      prepare_checkout(repository, fetcher, target, selection, is_forced);
+      prepare_checkout(repository, fetcher, target, options.selection, options.is_forced);
   try {
-    return Checkout(repository, fetcher, intent, tree, cone, flush_mode).run();
+    return Checkout(repository, fetcher, intent, tree, cone, options.flush_mode,
+                    options.initial_dirty_bytes)
+        .run();
   } catch (const AbandonedCheckoutError& error) {
     undo_checkout(repository, fetcher, read_intent(repository.get_directory()).value());
     throw Error(error.get_code(), "the checkout was undone, because {}", error.what());

@@ -30,10 +30,9 @@
 
 namespace weir::client {
 
-// As WorkingTree::check_out(), for real files.
+// As WorkingTree::check_out(), for real files. It removes no untracked files.
 CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
-                         const CheckoutTarget& target, const std::optional<Selection>& selection,
-                         bool is_forced = false, FlushMode flush_mode = FlushMode::wait);
+                         const CheckoutTarget& target, const CheckoutOptions& options);
 
 // Writes the files and the index of `tree`, the tree of `target`, into an empty working tree. The
 // commit need not be stored. It writes no intent log and does not move HEAD, so after a crash the

@@ -2,8 +2,8 @@
 //
 // syncfs(2) is the cheapest way for many files, but it waits for the dirty data of every process on
 // the file system. So it is used only if the machine has little dirty data but that of this
-// checkout, or had little when the checkout began. What appeared since is then either that of
-// concurrent checkouts, which must be written anyway, or bounded by the checkout's own duration.
+// checkout, or had little when the command began. What appeared since is then either that of
+// concurrent checkouts, which must be written anyway, or bounded by the command's own duration.
 // Otherwise, and for few files, each file and directory is synced at the end.
 
 #pragma once

@@ -18,8 +18,7 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
           fmt::format("abandoning the interrupted checkout: {}", error.what()));
     }
   }
-  CheckoutResult result = client::check_out(repository_, fetcher_, target, options.selection,
-                                            options.is_forced, options.flush_mode);
+  CheckoutResult result = client::check_out(repository_, fetcher_, target, options);
   if (options.clean_mode != CleanMode::none) {
     remove_untracked_files(
         repository_.get_directory(), options.clean_mode, result.sparse.cone,
