@@ -90,6 +90,37 @@ def test_pruning_keeps_the_newest_snapshot_that_can_be_restored(start_project, g
     assert git.list_remote_refs(project.cluster.get_url("copy")) == {MAIN: tip}
 
 
+@pytest.mark.parametrize("damage", ["absent file", "table", "entry", "state"])
+def test_pruning_does_not_rely_on_a_snapshot_with_a_damaged_file(
+    start_project, git, tmp_path, damage
+):
+    project, directory = start_project(voters=1), tmp_path / "backup"
+    node = project.cluster.nodes[0]
+    tip = project.push_file("main", size=1000)[0].id
+    create_backup(node, directory)
+    first_files = set(directory.glob("files/*"))
+    project.offload_file("art")
+    create_backup(node, directory)
+    second_files = set(directory.glob("files/*")) - first_files
+    segment = find_largest_file(second_files)
+    if damage == "absent file":
+        segment.unlink()
+    elif damage == "state":
+        [state] = (path for path in second_files if path.suffix != ".segment")
+        flip_bit(state, 10)
+    else:
+        flip_bit(segment, {"table": -100, "entry": 1000}[damage])
+    project.offload_file("more-art")
+    project.clear_store_caches()
+    project.proxy.is_down = True
+
+    assert "incomplete" in run_backup(node, "create", directory, "--keep", "1", check=False).stderr
+
+    names = ["--repo", project.name, "--as", "copy"]
+    run_backup(node, "restore", directory, "--snapshot", "1", *names)
+    assert git.list_remote_refs(project.cluster.get_url("copy")) == {MAIN: tip}
+
+
 def test_a_copy_without_the_lock_file_is_continued(source, tmp_path):
     create_backup(source.nodes[0], tmp_path)
     (tmp_path / "backup.lock").unlink()

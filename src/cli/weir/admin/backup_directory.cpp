@@ -61,6 +61,49 @@ void create_private_directory(const Path& path) {
   }
 }
 
+// Ascending. `--allow-damage` restores a repository that lacks only entries.
+enum class Completeness : uint8_t { lacks_files, lacks_entries, complete };
+
+// Finds what a restore would get from the files as they are now. It reads each file at most once.
+class CompletenessCheck {
+ public:
+  // The run that wrote `new_manifest` has checked or copied each of its files that has no problem.
+  CompletenessCheck(Path files_directory, const nlohmann::json& new_manifest)
+      : files_directory_(std::move(files_directory)) {
+    for (const nlohmann::json& repository : new_manifest.at("repositories")) {
+      for (const nlohmann::json& file : list_repository_files(repository)) {
+        if (!file.contains("problem")) {
+          results_by_name_.emplace(file.at("file"), Completeness::complete);
+        }
+      }
+    }
+  }
+
+  Completeness check_repository(const nlohmann::json& repository) {
+    Completeness result =
+        is_repository_complete(repository) ? Completeness::complete : Completeness::lacks_entries;
+    for (const nlohmann::json& file : list_repository_files(repository)) {
+      result = std::min(result, check_file(file.at("file")));
+    }
+    return result;
+  }
+
+ private:
+  Completeness check_file(const std::string& name) {
+    wire::check_backup_file_name(name);
+    const Path path = files_directory_ / name;
+    const auto [entry, is_new] = results_by_name_.try_emplace(name, Completeness::complete);
+    if (is_new && find_file_problem(path)) {
+      entry->second =
+          has_readable_table(path) ? Completeness::lacks_entries : Completeness::lacks_files;
+    }
+    return entry->second;
+  }
+
+  const Path files_directory_;
+  std::map<std::string, Completeness> results_by_name_;
+};
+
 }  // namespace
 
 BackupDirectory::BackupDirectory(const Path& path)
@@ -128,17 +171,13 @@ std::vector<std::string> BackupDirectory::exclude_damaged_manifests(
   return problems;
 }
 
-bool BackupDirectory::has_file(const nlohmann::json& description) const {
+Path BackupDirectory::get_file_path(const nlohmann::json& description) const {
   const std::string name = description.at("file");
   wire::check_backup_file_name(name);
-  std::error_code error;
-  return description.at("size_bytes") == fs::file_size(files_directory_ / name, error) && !error;
-}
-
-Path BackupDirectory::get_file_path(const nlohmann::json& description) const {
-  Path path = files_directory_ / description.at("file").get<std::string>();
+  Path path = files_directory_ / name;
   const uint64_t size_bytes = description.at("size_bytes");
-  if (!has_file(description)) {
+  std::error_code error;
+  if (fs::file_size(path, error) != size_bytes || error) {
     throw Error(ErrorCode::corruption, "backup file {} is absent or does not have {} bytes",
                 quote_text(path.string()), size_bytes);
   }
@@ -207,7 +246,9 @@ uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
 
 std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const {
   const std::vector<uint64_t> snapshots = list_snapshots();
-  const std::string history = get_history(read_manifest(snapshots.back()));
+  const nlohmann::json new_manifest = read_manifest(snapshots.back());
+  const std::string history = get_history(new_manifest);
+  CompletenessCheck check(files_directory_, new_manifest);
   std::map<std::string, Completeness> best_so_far;  // By the newest snapshot's repositories.
   std::set<std::string> needed_names;
   std::vector<uint64_t> foreign_snapshots;
@@ -223,8 +264,11 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     bool is_kept = age < kept_count;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       const std::string name = repository.at("name");
-      const Completeness completeness = get_completeness(repository);
-      if (age == 0 || (best_so_far.contains(name) && completeness > best_so_far[name])) {
+      if (age > 0 && (!best_so_far.contains(name) || best_so_far[name] == Completeness::complete)) {
+        continue;
+      }
+      const Completeness completeness = check.check_repository(repository);
+      if (age == 0 || completeness > best_so_far[name]) {
         best_so_far[name] = completeness;
         is_kept = true;
       }
@@ -246,17 +290,6 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     }
   }
   return foreign_snapshots;
-}
-
-BackupDirectory::Completeness BackupDirectory::get_completeness(
-    const nlohmann::json& repository) const {
-  if (is_repository_complete(repository)) {
-    return Completeness::complete;
-  }
-  return std::ranges::all_of(list_repository_files(repository),
-                             std::bind_front(&BackupDirectory::has_file, this))
-             ? Completeness::lacks_entries
-             : Completeness::lacks_files;
 }
 
 Path BackupDirectory::get_manifest_path(uint64_t snapshot) const {

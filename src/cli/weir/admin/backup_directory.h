@@ -48,18 +48,15 @@ class BackupDirectory {
   uint64_t add_snapshot(std::string_view manifest_text) const;
   // Removes all but the newest `kept_count` snapshots and each repository's newest complete one and
   // newest restorable one, and the files that none of those names. Only the newest snapshot's
-  // repositories count. Throws corruption, and removes nothing, if a manifest is damaged.
+  // repositories count, and that snapshot must have just been added. An older one counts as
+  // complete or restorable only once its files have been read. Throws corruption, and removes
+  // nothing, if a manifest is damaged.
   //
   // A snapshot replaces only those of its own history, since a rebuilt or recovered cluster may
   // lack what earlier ones hold. Returns the snapshots of other histories, which all stay.
   std::vector<uint64_t> prune_snapshots(size_t kept_count) const;
 
  private:
-  // Ascending. `--allow-damage` restores a repository that lacks only entries.
-  enum class Completeness : uint8_t { lacks_files, lacks_entries, complete };
-
-  Completeness get_completeness(const nlohmann::json& repository) const;
-  bool has_file(const nlohmann::json& description) const;
   Path get_manifest_path(uint64_t snapshot) const;
 
   Path files_directory_;

@@ -43,6 +43,15 @@ std::optional<std::string> find_file_problem(const Path& path) {
   }
 }
 
+bool has_readable_table(const Path& path) {
+  try {
+    const EntryTable table = EntryTable::read(File::open(path, O_RDONLY), SegmentPart::whole);
+    return path.filename() == table.get_info().id.to_hex() + ".segment";
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 bool try_merge_segment_files(const Path& new_path, const Path& old_path) {
   const File file = File::open(new_path, O_RDWR);
   std::optional<EntryTable> table;
