@@ -67,9 +67,9 @@ def _try_hang_store(injector: FaultInjector) -> bool:
     commit_id, blob_id = _offload_small_files(injector, client)
     node = injector.random.choice(cluster.machines)
 
-    def fetch_blob(index: int) -> None:
+    def fetch_blob(index: int) -> bool:
         waiting_client = LightClient(injector.context, f"{client.name}-{index}")
-        waiting_client.fetch_objects(commit_id, blob_id, node=node.url)
+        return bool(waiting_client.fetch_objects(commit_id, blob_id, node=node.url))
 
     def are_fetches_waiting() -> bool:
         return node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT
@@ -83,6 +83,8 @@ def _try_hang_store(injector: FaultInjector) -> bool:
                 "the fetches wait for the store",
             )
             has_waited = not all(fetch.done() for fetch in fetches)
+            if not has_waited and not all(fetch.result() for fetch in fetches):
+                raise AssertionError(f"fetches from {node.name} failed and did not wait")
             refs = client.read_refs([f"refs/heads/{client.name}-later"], node=node.url)
             if not refs:
                 raise AssertionError(f"a store that hangs stops the ref reads of {node.name}")
