@@ -94,3 +94,35 @@ All run under pushes and reads. Each recovery has an edge and a voter that were 
 | `store-down` is no longer an outage | Stricter: it excuses no cut response |
 | `outage_timeout=1s` in the store-down test | As strict: the assertions are the same, and the default has its own tests |
 | The multipart test fails six attempts | As strict: it still forces an abort, and counts writes exactly |
+
+## Pass 2
+
+Another model that had not written the code read the changes since pass 1, ran the fault checker with new seeds, and wrote its own
+checks. One fault was reproduced: 1 loss, and no wrong answer, leak or outage.
+
+| Harm | Reproduced | Fix | Test |
+|---|---|---|---|
+| Loss | The second of two snapshots has an absent or damaged file, and the cluster cannot supply it. `backup create --keep` takes that snapshot as complete, from its manifest, and removes the only one that can be restored | While a repository's newer snapshots are incomplete, pruning reads the files of the older ones that the new one does not share | `test_backup_directory.py`; its four cases failed on the build before |
+
+| Checked | Result |
+|---|---|
+| Seven runs of the fault checker with 3 or 5 voters: 67 faults, 300,000 operations | No violation by the cluster. Two runs failed for the reasons below |
+| Large pushes with offset deltas, ref deltas and `weir push`, while voters are killed; truncated, damaged and abandoned ones; during garbage collection and the loss of disks; as the repair of lost blobs | Each acknowledged push cloned and passed `git fsck`. Refused ones left no file |
+| Five kinds of workspace, synced across random moves, copies and swaps of directories | Equal to stock Git's checkout |
+| 24 watchers with six sets of patterns, while nodes are paused and killed, with pushes of 1,200 refs | Each got exactly its changes |
+| Reachability after each of 240 random steps: ref changes, collections and restarts | Equal to `git rev-list` |
+| `--drop-absent-segments` after a deletion, a reuse of the name, and the rewrite of an evicted segment | Nothing else was lost or revived |
+| The checks of locks and paths, SHA-1 detection, format level 1 | Only read. No fault |
+
+Two failures of the checker remain open. Both came at a load average above 100 on 32 cores.
+
+- `store-hung` failed once with all 4,000 fetches of its five attempts answered correctly. In two attempts that were examined, no file on
+  any node had the blob, so it probably came from a voter's recent blocks in memory. What had read it is unknown.
+- One workspace had a `.git` that was no repository for 67 s, which the checker reported as 147 violations. The record has no other. The
+  workload's `remove_clone`, which is not recorded and ignores errors, probably left it. 180 further removals did not reproduce that.
+
+| Changed test | Judgement |
+|---|---|
+| `store-hung` repeats | **Weaker**, and now tightened: an attempt whose fetches failed at once counted as answered by a cache. `keep-stalled-slots` is still detected, by the ref read that stops |
+| The watch checker's expiry at a recovery | As strict. It excuses only a stream with no position that must be from the new history |
+| The simulation's count of writer tokens | As strict |
