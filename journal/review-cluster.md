@@ -114,9 +114,9 @@ checks. One fault was reproduced: 1 loss, and no wrong answer, leak or outage.
 | `--drop-absent-segments` after a deletion, a reuse of the name, and the rewrite of an evicted segment | Nothing else was lost or revived |
 | The checks of locks and paths, SHA-1 detection, format level 1 | Only read. No fault |
 
-Two failures of the checker remain open. Both came at a load average above 100 on 32 cores.
+Two failures of the checker remain open. The machine was shared, with load averages of up to 300 on 32 cores.
 
-- `store-hung` failed once with all 4,000 fetches of its five attempts answered correctly. In two attempts that were examined, no file on
+- `store-hung` failed once with all 4,000 fetches of its five attempts answered correctly. In two such attempts of other runs, no file on
   any node had the blob, so it probably came from a voter's recent blocks in memory. What had read it is unknown.
 - One workspace had a `.git` that was no repository for 67 s, which the checker reported as 147 violations. The record has no other. The
   workload's `remove_clone`, which is not recorded and ignores errors, probably left it. 180 further removals did not reproduce that.
