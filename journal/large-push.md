@@ -55,8 +55,8 @@ The slowest small push beside `weir push` is up to 90 ms slower. The same CPU ti
 ## `git push` misses the goal: the rest is Git
 
 Half of 0.2.0's time is 1.29 s. On a busy machine, `git pack-objects` alone took 1.26 s for this push: 0.23 to enumerate, 0.16 to search for deltas, and
-0.77 to write. `git push` to a server that discards the request took 1.54, 1.63 and 1.76 s, and to Weir 1.98 s. So no server can reach the goal, and
-this one is about 0.35 s from the limit, in which it checks the trees, syncs the last segment on a majority and commits.
+0.77 to write. `git push` to a server that discards the request took 1.54, 1.63 and 1.76 s, and to Weir 1.98 s; the first took 1.51, 1.51 and 1.71 s at a load of 15. So no server can reach the goal, and
+this one is about 0.4 s from the limit, in which it checks the trees, syncs the last segment on a majority and commits.
 
 ## Not adopted
 

@@ -119,3 +119,11 @@ removed. The hasher now calls only `git_odb_open_wstream`, `git_odb_stream_write
 Detection still overlaps the upload. `weir push` reports each uploaded prefix of a large blob, and the server hashes it while later chunks
 arrive. The small blobs of a large pack are checked in batches, on all cores, while the pack arrives ([large-push.md](large-push.md)).
 One blob is again bound by the detector's 380 MB/s, which shows only on a link above 3 Gbit/s.
+
+| `weir push` of 1 GB over loopback, alternating, 32 cores with a load of 9 to 16 | Seconds |
+|---|---|
+| Release 0.2.0, with the detector on five cores | 2.37, 2.79, 2.82 |
+| Now | 3.37, 3.53, 3.63 |
+
+So the public interface costs about 0.8 s for each GB of a single file, 27% of such a push over loopback. The comparison includes every other change
+since that release. At a load above 100 the two overlapped: 6.7 to 8.8 s against 7.1 to 9.5. No slower link was measured.

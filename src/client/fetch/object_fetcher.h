@@ -3,11 +3,12 @@
 #include <list>
 
 #include "client/auth/http_settings.h"
-#include "client/fetch/miss_batcher.h"
+#include "client/fetch/blob_fetch.h"
 #include "client/fetch/remote_config_monitor.h"
 #include "client/store/git_command.h"
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
+#include "util/request_batcher.h"
 #include "wire/history.h"
 
 namespace weir::client {
@@ -89,7 +90,7 @@ class ObjectFetcher {
   Progress& progress_;
   Milliseconds max_retry_timeout_ = Milliseconds::max();
   bool updates_node_file_ = true;
-  MissBatcher batcher_;
+  RequestBatcher<RequestedBlob, MissingObject> batcher_;
   std::mutex merge_mutex_;
 
   mutable std::mutex remote_mutex_;
