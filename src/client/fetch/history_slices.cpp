@@ -1,5 +1,6 @@
 #include "client/fetch/history_slices.h"
 
+#include <algorithm>
 #include <bit>
 #include <random>
 
@@ -14,7 +15,9 @@ namespace weir::client {
 namespace {
 
 constexpr uint64_t kMinGroupBytes = 16 * kMebibyte;
-constexpr uint64_t kMaxGroupCount = 16;
+// The index entries of an unfinished pack take half of its size in memory.
+constexpr uint64_t kMaxGroupBytes = 256 * kMebibyte;
+constexpr uint64_t kTargetGroupCount = 16;
 
 RemoteRequest make_slice_request(const wire::HistorySlice& slice, bool is_one_of_many) {
   const std::string_view endpoint =
@@ -138,7 +141,7 @@ std::vector<SliceGroup> group_slices(const std::vector<wire::HistorySlice>& slic
     total_bytes += slice.estimated_bytes;
   }
   const uint64_t target_bytes =
-      std::max(kMinGroupBytes, std::bit_ceil(total_bytes / kMaxGroupCount));
+      std::clamp(std::bit_ceil(total_bytes / kTargetGroupCount), kMinGroupBytes, kMaxGroupBytes);
 
   std::vector<SliceGroup> groups;
   for (size_t begin = 0; begin < slices.size(); begin = groups.back().end) {
