@@ -49,3 +49,9 @@ The `team-00` profile (60,000 files), a client on 2 cores, a sync across 500 com
 | Virtual, `tree:0` | 2.6 | 0.41, 0.43 | 0.23 | 0.29, 0.30 |
 
 The virtual rows leave out the mount's own process. A real clone's CPU is mostly the kernel's, for creating files, and varied with the machine's load.
+
+## What was left: `--clean`
+
+Without trees, most of a forced sync's CPU went to the 60,000 unchanged files. `--clean` read every directory three times: in `git clean`, in the `git ls-files` that checks its result, and in
+the search for special files. That search now comes first and lists every entry that the index lacks. If all are ignored, Git's two passes are skipped. Giving Git only those
+paths was rejected: on a file system that ignores case, a tracked file can be among them. A forced sync to the same commit, nine runs of each build in three alternating groups: 0.62 to 0.70 CPU-seconds before, 0.38 to 0.50 after.

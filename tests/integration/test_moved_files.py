@@ -10,7 +10,11 @@ FILE_BYTES = 4000
 
 @pytest.mark.parametrize(
     "new_pattern",
-    ["runtime/d{directory}/f{name}.c", "libs/flat/{directory}-d/f{name}.c", "engine/d{directory}/f{name}.cpp"],
+    [
+        "runtime/d{directory}/f{name}.c",
+        "libs/flat/{directory}-d/f{name}.c",
+        "engine/d{directory}/f{name}.cpp",
+    ],
     ids=["renamed directory", "other parent", "other extension"],
 )
 def test_moved_and_edited_files_travel_as_deltas(origin, new_pattern):

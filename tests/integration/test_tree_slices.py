@@ -106,12 +106,13 @@ def test_equal_swapped_and_moved_directories_arrive_once(wide):
     check_all_trees(workspace)
 
 
-@pytest.mark.parametrize("options", [["--depth", "1"], [], ["--depth", "1", "--virtual"]], ids=" ".join)
+@pytest.mark.parametrize("options", [["--depth=1"], [], ["--depth=1", "--virtual"]], ids=" ".join)
 @pytest.mark.usefixtures("daemon")
 def test_a_treeless_workspace_gets_the_trees_of_its_profile_as_deltas(wide, options):
     workspace = wide.clone(*options, "--filter", "tree:0", "--profile", "large")
     directories = ["a1", "a3/m3"]
-    assert workspace.get_output("cat-file", "--batch-all-objects", "--batch-check").count("tree") < 200
+    objects = workspace.get_output("cat-file", "--batch-all-objects", "--batch-check")
+    assert objects.count("tree") < 200
 
     target = wide.commit(make_edits(1))
     transfer = sync(workspace, target, "--profile", "large")
