@@ -165,3 +165,30 @@ def test_git_gets_all_trees_at_once_when_it_expands_the_sparse_index(wide):
     fetch_count, paths = count_lazy_fetches(workspace, "ls-files")
     assert fetch_count <= 16
     assert paths.strip() == wide.source.get_output("ls-tree", "-r", "--name-only", "main")
+
+
+def test_an_empty_subtree_and_a_zero_padded_mode_arrive_unchanged(wide):
+    workspace = wide.clone("--depth", "1", "--profile", "small")
+    parent = commit_after_gap(wide, make_edits(1))
+
+    def write_tree(content):
+        command = ["hash-object", "-w", "--literally", "-ttree", "--stdin"]
+        return bytes.fromhex(wide.source.run(*command, stdin=content).stdout.strip())
+
+    def get_id(path):
+        return bytes.fromhex(wide.source.resolve_revision(f"{parent}:{path}"))
+
+    padded = write_tree(b"040000 src\0" + get_id("a0/m0/src") + b"40000 z\0" + write_tree(b""))
+    area = wide.source.get_output("ls-tree", f"{parent}:a0")
+    area = wide.source.run("mktree", stdin=area.replace(get_id("a0/m0").hex(), padded.hex()))
+    root = wide.source.get_output("ls-tree", parent)
+    root = root.replace(get_id("a0").hex(), area.stdout.strip())
+    root = wide.source.run("mktree", stdin=root).stdout.strip()
+    target = wide.source.get_output("commit-tree", "-mOdd", "-p", parent, root)
+    wide.push(f"{target}:refs/heads/main")
+
+    assert sync(workspace, target)["received_bytes"] < 120 * TREE_COUNT
+    assert padded.hex() in workspace.list_objects()
+    assert workspace.get_output("ls-tree", "-rt", "HEAD") == wide.source.get_output(
+        "ls-tree", "-rt", target
+    )
