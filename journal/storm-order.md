@@ -46,7 +46,7 @@ Its TLS handshake stood in a queue that got one thread for each core, against ei
 | **Bulk requests wait until the handshake queue is empty** | 1.1 | 0.23 | 1.58 | 12.8 | 4.5 |
 | The same, with four bulk requests for each core | 2.7 | 0.16 | 1.66 | 11.5 | 2.9 |
 
-The wait delays the first agents by about 1 s on these servers. The last two rows' p99 is not comparable: their agents used 0.7 CPU-seconds in place of 0.4, probably for an eviction,
-which then ran inside the sync.
+The wait delays the first agents by about 1 s on these servers. The last two rows' p99 is not comparable: their agents used 0.7 CPU-seconds in place of 0.4, because all of them
+reached the count at which a sync merges its small packs. One agent on loopback showed that merge at its sixth storm.
 
 Not built: serving the newest handshake first, which moves the long wait to a push that arrives at the start; and turns for each address, which helps only where agents share machines.

@@ -24,6 +24,8 @@ CLONES_PER_CORE = 2
 FOLLOWED_PATTERNS = ("HEAD", "topic/*")
 # What a tuned agent adds to harness.programs.GIT_SETTINGS.
 GIT_AGENT_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
+# Weir's agents run with their default, which those settings turn off for Git.
+WEIR_AGENT_SETTINGS = {"maintenance.auto": "true"}
 
 
 def draw_skewed(generator: random.Random, choices: list[Any]) -> Any:
@@ -62,7 +64,7 @@ class Agent:
         self.url = machine.get_url(machine.index % len(self.plan.servers))
         self.home = machine.directory / "agents" / str(index)
         self.workspace = self.home / "workspace"
-        settings = dict(text.split("=", 1) for text in self.scenario.config)
+        settings = WEIR_AGENT_SETTINGS | dict(text.split("=", 1) for text in self.scenario.config)
         self.programs = machine.make_programs(
             {**GIT_AGENT_SETTINGS, **machine.get_token_setting()} if self.uses_git else settings,
             **make_home_variables(self.home),
