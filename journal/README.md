@@ -91,6 +91,8 @@ later one supersedes says so at its top.
 ## Clones and stock Git
 
 - [Selecting objects without a walk](history-index.md)
+- [The memory of the history index](history-memory.md)
+- [Costs that followed the repository](request-cost.md)
 - [History slices](history-slices.md)
 - [Indexing and resuming a clone](parallel-indexing.md)
 - [The cold clone against its roofline](cold-clone.md)
