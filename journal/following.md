@@ -76,3 +76,17 @@ connections and a `team-` profile. A push has 7 generated commits, which change 
 The target was 60 s and 6 cores. The schedule alone sets the lag: a round has a p99 of 86 ms at most. Ten times the pushes cost only half as much CPU
 time again, since the 2,600 requests a second stay the same. At the peak each follower receives 27 kB for each push, so the voters' links are the nearer limit.
 In a profile with 3,000 followers, history plans and slices took three quarters of the request handlers' time; followers rarely share a pair of have and want.
+
+## 30 whole-tree agents
+
+`bench/run fleet` with `--agents 30 --follow --topic-seconds 35`, with one server and all agents on an idle 32-core machine, on tmpfs. So an agent has about
+one core, and no disk is waited for. Git ran once, right after the first of Weir's runs, and that pair also waited for the host's cores. No sync failed.
+
+| | p50, s | p99, s | CPU of the machine for each agent, s |
+|---|---|---|---|
+| Git | 17.2 | 26.2 | 20.7 |
+| Real files, followed | 5.2, 4.3, 4.3 | 5.3, 4.4, 4.5 | 5.3, 4.4, 4.5 |
+
+That is 5.0 times below Git's p99 in the same run, and **misses the target of 12**. Each sync receives 5 kB, and each follower had spent 2.1 to 2.5 CPU-seconds and 83 MB.
+The storm is bound by the agents' cores, and the [profile above](#the-sync-after-following-was-slower-than-a-download) gives the cause: the system calls on 40,000
+files, and their hashes. A factor of 12 needs 2.3 CPU-seconds for each agent, which would take files that are written before the merge.
