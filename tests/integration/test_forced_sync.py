@@ -144,6 +144,79 @@ def test_a_sync_keeps_an_ignored_file_in_a_submodule(origin, library, daemon, op
     workspace.run_weir("verify", "--clean")
 
 
+@pytest.mark.parametrize("options", [(), ("--virtual",)])
+def test_a_sync_keeps_a_file_in_an_unpopulated_submodule(origin, library, daemon, options):
+    workspace = origin.clone("--recurse-submodules", *options)
+    workspace.run("submodule", "deinit", "lib")
+    path = workspace.path / "lib/file"
+    path.write_text("local")
+    result = workspace.run_weir("sync", "--recurse-submodules", check=False)
+    assert result.returncode == 3 and path.read_text() == "local"
+    path.unlink()
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert path.read_text() == "1"
+
+
+@pytest.mark.parametrize("kind", [(), ("--virtual",)])
+@pytest.mark.parametrize("options", [(), ("--recurse-submodules",)])
+def test_clean_empties_an_unpopulated_submodule(origin, library, daemon, kind, options):
+    origin.commit({".gitignore": "*.o\n"})
+    workspace = origin.clone(*kind)
+    for name in ("untracked", "main.o"):
+        (workspace.path / "lib" / name).write_text("1")
+    os.mkfifo(workspace.path / "lib/pipe")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert os.listdir(workspace.path / "lib") == ["main.o"]
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored", *options)
+    assert sorted(os.listdir(workspace.path / "lib")) == ([".git", "file"] if options else [])
+    workspace.run_weir("verify", "--clean")
+
+
+def test_a_forced_sync_gives_submodules_the_files_of_a_fresh_clone(origin, library):
+    modules = f'[submodule "lib"]\npath = lib\nurl = {library.url}\n'
+    skipped = f'[submodule "skipped"]\npath = skipped\nurl = {library.url}\nupdate = none\n'
+    gitlink = make_submodule(library.commit({"src/file": "1"}))
+    origin.commit({".gitmodules": modules + skipped, "lib": gitlink, "skipped": gitlink})
+    workspace = origin.clone("--recurse-submodules")
+    expected_modes = read_modes(workspace.path)
+    (workspace.path / "lib/src/file").chmod(0o400)
+    (workspace.path / "lib/src").chmod(0o700)
+    os.mkfifo(workspace.path / "lib/pipe")
+    workspace.run_weir("sync", "--force", "--clean", "--recurse-submodules")
+    assert read_modes(workspace.path) == expected_modes
+    workspace.run("-C", "lib", "update-index", "--split-index")
+    (workspace.path / "lib/untracked").touch()
+    workspace.run_weir("sync", "--force", "--clean")
+    assert read_modes(workspace.path) == expected_modes
+
+
+def commit_submodule_move(origin, library, branch):
+    modules = f'[submodule "lib"]\npath = a/lib\nurl = {library.url}\n'
+    gitlink = make_submodule(library.commit({"file": "moved"}))
+    files = {".gitmodules": modules, "lib": None, "a/lib": gitlink, "b/file": "1"}
+    origin.commit(files, branch, parent=origin.source.resolve_revision("main"))
+
+
+def test_a_forced_sync_follows_a_moved_submodule(origin, library):
+    workspace = origin.clone("--recurse-submodules")
+    commit_submodule_move(origin, library, "moved")
+    for branch in ("moved", "main"):
+        workspace.run_weir("sync", "--recurse-submodules", branch, check=False)
+    workspace.run_weir("sync", "--force", "--clean", "moved")
+    assert (workspace.path / "a/lib/file").read_text() == "moved"
+    workspace.run_weir("verify", "--clean")
+
+
+def test_verify_finds_an_edited_submodule_outside_the_profile(origin, library):
+    commit_submodule_move(origin, library, "main")
+    workspace = origin.clone("--recurse-submodules")
+    workspace.run_weir("profile", "switch", "-d", "b")
+    workspace.run_weir("verify", "--clean")
+    (workspace.path / "a/lib/file").write_text("edited")
+    result = workspace.run_weir("verify", "--clean", check=False)
+    assert result.returncode == 3 and "a/lib/file" in result.stderr
+
+
 def test_a_forced_sync_enters_only_the_submodules_of_the_working_tree(origin, library, tmp_path):
     neighbor = origin.git.init(tmp_path / "neighbor")
     (neighbor.path / ".gitattributes").touch()
@@ -154,6 +227,7 @@ def test_a_forced_sync_enters_only_the_submodules_of_the_working_tree(origin, li
     assert (neighbor.path / ".gitattributes").exists()
     origin.commit({"unlisted": make_submodule(library.commit({"file": "2"}))})
     workspace.run_weir("sync", "--force")
+    workspace.run_weir("sync", "--force", "--clean")
 
 
 def test_a_sync_follows_the_update_setting_of_a_submodule(origin, library):

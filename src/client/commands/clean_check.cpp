@@ -2,6 +2,8 @@
 
 #include "client/store/paths.h"
 #include "client/workspace/files/untracked_files.h"
+#include "client/workspace/index/directory_listing.h"
+#include "util/path_text.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -18,13 +20,7 @@ class DifferenceList {
     add_paths("modified:", prefix, changes.damaged);
     add_paths("deleted:", prefix, changes.deleted);
     add_paths("untracked:", prefix, list_untracked_paths(repository.get_directory()));
-    const EncodedIndex index = read_index(repository);
-    for (const IndexRecord& record : index.records) {
-      if (record.get_mode() == git::kModeGitlink) {
-        add_submodule(repository.get_directory().work_tree / record.get_path(), record.get_id(),
-                      progress, fmt::format("{}{}/", prefix, record.get_path()));
-      }
-    }
+    add_submodules(repository, progress, prefix, read_index(repository).records);
   }
 
   const std::vector<std::string>& get_lines() const { return lines_; }
@@ -32,6 +28,27 @@ class DifferenceList {
  private:
   static EncodedIndex read_index(const LocalRepository& repository) {
     return EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
+  }
+
+  // A submodule stays when its directory leaves the profile.
+  void add_submodules(LocalRepository& repository, Progress& progress, const std::string& prefix,
+                      std::span<const IndexRecord> records) {
+    const Path& work_tree = repository.get_directory().work_tree;
+    for (const IndexRecord& record : records) {
+      if (record.get_mode() == git::kModeGitlink) {
+        add_submodule(work_tree / record.get_path(), record.get_id(), progress,
+                      fmt::format("{}{}/", prefix, record.get_path()));
+      } else if (record.is_sparse_directory() &&
+                 is_directory(
+                     symlink_status(work_tree / strip_trailing_slash(record.get_path())))) {
+        // find_local_changes() has fetched the tree.
+        const Bytes tree = repository.get_objects().read(record.get_id(), git::ObjectType::tree);
+        std::pmr::monotonic_buffer_resource memory;
+        add_submodules(
+            repository, progress, prefix,
+            expand_sparse_directory(repository.get_algorithm(), record.get_path(), tree, memory));
+      }
+    }
   }
 
   void add_submodule(const Path& path, const git::ObjectId& commit, Progress& progress,

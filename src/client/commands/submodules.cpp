@@ -6,20 +6,44 @@
 
 #include "client/fetch/object_fetcher.h"
 #include "client/store/staged_file.h"
+#include "client/workspace/checkout/dirty_records.h"
 #include "client/workspace/files/directory.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
 
 constexpr char kMarkerName[] = "weir-submodules-unflushed";
 // A value of submodule.NAME.update. Git's own `checkout` overwrites ignored files.
-constexpr char kSafeCheckout[] = "!git checkout --quiet --no-overwrite-ignore";
+constexpr char kSafeCheckout[] =
+    "!git checkout --quiet --no-overwrite-ignore --no-recurse-submodules";
 
+// A submodule whose directory is not empty.
 struct Submodule {
   std::string section;  // "submodule.NAME"
-  Path path;            // From the root of the workspace.
+  Path path;            // From the root of its parent.
+  bool is_populated;    // The directory has a .git.
 };
 
+// Runs `action` on the repository and the index of a submodule. Returns false if they have a format
+// that only Git reads.
+bool try_with_index(const Path& work_tree,
+                    absl::FunctionRef<void(LocalRepository&, EncodedIndex&)> action) {
+  try {
+    LocalRepository repository(GitDirectory::open(work_tree));
+    auto index = EncodedIndex::read(repository.get_directory().git_dir / "index",
+                                    repository.get_algorithm());
+    action(repository, index);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::invalid_input) {
+      throw;
+    }
+    return false;
+  }
+}
+
+// Each `parent` is the path of a submodule from the root of the workspace, or empty for the root.
 class SubmoduleUpdater {
  public:
   SubmoduleUpdater(const LocalRepository& repository, const SubmoduleUpdate& update)
@@ -32,29 +56,20 @@ class SubmoduleUpdater {
       run_checked_git("", {"submodule", "--quiet", "init"});
       sync_config(directory_);
     }
-    if (update_.is_forced) {
-      prepare_forced_checkouts("", trusts_indexes);
-      run_checked_git("", {"submodule", "--quiet", "sync", "--recursive"});
-      sync_config(directory_);
-    } else {
-      update_populated_submodules("");
+    update_children("", trusts_indexes);
+  }
+
+  // Git neither lists nor removes the files in the directory of an unpopulated submodule.
+  void clean_unpopulated_children(const Path& parent) const {
+    if (update_.clean_mode == CleanMode::none) {
+      return;
     }
-    std::vector<std::string> arguments = {"submodule", "--quiet", "update", "--recursive"};
-    if (update_.initializes) {
-      arguments.emplace_back("--init");
-      if (repository_.get_config().get_bool("clone.filterSubmodules") == true &&
-          !repository_.get_filter().empty()) {
-        arguments.push_back("--filter=" + repository_.get_filter());
+    for (const Submodule& submodule : list_children(parent)) {
+      if (!submodule.is_populated) {
+        remove_files_below_gitlink(
+            parent.empty() ? directory_ : GitDirectory::open(directory_.work_tree / parent),
+            update_.clean_mode, submodule.path);
       }
-    }
-    if (update_.is_forced) {
-      arguments.insert(arguments.end(), {"--force", "--checkout"});
-    }
-    run_checked_git("", std::move(arguments));
-    if (update_.clean_mode != CleanMode::none) {
-      const char* flags = update_.clean_mode == CleanMode::ignored_too ? "-ffdqx" : "-ffdq";
-      run_checked_git("",
-                      {"submodule", "--quiet", "foreach", "--recursive", "git", "clean", flags});
     }
   }
 
@@ -69,7 +84,8 @@ class SubmoduleUpdater {
     }
     return try_run_git_with_token(
         repository_, {.arguments = std::move(arguments),
-                      .added_environment = {fmt::format("WEIR_SAFE_CHECKOUT={}", kSafeCheckout)}});
+                      .added_environment = {fmt::format("WEIR_SAFE_CHECKOUT={}", kSafeCheckout),
+                                            "WEIR_PLAIN_CHECKOUT=checkout"}});
   }
 
   Bytes run_checked_git(const Path& path, std::vector<std::string> arguments) const {
@@ -81,58 +97,121 @@ class SubmoduleUpdater {
     return std::move(result.output);
   }
 
-  // The direct submodules of `parent` that have a repository. `git submodule foreach` would fail
-  // on a gitlink that .gitmodules lacks.
-  std::vector<Submodule> list_populated_submodules(const Path& parent) const {
-    const Path file = directory_.work_tree / parent / ".gitmodules";
-    if (!is_regular_file(symlink_status(file))) {
+  // `git submodule foreach` would fail on a gitlink that .gitmodules lacks.
+  std::vector<Submodule> list_children(const Path& parent) const {
+    if (!has_modules_file(parent)) {
       return {};
     }
     constexpr std::string_view kPathSuffix = ".path";
+    const Path root = directory_.work_tree / parent;
     std::vector<Submodule> submodules;
-    for (const auto& [key, value] : Config::load_file(file).list("submodule.")) {
-      if (key.ends_with(kPathSuffix) && is_populated_submodule(parent, value)) {
-        const std::string section = key.substr(0, key.size() - kPathSuffix.size());
-        if (try_run_git_in(parent, {"config", "--bool", section + ".active"}).output != "false\n") {
-          submodules.push_back({section, parent / value});
-        }
+    for (const auto& [key, value] : Config::load_file(root / ".gitmodules").list("submodule.")) {
+      if (key.ends_with(kPathSuffix) && is_nonempty_submodule(parent, value)) {
+        submodules.push_back(
+            {key.substr(0, key.size() - kPathSuffix.size()), value, exists(root / value / ".git")});
       }
     }
     return submodules;
   }
 
+  bool has_modules_file(const Path& parent) const {
+    return is_regular_file(symlink_status(directory_.work_tree / parent / ".gitmodules"));
+  }
+
   // `path` comes from a commit, so it may lead out of the working tree.
-  bool is_populated_submodule(const Path& parent, const Path& path) const {
+  bool is_nonempty_submodule(const Path& parent, const Path& path) const {
     const Path root = canonical(directory_.work_tree) / parent / path;
     std::error_code error;
-    return path.is_relative() && exists(root / ".git", error) && canonical(root) == root &&
-           try_run_git_in(parent, {"ls-tree", "HEAD", "--", path}).output.starts_with("160000");
+    return path.is_relative() && path.has_filename() && is_directory(root, error) &&
+           !is_empty(root) && canonical(root) == root &&
+           try_run_git_in(parent, {"--literal-pathspecs", "ls-tree", "HEAD", "--", path})
+               .output.starts_with("160000");
+  }
+
+  // It takes every value of submodule.active to match.
+  bool may_be_active(const Path& parent, const Submodule& submodule) const {
+    const auto has_key = [&](const std::string& key) {
+      return try_run_git_in(parent, {"config", key}).exit_code == 0;
+    };
+    const Bytes value =
+        try_run_git_in(parent, {"config", "--bool", submodule.section + ".active"}).output;
+    return value.empty() ? update_.initializes || has_key("submodule.active") ||
+                               has_key(submodule.section + ".url")
+                         : value == "true\n";
+  }
+
+  Bytes read_update_mode(const Path& parent, const Submodule& submodule) const {
+    const std::string key = submodule.section + ".update";
+    const Bytes mode = try_run_git_in(parent, {"config", key}).output;
+    return mode.empty() ? try_run_git_in(parent, {"config", "--file=.gitmodules", key}).output
+                        : mode;
+  }
+
+  // Returns the option with which Git updates `submodule`, if it needs one. Git populates a
+  // directory from a repository that it has kept with `git checkout --force`.
+  std::optional<std::string> prepare_unforced_update(const Path& parent,
+                                                     const Submodule& submodule) const {
+    const Bytes mode = read_update_mode(parent, submodule);
+    if (!submodule.is_populated && mode != "none\n") {
+      throw Error(ErrorCode::conflict,
+                  "HEAD has moved, but submodule {} is not populated, and its directory has "
+                  "untracked files; move them, then run the command again",
+                  quote_text((parent / submodule.path).native()));
+    }
+    if (!mode.empty() && mode != "checkout\n") {
+      return std::nullopt;
+    }
+    return fmt::format("--config-env={}.update=WEIR_SAFE_CHECKOUT", submodule.section);
   }
 
   // It takes one level at a time, since a nested submodule may have the name of an outer one.
-  void update_populated_submodules(const Path& parent) const {
+  void update_children(const Path& parent, bool trusts_indexes) const {
+    clean_unpopulated_children(parent);
     std::vector<std::string> arguments;
-    std::vector<Path> updated_paths;
-    for (const auto& [section, path] : list_populated_submodules(parent)) {
-      const std::string key = section + ".update";
-      Bytes mode = try_run_git_in(parent, {"config", key}).output;
-      if (mode.empty()) {
-        mode = try_run_git_in(parent, {"config", "--file=.gitmodules", key}).output;
+    for (const Submodule& submodule : list_children(parent)) {
+      if (!may_be_active(parent, submodule)) {
+        continue;
       }
-      if (mode.empty() || mode == "checkout\n") {
-        arguments.push_back(fmt::format("--config-env={}=WEIR_SAFE_CHECKOUT", key));
-      }
-      if (mode != "none\n") {
-        updated_paths.push_back(path);
+      if (!update_.is_forced) {
+        if (const auto option = prepare_unforced_update(parent, submodule)) {
+          arguments.push_back(*option);
+        }
+      } else if (submodule.is_populated) {
+        prepare_forced_checkout(parent / submodule.path, trusts_indexes);
+        arguments.push_back(
+            fmt::format("--config-env={}.update=WEIR_PLAIN_CHECKOUT", submodule.section));
       }
     }
-    if (!updated_paths.empty()) {
-      arguments.insert(arguments.end(), {"submodule", "--quiet", "update"});
-      run_checked_git(parent, std::move(arguments));
+    if (update_.is_forced) {
+      run_checked_git(parent, {"submodule", "--quiet", "sync"});
+      sync_config(directory_);
     }
-    for (const Path& path : updated_paths) {
-      update_populated_submodules(path);
+    run_update(parent, std::move(arguments));
+    for (const Submodule& submodule : list_children(parent)) {
+      const Path path = parent / submodule.path;
+      if (submodule.is_populated) {
+        clean_submodule(path);
+        if (has_modules_file(path) && may_be_active(parent, submodule) &&
+            (update_.is_forced || read_update_mode(parent, submodule) != "none\n")) {
+          update_children(path, trusts_indexes);
+        }
+      }
     }
+  }
+
+  void run_update(const Path& parent, std::vector<std::string> arguments) const {
+    arguments.insert(arguments.end(), {"submodule", "--quiet", "update"});
+    if (update_.initializes) {
+      arguments.emplace_back("--init");
+      if (repository_.get_config().get_bool("clone.filterSubmodules") == true &&
+          !repository_.get_filter().empty()) {
+        arguments.push_back("--filter=" + repository_.get_filter());
+      }
+    }
+    if (update_.is_forced) {
+      arguments.emplace_back("--force");
+    }
+    run_checked_git(parent, std::move(arguments));
   }
 
   // `git checkout --force` fails on a damaged index, and skips entries with the skip-worktree bit.
@@ -145,17 +224,29 @@ class SubmoduleUpdater {
             try_run_git_in(path, {"config", "--bool", "core.sparseCheckout"}).output == "true\n");
   }
 
-  void prepare_forced_checkouts(const Path& parent, bool trusts_indexes) const {
-    for (const auto& [section, path] : list_populated_submodules(parent)) {
-      // Without stat data, the checkout writes every file. It also reports what makes this fail.
-      if (!trusts_indexes || !is_index_usable(path)) {
-        try_run_git_in(path, {"read-tree", "HEAD"});
-      }
-      if (update_.clean_mode != CleanMode::none) {
-        const char* flags = update_.clean_mode == CleanMode::ignored_too ? "-fqx" : "-fq";
-        run_checked_git(path, {"clean", flags, "--", ":(glob)**/.gitattributes"});
-      }
-      prepare_forced_checkouts(path, trusts_indexes);
+  void prepare_forced_checkout(const Path& path, bool trusts_index) const {
+    // Without stat data, the checkout writes every file. It also reports what makes this fail.
+    if (!trusts_index || !is_index_usable(path)) {
+      try_run_git_in(path, {"read-tree", "HEAD"});
+    }
+    try_with_index(directory_.work_tree / path, [](LocalRepository& submodule,
+                                                   EncodedIndex& index) {
+      reset_tracked_permissions(WorkingDirectory(submodule, /*is_forced_checkout=*/true), index);
+    });
+    if (update_.clean_mode != CleanMode::none) {
+      const char* flags = update_.clean_mode == CleanMode::ignored_too ? "-fqx" : "-fq";
+      run_checked_git(path, {"clean", flags, "--", ":(glob)**/.gitattributes"});
+    }
+  }
+
+  void clean_submodule(const Path& path) const {
+    const auto remove_files = [&](LocalRepository& submodule, EncodedIndex& index) {
+      remove_untracked_files(submodule.get_directory(), update_.clean_mode, {}, index);
+    };
+    if (update_.clean_mode != CleanMode::none &&
+        !try_with_index(directory_.work_tree / path, remove_files)) {
+      const char* flags = update_.clean_mode == CleanMode::ignored_too ? "-ffdqx" : "-ffdq";
+      run_checked_git(path, {"clean", flags});
     }
   }
 
@@ -168,8 +259,12 @@ class SubmoduleUpdater {
 
 void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update) {
   const GitDirectory& directory = repository.get_directory();
-  if (!exists(directory.work_tree / ".gitmodules") ||
-      (!update.initializes && repository.get_config().list("submodule.").empty())) {
+  if (!exists(directory.work_tree / ".gitmodules")) {
+    return;
+  }
+  const SubmoduleUpdater updater(repository, update);
+  if (!update.initializes && repository.get_config().list("submodule.").empty()) {
+    updater.clean_unpopulated_children("");
     return;
   }
   const Path marker = directory.git_dir / kMarkerName;
@@ -185,7 +280,7 @@ void update_submodules(const LocalRepository& repository, const SubmoduleUpdate&
     git_directory.sync_file_system();
   };
   try {
-    SubmoduleUpdater(repository, update).update_all(/*trusts_indexes=*/!was_interrupted);
+    updater.update_all(/*trusts_indexes=*/!was_interrupted);
   } catch (const Error&) {
     flush();
     if (!was_interrupted) {

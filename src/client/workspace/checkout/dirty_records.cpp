@@ -118,4 +118,22 @@ void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bo
   }
 }
 
+void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index) {
+  if (!tree.trusts_executable_bit) {
+    return;
+  }
+  const Attributes attributes = tree.get_checkout_attributes(index, index);
+  reset_directory_permissions(tree.root, index);
+  const auto reset_batch = [&](const DirectoryBatch<IndexRecord>& batch) {
+    const std::optional<Directory> directory = tree.root.open_below(batch.prefix);
+    for (const IndexRecord* record : batch.items) {
+      const char* name = batch.get_name(*record);
+      if (const auto status = directory ? directory->get_status(name) : std::nullopt) {
+        reset_file_permissions(*directory, name, *status, *record, attributes);
+      }
+    }
+  };
+  for_each_batch(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree), reset_batch);
+}
+
 }  // namespace weir::client

@@ -13,4 +13,7 @@ namespace weir::client {
 void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bool trusts_stat_data,
                         EncodedIndex& index);
 
+// Only resets the permissions.
+void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index);
+
 }  // namespace weir::client

@@ -277,6 +277,13 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
   remove_special_files(directory, cone, {mode, ignored_directories}, std::move(paths));
 }
 
+void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
+                                const std::string& path) {
+  run_git_clean(directory, {.mode = mode, .paths = {&path, 1}});
+  remove_special_files(directory, {}, {.mode = mode}, {path});
+  fs::create_directories(directory.work_tree / path);
+}
+
 void make_directories_writable(const Path& root) {
   std::error_code error;
   const auto make_writable = [&](const Path& path) {

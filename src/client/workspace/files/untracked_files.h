@@ -32,6 +32,11 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone,
                             std::span<const std::string> topmost_paths);
 
+// The same for the directory `path` of a submodule that has no .git, by the ignore rules of
+// `directory`. The directory itself stays.
+void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
+                                const std::string& path);
+
 // Lets the owner remove everything below `root`. It follows no symbolic link, and ignores errors.
 void make_directories_writable(const Path& root);
 
