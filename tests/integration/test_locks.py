@@ -359,3 +359,48 @@ def test_only_a_maintainer_overrides_a_lock(git, tmp_path):
         deletion = run_weir(*admin, "repo", "delete", "game", "--yes", env=carol_env, check=False)
         assert "no admin scope" in deletion.stderr
         assert bob.list_locks() == {}
+
+
+@pytest.mark.parametrize("state", ["untracked", "stash_untracked", "stash_index", "autostash"])
+def test_no_command_releases_the_lock_of_an_uncommitted_version(origin, state):
+    origin.commit({HERO: "v1"})
+    workspace = origin.clone()
+    path = "new.psd" if state.endswith("untracked") else HERO
+    workspace.run_weir("lock", "--new", path)
+    workspace.commit_files({"other": "1"})
+    (workspace.path / path).write_text("edited")
+    if state == "stash_index":
+        workspace.run("add", path)
+        (workspace.path / path).write_text("v1")
+    if state.startswith("stash"):
+        workspace.run("stash", "--include-untracked")
+    elif state == "autostash":
+        workspace.run("rebase", "--autostash", "--exec", "false", "HEAD~", check=False)
+    for command in (["unlock", path], ["push", "-o", f"unlock={path}", "origin", "main"]):
+        result = workspace.run_weir(*command, check=False)
+        assert result.returncode == 3 and path in result.stdout + result.stderr
+    assert len(workspace.get_json("locks")["locks"]) == 1
+
+
+def test_submit_unlocks_a_file_that_became_a_directory(origin):
+    origin.commit({"level": "v1"})
+    workspace = origin.clone()
+    workspace.run_weir("lock", "level")
+    workspace.run("rm", "-q", "level")
+    workspace.commit_files({"level/part": "v1"})
+    workspace.run_weir("submit", "--unlock")
+    assert workspace.get_json("locks")["locks"] == []
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",)])
+def test_a_lock_follows_its_workspace_and_not_the_path(origin, daemon, options):
+    origin.commit({HERO: "v1"})
+    workspace = origin.clone(*options)
+    workspace.run_weir("lock", HERO)
+    if options:
+        run_weir("unmount", workspace.path)
+    (origin.directory / "parent").mkdir()
+    moved_path = workspace.path.rename(origin.directory / "parent/moved")
+    result = origin.clone(*options).run_weir("lock", HERO, check=False)
+    assert result.returncode == 3 and "another workspace" in result.stderr
+    run_weir("-C", moved_path, "lock", HERO)

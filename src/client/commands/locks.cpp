@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/commands/unsubmitted_edits.h"
+#include "client/location/workspace_id.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/files/lockable.h"
@@ -77,7 +78,7 @@ std::vector<git::ObjectId> list_bases(LocalRepository& repository) {
 uint64_t get_workspace_id(const LocalRepository& repository) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   ::gethostname(host_name.data(), HOST_NAME_MAX);
-  return compute_checksum(std::filesystem::canonical(repository.get_directory().git_dir).string(),
+  return compute_checksum(read_file_id(repository.get_directory().git_dir),
                           compute_checksum(host_name.data()));
 }
 

@@ -3,52 +3,13 @@
 #include "client/commands/workspace_lock.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/survey.h"
-#include "client/workspace/files/local_changes.h"
+#include "client/workspace/files/uncommitted_edits.h"
 #include "client/workspace/history/tracking.h"
-#include "git/object_walk.h"
-#include "git/tree_diff.h"
 
 namespace weir::client {
 namespace {
 
 using Paths = std::set<std::string>;
-
-// The files among `paths` that differ between two commits. A zero id has no files.
-Paths list_changed_files(const git::ObjectSource& objects, const git::ObjectId& old_commit,
-                         const git::ObjectId& new_commit, const Paths& paths) {
-  const auto get_tree = [&](const git::ObjectId& commit) {
-    return commit.is_zero() ? commit : git::peel_to_tree(objects, commit);
-  };
-  Paths changed_paths;
-  git::diff_trees(objects, get_tree(old_commit), get_tree(new_commit),
-                  [&](const git::TreeChange& change) {
-                    const std::string path(change.path);
-                    if (!change.is_tree() && paths.contains(path)) {
-                      changed_paths.insert(path);
-                    }
-                    const auto next = paths.lower_bound(path + '/');
-                    return next != paths.end() && next->starts_with(path + '/');
-                  });
-  return changed_paths;
-}
-
-Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
-                             const Paths& paths) {
-  Paths edited_paths;
-  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher), paths,
-                                std::inserter(edited_paths, edited_paths.end()));
-  const git::ObjectId zero_id(repository.get_algorithm());
-  const Paths tracked_paths =
-      list_changed_files(FetchingReader(repository, fetcher), zero_id,
-                         repository.read_head().commit.value_or(zero_id), paths);
-  for (const std::string& path : paths) {
-    if (!tracked_paths.contains(path) &&
-        exists(symlink_status(repository.get_directory().work_tree / path))) {
-      edited_paths.insert(path);
-    }
-  }
-  return edited_paths;
-}
 
 std::map<std::string, std::string> find_committed_edits(
     LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
@@ -58,8 +19,9 @@ std::map<std::string, std::string> find_committed_edits(
       find_tracking_ref(read_refspecs(repository), server_branch)
           .value_or(fmt::format("refs/remotes/{}/HEAD", repository.get_remote_name())));
   const FetchingReader objects(repository, fetcher);
-  for (auto [ref, bases] :
-       list_unpushed_work(repository, list_local_work(repository, true), remote_tips)) {
+  std::vector<LocalRef> refs = list_local_work(repository, true);
+  std::ranges::copy(list_stash_commits(repository), std::back_inserter(refs));
+  for (auto [ref, bases] : list_unpushed_work(repository, refs, remote_tips)) {
     if (bases.empty()) {
       bases.emplace_back(repository.get_algorithm());
     }

@@ -25,14 +25,6 @@ std::optional<struct statx> read_cached_status(const Path& path) {
              : std::nullopt;
 }
 
-// A device number is no part of an id, because a reboot may change it.
-std::string read_file_id(const Path& path) {
-  const std::optional<struct statx> status = read_cached_status(path);
-  return status ? fmt::format("{}-{}.{:09}", status->stx_ino, status->stx_btime.tv_sec,
-                              status->stx_btime.tv_nsec)
-                : "";
-}
-
 std::optional<std::pair<uint32_t, uint32_t>> read_device(const Path& path) {
   const std::optional<struct statx> status = read_cached_status(path);
   return status ? std::optional(std::pair(status->stx_dev_major, status->stx_dev_minor))
@@ -74,6 +66,14 @@ std::optional<Path> search_from(const Path& start, const std::string& id) {
 }
 
 }  // namespace
+
+// A device number is no part of an id, because a reboot may change it.
+std::string read_file_id(const Path& path) {
+  const std::optional<struct statx> status = read_cached_status(path);
+  return status ? fmt::format("{}-{}.{:09}", status->stx_ino, status->stx_btime.tv_sec,
+                              status->stx_btime.tv_nsec)
+                : "";
+}
 
 std::string read_workspace_id(const Path& work_tree) {
   try {

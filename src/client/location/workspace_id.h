@@ -10,6 +10,9 @@ namespace weir::client {
 // Returns "" if the canonical `work_tree` is not the root of a workspace.
 std::string read_workspace_id(const Path& work_tree);
 
+// The id of the workspace whose Git directory is `path`, or "" if that is absent.
+std::string read_file_id(const Path& path);
+
 // Returns the path of the workspace `id` if it is mounted or dead. It sends no request to any
 // mount.
 std::optional<Path> find_mounted_workspace(const std::string& id, const Path& last_path);

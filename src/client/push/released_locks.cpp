@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "client/store/git_command.h"
-#include "client/workspace/files/local_changes.h"
 #include "client/workspace/files/lockable.h"
+#include "client/workspace/files/uncommitted_edits.h"
 #include "client/workspace/history/tracking.h"
 #include "util/schema.h"
 #include "util/text.h"
@@ -60,22 +60,6 @@ std::vector<std::string> list_edited_paths(const LocalRepository& repository, co
   return absl::StrSplit(paths, '\0', absl::SkipEmpty());
 }
 
-// The files that the newest stash edits, unless HEAD has the same version.
-std::vector<std::string> list_stashed_paths(const LocalRepository& repository) {
-  if (!repository.get_refs().resolve("refs/stash") || !repository.read_head().commit) {
-    return {};
-  }
-  const auto list_differences = [&](const char* base) -> LockedPathSet {
-    return absl::StrSplit(run_git(repository.get_directory(), {{"diff-tree", "-r", "--name-only",
-                                                                "-z", base, "refs/stash", "--"}}),
-                          '\0', absl::SkipEmpty());
-  };
-  std::vector<std::string> paths;
-  std::ranges::set_intersection(list_differences("refs/stash^"), list_differences("HEAD"),
-                                std::back_inserter(paths));
-  return paths;
-}
-
 // The uncommitted or stashed files whose locks the push would release.
 std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const PushOptions& options,
                                                std::span<const RefPush> refs) {
@@ -83,13 +67,7 @@ std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const Pus
     return {};
   }
   LocalRepository repository = LocalRepository::discover();
-  std::vector<std::string> uncommitted_paths;
-  std::ranges::set_union(list_uncommitted_paths(repository, fetcher),
-                         list_stashed_paths(repository), std::back_inserter(uncommitted_paths));
-  if (uncommitted_paths.empty()) {
-    return {};
-  }
-  LockedPathSet released_paths;
+  std::set<std::string> released_paths;
   for (const std::string& option : options.server_options) {
     if (option.starts_with(kUnlockPathPrefix)) {
       released_paths.insert(option.substr(kUnlockPathPrefix.size()));
@@ -104,7 +82,9 @@ std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const Pus
     }
   }
   std::vector<std::string> paths;
-  std::ranges::set_intersection(uncommitted_paths, released_paths, std::back_inserter(paths));
+  std::ranges::set_union(list_uncommitted_edits(repository, fetcher, released_paths),
+                         list_stashed_edits(repository, fetcher, released_paths),
+                         std::back_inserter(paths));
   if (!paths.empty()) {
     LockedPathSet unlocked_paths(paths.begin(), paths.end());
     erase_held_paths(fetcher.get_remote(), unlocked_paths);

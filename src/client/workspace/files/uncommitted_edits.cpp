@@ -1,0 +1,99 @@
+#include "client/workspace/files/uncommitted_edits.h"
+
+#include <algorithm>
+
+#include "client/workspace/files/local_changes.h"
+#include "git/commit.h"
+#include "git/object_walk.h"
+#include "git/tree_diff.h"
+
+namespace weir::client {
+namespace {
+
+using Paths = std::set<std::string>;
+
+constexpr const char* kAutostashFiles[] = {"MERGE_AUTOSTASH", "rebase-merge/autostash",
+                                           "rebase-apply/autostash"};
+
+bool has_file(const Path& path) {
+  const std::filesystem::file_status status = symlink_status(path);
+  return exists(status) && !is_directory(status);
+}
+
+std::vector<git::ObjectId> read_parents(LocalRepository& repository, const git::ObjectId& commit) {
+  const Bytes content = repository.get_objects().read(commit, git::ObjectType::commit);
+  const auto parents = git::parse_commit(repository.get_algorithm(), content).parents;
+  return {parents.begin(), parents.end()};
+}
+
+}  // namespace
+
+Paths list_changed_files(const git::ObjectSource& objects, const git::ObjectId& old_commit,
+                         const git::ObjectId& new_commit, const Paths& paths) {
+  const auto get_tree = [&](const git::ObjectId& commit) {
+    return commit.is_zero() ? commit : git::peel_to_tree(objects, commit);
+  };
+  Paths changed_paths;
+  git::diff_trees(objects, get_tree(old_commit), get_tree(new_commit),
+                  [&](const git::TreeChange& change) {
+                    const std::string path(change.path);
+                    if (!change.is_tree() && paths.contains(path)) {
+                      changed_paths.insert(path);
+                    }
+                    const auto next = paths.lower_bound(path + '/');
+                    return next != paths.end() && next->starts_with(path + '/');
+                  });
+  return changed_paths;
+}
+
+Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
+                             const Paths& paths) {
+  Paths edited_paths;
+  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher), paths,
+                                std::inserter(edited_paths, edited_paths.end()));
+  const git::ObjectId zero_id(repository.get_algorithm());
+  const Paths tracked_paths =
+      list_changed_files(FetchingReader(repository, fetcher), zero_id,
+                         repository.read_head().commit.value_or(zero_id), paths);
+  for (const std::string& path : paths) {
+    if (!tracked_paths.contains(path) && has_file(repository.get_directory().work_tree / path)) {
+      edited_paths.insert(path);
+    }
+  }
+  return edited_paths;
+}
+
+std::vector<LocalRef> list_stash_commits(LocalRepository& repository) {
+  std::vector<LocalRef> commits;
+  const auto add_stash = [&](const char* name, const std::optional<git::ObjectId>& id) {
+    if (id) {
+      commits.push_back({name, *id});
+      const std::vector<git::ObjectId> parents = read_parents(repository, *id);
+      for (size_t index = 1; index < parents.size(); ++index) {
+        commits.push_back({name, parents[index]});
+      }
+    }
+  };
+  add_stash("refs/stash", repository.get_refs().resolve("refs/stash"));
+  for (const char* name : kAutostashFiles) {
+    const Bytes text = read_file_if_exists(repository.get_directory().git_dir / name).value_or("");
+    add_stash(name, git::ObjectId::try_parse_hex(text.substr(0, text.find('\n'))));
+  }
+  return commits;
+}
+
+Paths list_stashed_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths) {
+  const FetchingReader objects(repository, fetcher);
+  const git::ObjectId zero_id(repository.get_algorithm());
+  const git::ObjectId head = repository.read_head().commit.value_or(zero_id);
+  Paths edited_paths;
+  for (const LocalRef& commit : list_stash_commits(repository)) {
+    const std::vector<git::ObjectId> parents = read_parents(repository, commit.id);
+    const git::ObjectId base = parents.empty() ? zero_id : parents.front();
+    edited_paths.merge(list_changed_files(objects, head, commit.id,
+                                          list_changed_files(objects, base, commit.id, paths)));
+  }
+  return edited_paths;
+}
+
+}  // namespace weir::client
