@@ -121,3 +121,35 @@ Between moves of directories, merges, force-pushes, evictions, `git gc` and dele
 That model also checked the change of `test_a_clone_from_a_known_cluster_survives_the_node_in_its_url` ([token-scope.md](token-scope.md)).
 The old test needed one node's list to count for another node, which is the leak. The new one has the same faults and assertion, and
 `remote_test.cpp` asserts the refusal.
+
+## Pass 3
+
+A third model that had not written the code ran 47 scripted scenarios, most in both kinds of workspace. 16 faults: 1 loss, 8 wrong answers, no leak,
+2 outages and 5 others. Submodules and the release of locks account for all but one. Following, the host store, detached maintenance, read lists and
+`--no-flush` showed nothing, but had only one or two scenarios each, and none with a kill, a full disk or a power loss.
+
+| # | Fault | Fix | Test |
+|---|---|---|---|
+| 1 | Loss: a sync without `--force` overwrote the files in an unpopulated submodule whose repository Git had kept, as after `git submodule deinit` or a branch that vendors it | It refuses a directory that is not empty | `test_forced_sync.py` |
+| 2 | Wrong answer: `--clean` left the files in an unpopulated submodule, and Git could then not clone into it | They are removed first | `test_forced_sync.py` |
+| 3 | Wrong answer: a forced, cleaning sync kept pipes and changed permissions in a submodule | It uses the workspace's own code for both | `test_forced_sync.py` |
+| 4 | Wrong answer: it cloned a submodule with `update = none`, which a fresh clone lacks | Only populated submodules have that setting overridden | `test_forced_sync.py` |
+| 5 | Wrong answer: `weir verify --clean` accepted an edited submodule outside the profile | It expands the sparse directories that exist | `test_forced_sync.py` |
+| 6 | Wrong answer: locks identified a workspace by its path. A moved one was "another workspace", and a new clone at the old path was granted the same lock | They use the inode number and birth time of the Git directory, as the daemon does | `test_locks.py` |
+| 7 | Wrong answer: `weir unlock` missed the untracked and the staged files of the newest stash | It reads all three commits | `test_locks.py` |
+| 8 | Wrong answer: it missed the autostash of a stopped rebase | That counts as a stash | `test_locks.py` |
+| 9 | Wrong answer: an unlocking push released the lock of an untracked file | Both checks share `uncommitted_edits.cpp` | `test_locks.py` |
+| 10 | Outage: `--clean` failed on a gitlink that `.gitmodules` lacks | It no longer runs `git submodule foreach` | `test_forced_sync.py` |
+| 11 | Outage: a forced sync failed after syncs across the move of a submodule | Every update takes one level of submodules at a time | `test_forced_sync.py` |
+
+A lock from before the fix of 6 has the old id. It stays valid and can be released, but locking the file again reports another workspace.
+A file with the old id would have avoided that, at the price of a second identity and one more format. The cost of the fixes was not measured.
+
+| Not fixed | Class |
+|---|---|
+| A push with `-o unlock` ignores edits in local commits that it does not send. The docs promise only uncommitted ones | Other |
+| `!*/` in a `.gitignore` makes Git list an output directory. `--clean` still keeps it | Other, now documented |
+| A forced sync does not reset a populated submodule with `active = false`. `weir verify --clean` reports it | Other |
+| A sync without `--force` fails after the URL of a submodule has changed. A forced one succeeds | Other |
+| It also fails on the way back across the move of a submodule, since both directories share one index | Other |
+| A submodule with a split index or a reftable keeps its pipes and permissions, and a gitlink that `.gitmodules` lacks keeps its files | The rest of 2 and 3, by reading |
