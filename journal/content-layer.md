@@ -54,7 +54,16 @@ for each megabyte once there were eight. `bench/run virtual many-large`, 100 rem
 | Up to 256 readers that divide the read ahead | 13.1, 442 | 19.6, 932 |
 | And served batches are freed, buffers are shared, and a sequential miss gets a whole batch | 10.6, 119 | 13.4, 580 |
 
-The three changes were not measured apart.
+The three changes were not measured apart. On a 2-core VM with the server beside it, in seconds; 0.2.0 ran once, after the others:
+
+| Files | One after another | In turn | 0.2.0 |
+|---|---|---|---|
+| Remote | 11.9, 12.3, 9.8 | 10.1, 9.6, 8.0 | 12.8 and 21.4 |
+| Hydrated | 6.1, 8.8, 4.1 | 8.5, 11.2, 8.6 | 5.3 and 146.9 |
+
+**Hydrated files miss the target of 1.2**, at 1.3 to 2.1. All 100 extracted copies exist at once, which is the likely cause. Reading chunks straight from the pack would avoid the copies, and was not built.
+
+One file of 2 GB took 8.1, 7.4 and 6.7 s, against 8.4, 6.5 and 6.1 s for 0.2.0, in alternating runs.
 
 ## A mount's memory
 
@@ -62,7 +71,8 @@ The three changes were not measured apart.
 bounds added up to 90 MB, and filled with the trees of earlier syncs. They are now emptied when such trees are the majority.
 
 It then still went from 37 to 87 MB in 5,000 syncs. heaptrack showed only trees and the nodes of files, and the run had been reading more distinct files all along. With every file read
-first, it takes 58, 61, 60 and 65 MB after 500, 1,000, 2,500 and 5,000 syncs.
+first, it takes 58, 61, 60 and 65 MB after 500, 1,000, 2,500 and 5,000 syncs. On an idle 2-core VM it stays between 50 and 55 MB, where 0.2.0 has 130 MB after 1,500.
+Mapped files still grow there, from 23 to 45 MB.
 
 ## Pieces
 

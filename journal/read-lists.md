@@ -27,3 +27,30 @@ The kernel opens files by itself and serves them from its cache. So after a seco
 | **Invalidate the attributes of the files that were read** | Chosen. The next `open` then asks for them. So does `stat`, which counts as a read too; a fresh agent would need those files anyway |
 
 A directory listing would refresh those attributes silently, so such a file's entry gets no attribute timeout.
+
+## Results
+
+Separate VMs, whose traffic goes through tunnels and whose processors differ by up to a factor of 2: three 4-core servers, eight 2-core agents, TLS, `weir.notifyWatchers=false`.
+0.2.0 ran with its own servers. `bench/run fleet clone --depth 1 --virtual-percent 100 --read-percent 10` at 80 ms; each agent ran each row once, in rotating order. Seconds:
+
+| Side | Clone and job, every run | Median | Median of the clone alone | MB |
+|---|---|---|---|---|
+| Git 2.56 | 26.9, 29.3, 29.7, 31.3, 33.0, 33.3 | 30.5 | 29.8 | 598 |
+| 0.2.0 | 13.0, 13.4, 13.7, 14.0, 14.4, 14.5, 14.7, 14.8 | 14.2 | 3.8 | 169 |
+| No list | 12.4, 14.6, 15.1, 15.4, 15.8, 16.6, 16.7, 17.2 | 15.6 | 4.2 | 163 |
+| **The job's list from 300 commits earlier** | 5.6, 5.7, 5.9, 6.9, 8.9, 9.0, 9.3, 10.3 | **7.9** | 4.6 | 79 |
+
+Two more runs of Git failed verification. They were the two that started while the mirrors' branch was being moved to the merge.
+
+**Both targets are missed**: 1.8 times 0.2.0 against 2, and 3.9 times Git against 6. The list takes the job from 10.6 to 3.2 s, which is its time near the server. The rest is the
+clone, at 2.0 to 6.2 s for 3.5 MB; 0.2.0 takes 2.4 to 3.9 s. The cause of that spread was not found. The list had every file of the job, since the generator's merge adds none that it reads.
+
+Nearby, in **one storm** for each release, the sync and the job took:
+
+| Side | Every agent | Median |
+|---|---|---|
+| 0.2.0 | 2.7, 2.8, 3.1, 3.3, 3.4, 4.0, 4.6, 5.0 | 3.3 |
+| Now | 2.8, 3.0, 3.5, 4.4 | 3.2 |
+| Now, with the branch followed for 30 s | 2.1, 2.5, 2.9, 3.2 | 2.7 |
+
+Git's mirrors were down during these storms, so the target of 10 times below its p99 has no ratio from this run.
