@@ -32,6 +32,67 @@ def test_merge_of_an_older_branch_does_not_replace_the_owners_edit(alice, bob, a
     assert "is locked by alice" in bob.get_push_error("main")
 
 
+def push_locked_versions(owner, *branches):
+    """Locks the file, and pushes an independent version of it to each branch."""
+    owner.run_weir("lock", HERO)
+    for branch in branches:
+        owner.switch(branch)
+        owner.clone.commit_files({HERO: branch})
+        owner.push()
+
+
+def test_older_version_stays_refused_after_the_owners_latest_is_merged(alice, bob):
+    push_locked_versions(alice, "old", "new")
+    bob.switch("main", "origin/new")
+    bob.push()
+    bob.clone.run("merge", "-q", "-X", "theirs", "-m", "Merge", "origin/old")
+    assert "is locked by alice" in bob.get_push_error("main")
+
+
+def test_latest_version_is_the_one_that_the_owners_merge_has_kept(alice, bob):
+    push_locked_versions(alice, "kept", "discarded")
+    alice.switch("kept", "origin/kept")
+    alice.clone.run("merge", "-q", "-X", "ours", "-m", "Merge", "origin/discarded")
+    alice.push()
+    bob.clone.run("fetch", "-q")
+    assert "is locked by alice" in bob.get_push_error("origin/discarded:main")
+    bob.push("origin/kept:main")
+
+
+@pytest.mark.parametrize("branch", ["main", "art"])
+def test_latest_version_is_the_one_that_the_owners_force_push_has_kept(
+    alice, bob, run_admin, branch
+):
+    run_admin("ref", "unprotect", "HEAD")
+    push_locked_versions(alice, branch)
+    alice.clone.commit_files({HERO: "dropped"})
+    alice.push()
+    bob.switch("stale", f"origin/{branch}")
+    bob.push("stale")
+    alice.push("--force", f"HEAD~:{branch}")
+    assert "is locked by alice" in bob.get_push_error("stale:main")
+    bob.push("stale~:main")
+
+
+@pytest.mark.parametrize("merges_trunk", [True, False])
+def test_unmerged_edit_stays_protected_when_its_owner_pushes_another_branch(
+    alice, bob, merges_trunk
+):
+    alice.switch("topic")
+    alice.clone.commit_files({"src/main.c": "v2"})
+    push_locked_versions(alice, "main")
+    alice.switch("art")
+    alice.clone.commit_files({HERO: "unmerged"})
+    alice.push("art", "topic")
+    if merges_trunk:
+        alice.switch("topic", "origin/topic")
+        alice.clone.run("merge", "-q", "-m", "Merge", "origin/main")
+        alice.push()
+    alice.run_weir("unlock", HERO)
+    bob.switch("main")
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
 def test_others_can_merge_and_rebase_onto_the_trunk(alice, bob, make_user):
     bob.switch("topic")
     bob.clone.commit_files({"src/main.c": "v2"})

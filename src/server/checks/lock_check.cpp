@@ -73,7 +73,7 @@ void LockCheck::check_scope(const std::string& scope, const UpdateList& updates,
       checked->refusal = check_net_change(*checked, new_commits);
     }
     if (checked->refusal.empty() && !own_edited_paths_.empty()) {
-      record_locked_edits(*checked);
+      record_locked_edits(*checked, new_commits);
     }
   }
 }
@@ -130,19 +130,25 @@ std::string LockCheck::check_net_change(const CheckedUpdate& checked,
   return "";
 }
 
-void LockCheck::record_locked_edits(const CheckedUpdate& checked) {
+void LockCheck::record_locked_edits(const CheckedUpdate& checked, const NewCommits& new_commits) {
   const std::string scope_branch = get_scope_branch(context_.state, context_.repository, scope_);
-  const git::ObjectId base = checked.update.old_value.is_zero() ? context_.find_tip(scope_branch)
-                                                                : checked.update.old_value;
+  const git::ObjectId scope_tip = context_.find_tip(scope_branch);
+  const git::ObjectId base =
+      checked.update.old_value.is_zero() ? scope_tip : checked.update.old_value;
   if (!context_.stored.has_commit(base)) {
     return;
   }
   const bool is_scope_branch = checked.update.name == scope_branch;
+  // A branch that only merges the scope's branch, or is behind it, has no edit of its own, and must
+  // not replace the record of a branch that has one.
+  const PathSet paths = is_scope_branch
+                            ? own_edited_paths_
+                            : list_own_edits(checked.get_tip(), {{base, scope_tip}}, new_commits);
   visit_edits(
       context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
       {{git::peel_to_tree(context_.objects, base)}},
       [&](std::string_view path, bool is_directory) {
-        return is_selected(own_edited_paths_, path, is_directory);
+        return is_selected(paths, path, is_directory);
       },
       [&](std::string_view path, const FileVersion& /*version*/) {
         if (!is_scope_branch ||
@@ -154,6 +160,25 @@ void LockCheck::record_locked_edits(const CheckedUpdate& checked) {
           edit.set_is_scope_branch(is_scope_branch);
         }
       });
+}
+
+PathSet LockCheck::list_own_edits(const git::ObjectId& tip, std::span<const git::ObjectId> excluded,
+                                  const NewCommits& new_commits) const {
+  std::vector<git::ObjectId> commits = new_commits.list_unstored_members(tip);
+  for (const auto& commit :
+       context_.stored.list_commits(new_commits.list_stored_tips(tip), excluded)) {
+    commits.push_back(commit.id);
+  }
+  PathSet paths;
+  for (const git::ObjectId& commit : commits) {
+    visit_commit_edits(
+        context_.objects, commit,
+        [&](std::string_view path, bool is_directory) {
+          return is_selected(own_edited_paths_, path, is_directory);
+        },
+        [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
+  }
+  return paths;
 }
 
 bool LockCheck::select_path(std::string_view path, bool is_directory) {

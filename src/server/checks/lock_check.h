@@ -40,7 +40,11 @@ class LockCheck {
   // These return the refusal, or an empty string.
   std::string check_commit(const git::ObjectId& commit);
   std::string check_net_change(const CheckedUpdate& checked, const NewCommits& new_commits);
-  void record_locked_edits(const CheckedUpdate& checked);
+  void record_locked_edits(const CheckedUpdate& checked, const NewCommits& new_commits);
+  // Those of `own_edited_paths_` that are edited by a commit which `tip` reaches and `excluded` do
+  // not.
+  PathSet list_own_edits(const git::ObjectId& tip, std::span<const git::ObjectId> excluded,
+                         const NewCommits& new_commits) const;
 
   // A PathSelector that also records `path` for the fence.
   bool select_path(std::string_view path, bool is_directory);

@@ -130,16 +130,20 @@ void NewCommits::refuse_violations(
 }
 
 std::vector<git::ObjectId> NewCommits::list_boundary(const git::ObjectId& tip) const {
-  return walk_members(tip, /*stops_at_stored_commits=*/false);
+  return walk_members(tip, /*stops_at_stored_commits=*/false).boundary;
 }
 
 std::vector<git::ObjectId> NewCommits::list_stored_tips(const git::ObjectId& tip) const {
-  return walk_members(tip, /*stops_at_stored_commits=*/true);
+  return walk_members(tip, /*stops_at_stored_commits=*/true).boundary;
 }
 
-NewCommits::IdList NewCommits::walk_members(const git::ObjectId& tip,
-                                            bool stops_at_stored_commits) const {
-  IdList boundary;
+std::vector<git::ObjectId> NewCommits::list_unstored_members(const git::ObjectId& tip) const {
+  return walk_members(tip, /*stops_at_stored_commits=*/true).members;
+}
+
+NewCommits::Walk NewCommits::walk_members(const git::ObjectId& tip,
+                                          bool stops_at_stored_commits) const {
+  Walk walk;
   absl::flat_hash_set<git::ObjectId> seen;
   for (IdList pending_ids = {tip}; !pending_ids.empty();) {
     const git::ObjectId id = pending_ids.back();
@@ -150,11 +154,12 @@ NewCommits::IdList NewCommits::walk_members(const git::ObjectId& tip,
     if (const auto member = parents_.find(id);
         member != parents_.end() && !(stops_at_stored_commits && context_.stored.has_commit(id))) {
       pending_ids.insert(pending_ids.end(), member->second.rbegin(), member->second.rend());
+      walk.members.push_back(id);
     } else {
-      boundary.push_back(id);
+      walk.boundary.push_back(id);
     }
   }
-  return boundary;
+  return walk;
 }
 
 }  // namespace weir::server

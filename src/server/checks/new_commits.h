@@ -30,14 +30,21 @@ class NewCommits {
   std::vector<git::ObjectId> list_boundary(const git::ObjectId& tip) const;
   // The nearest stored commits that `tip` reaches.
   std::vector<git::ObjectId> list_stored_tips(const git::ObjectId& tip) const;
+  // The members that `tip` reaches and that are not stored.
+  std::vector<git::ObjectId> list_unstored_members(const git::ObjectId& tip) const;
 
  private:
   using IdList = std::vector<git::ObjectId>;
 
+  struct Walk {
+    IdList members;
+    IdList boundary;
+  };
+
   // Adds what `tips` reach before the commits that `is_boundary` accepts, and returns those.
   IdList add_commits(IdList tips, absl::FunctionRef<bool(const git::ObjectId&)> is_boundary);
   void add_stored_commits();
-  IdList walk_members(const git::ObjectId& tip, bool stops_at_stored_commits) const;
+  Walk walk_members(const git::ObjectId& tip, bool stops_at_stored_commits) const;
 
   const PushContext& context_;
   const UpdateList updates_;

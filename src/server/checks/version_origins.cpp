@@ -2,8 +2,12 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <deque>
+#include <iterator>
+#include <utility>
 
+#include "git/tree_diff.h"
 #include "replication/model/refs.h"
 
 namespace weir::server {
@@ -13,42 +17,72 @@ using replication::RefChangeRecord;
 
 constexpr size_t kMaxOwnerChangeCount = 256;
 
-using RefChanges = std::deque<RefChangeRecord>;  // Newest first.
+struct OwnerChange {
+  git::ObjectId old_value;
+  git::ObjectId new_value;
+  // The value of the scope's branch when the change was made. Zero for a change of that branch.
+  git::ObjectId scope_tip;
+};
 
-// The changes that each owner of `paths` made.
-std::map<std::string, RefChanges> list_branch_changes(const PushContext& context,
-                                                      const std::string& scope,
-                                                      const PathsByOwner& paths) {
-  std::map<std::string, RefChanges> changes_by_owner;
+using OwnerChanges = std::deque<OwnerChange>;  // Newest first.
+
+// The changes that each owner of `paths` made, except deletions.
+std::map<std::string, OwnerChanges> list_branch_changes(const PushContext& context,
+                                                        const std::string& scope,
+                                                        const PathsByOwner& paths) {
+  const std::string scope_branch = get_scope_branch(context.state, context.repository, scope);
+  std::optional<git::ObjectId> scope_tip;  // Unknown until that branch's first change.
+  std::map<std::string, OwnerChanges> changes_by_owner;
+  const auto set_first_scope_tip = [&](const git::ObjectId& tip) {
+    for (auto& [owner, changes] : changes_by_owner) {
+      for (OwnerChange& change : changes) {
+        change.scope_tip = tip;
+      }
+    }
+  };
+  const git::ObjectId zero(context.repository.hash_algorithm);
   visit_ref_changes(context.state, context.repository.id, 0, [&](const RefChangeRecord& change) {
+    const bool is_scope_branch = change.name == scope_branch;
+    if (is_scope_branch && !std::exchange(scope_tip, change.new_value)) {
+      set_first_scope_tip(change.old_value);
+    }
     if (paths.contains(change.author) && change.name.starts_with("refs/heads/") &&
+        !change.new_value.is_zero() &&
         replication::get_lock_scope(context.rules, context.repository, change.name) == scope) {
-      RefChanges& changes = changes_by_owner[change.author];
-      changes.push_front(change);
+      OwnerChanges& changes = changes_by_owner[change.author];
+      changes.push_front(
+          {change.old_value, change.new_value, is_scope_branch ? zero : scope_tip.value_or(zero)});
       changes.resize(std::min(changes.size(), kMaxOwnerChangeCount));
     }
     return true;
   });
+  if (!scope_tip) {
+    set_first_scope_tip(context.find_tip(scope_branch));
+  }
   return changes_by_owner;
 }
 
-// Adds to `versions` the newest version of each of `paths` that one owner's `changes` made.
-void add_latest_versions(const PushContext& context, const std::string& scope,
-                         const RefChanges& changes, PathSet paths, VersionMap& versions) {
-  const std::string scope_branch = get_scope_branch(context.state, context.repository, scope);
-  for (const RefChangeRecord& change : changes) {
+// For each of `paths`, finds the newest of one owner's `changes` that adds or drops an edit of it,
+// and adds to `versions` the version that this change left on its branch. A merge or a force-push
+// may have discarded the edit itself.
+void add_latest_versions(const StoredHistory& history, const OwnerChanges& changes, PathSet paths,
+                         VersionMap& versions) {
+  for (const OwnerChange& change : changes) {
     // What the owner merged from the scope's branch is not the owner's work.
-    const git::ObjectId merged_tip =
-        change.name == scope_branch ? change.old_value : context.find_tip(scope_branch);
-    for (const auto& commit :
-         context.stored.list_commits({{change.new_value}}, {{change.old_value, merged_tip}})) {
+    auto commits =
+        history.list_commits({{change.new_value}}, {{change.old_value, change.scope_tip}});
+    std::ranges::copy(
+        history.list_commits({{change.old_value}}, {{change.new_value, change.scope_tip}}),
+        std::back_inserter(commits));
+    for (const auto& commit : commits) {
       visit_commit_edits(
-          context.stored, commit.id,
+          history, commit.id,
           [&](std::string_view path, bool is_directory) {
             return is_selected(paths, path, is_directory);
           },
-          [&](std::string_view path, const FileVersion& version) {
-            versions.emplace(path, version);
+          [&](std::string_view path, const FileVersion& /*version*/) {
+            const git::ObjectId tree = git::peel_to_tree(history, change.new_value);
+            versions.emplace(path, find_file(history, tree, path));
             paths.erase(std::string(path));
           });
       if (paths.empty()) {
@@ -92,7 +126,7 @@ VersionMap find_latest_versions(const PushContext& context, const std::string& s
   VersionMap versions;
   if (!paths.empty()) {
     for (const auto& [owner, changes] : list_branch_changes(context, scope, paths)) {
-      add_latest_versions(context, scope, changes, paths.at(owner), versions);
+      add_latest_versions(context.stored, changes, paths.at(owner), versions);
     }
   }
   return versions;
