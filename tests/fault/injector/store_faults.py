@@ -5,13 +5,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fault.injector.injector import Fault, FaultInjector
 from fault.injector.process_faults import boot_machine
-from fault.record import Outcome
+from fault.record import Outcome, Update
+from fault.workload.connection import RequestError
 from fault.workload.light_client import LightClient
-from support.packs import ZERO_ID, GitObject
+from support.packs import GitObject
 
 _IDENTITY_SLOT_COUNT = 768  # Of the admission class `small`, by default.
 _WAITING_FETCH_COUNT = 800
-_MAX_HANG_ATTEMPT_COUNT = 5
 
 
 def make_store_fault(attribute: str, value: object, is_outage: bool) -> Fault:
@@ -55,21 +55,18 @@ def turn_tier_off_and_on(injector: FaultInjector) -> None:
 
 def hang_store(injector: FaultInjector) -> None:
     """More fetches wait for the store than one identity has slots, and all else must go on."""
-    if not any(_try_hang_store(injector) for _ in range(_MAX_HANG_ATTEMPT_COUNT)):
-        raise AssertionError("no fetch has needed the store")
-
-
-def _try_hang_store(injector: FaultInjector) -> bool:
-    """Returns False if another client's read has put the blob in a cache, so that none waits."""
     cluster, proxy = injector.cluster, injector.cluster.store_proxy
     assert proxy is not None
     client = injector.make_client()
-    commit_id, blob_id = _offload_small_files(injector, client)
+    # In the workload's repository, compaction and other clients' reads put the blob in caches.
+    cluster.run_admin("repo", "create", client.name)
+    private_client = LightClient(injector.context.copy_for_repository(client.name), client.name)
+    commit_id, blob_id = _offload_small_files(injector, private_client)
     node = injector.random.choice(cluster.machines)
 
-    def fetch_blob(index: int) -> bool:
-        waiting_client = LightClient(injector.context, f"{client.name}-{index}")
-        return bool(waiting_client.fetch_objects(commit_id, blob_id, node=node.url))
+    def fetch_blob(index: int) -> None:
+        waiting_client = LightClient(private_client.context, f"{client.name}-{index}")
+        waiting_client.fetch_objects(commit_id, blob_id, node=node.url)
 
     def are_fetches_waiting() -> bool:
         return node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT
@@ -82,19 +79,32 @@ def _try_hang_store(injector: FaultInjector) -> bool:
                 lambda: are_fetches_waiting() or all(fetch.done() for fetch in fetches),
                 "the fetches wait for the store",
             )
-            has_waited = not all(fetch.done() for fetch in fetches)
-            if not has_waited and not all(fetch.result() for fetch in fetches):
-                raise AssertionError(f"fetches from {node.name} failed and did not wait")
+            if all(fetch.done() for fetch in fetches):
+                raise AssertionError(f"the fetches from {node.name} did not wait for the store")
             refs = client.read_refs([f"refs/heads/{client.name}-later"], node=node.url)
             if not refs:
                 raise AssertionError(f"a store that hangs stops the ref reads of {node.name}")
             if client.replace_values(refs, client.make_objects(None)).outcome != Outcome.OK:
                 raise AssertionError("a store that hangs stops pushes")
+            _create_unrecorded_ref(
+                private_client, node.url, "refs/heads/later", private_client.make_objects(None)
+            )
         finally:
             proxy.is_hung = False
     for fetch in fetches:
         fetch.result()
-    return has_waited
+
+
+def _create_unrecorded_ref(
+    client: LightClient, node: str, ref: str, objects: list[GitObject]
+) -> None:
+    """Reads and pushes `ref`. The checker expects every recorded ref in one repository."""
+    connection = client.get_connection(node)
+    try:
+        old_id = connection.read_refs([ref])[ref]
+        connection.push_objects([Update(ref, old_id, objects[0].id)], objects)
+    except RequestError as error:
+        raise AssertionError(f"cannot read or push {ref} on {node}: {error}") from error
 
 
 def _offload_small_files(injector: FaultInjector, client: LightClient) -> tuple[str, str]:
@@ -102,9 +112,7 @@ def _offload_small_files(injector: FaultInjector, client: LightClient) -> tuple[
     cluster = injector.cluster
     blobs = [GitObject("blob", client.random.randbytes(20_000)) for _ in range(300)]
     objects = client.make_objects(None, other_blob_ids={blob.id: blob.id for blob in blobs})
-    refs = {f"refs/heads/{client.name}": ZERO_ID}
-    if client.replace_values(refs, objects + blobs).outcome != Outcome.OK:
-        raise AssertionError("the push of the files has failed")
+    _create_unrecorded_ref(client, client.choose_node(), "refs/heads/files", objects + blobs)
 
     def is_evicted() -> bool:
         """Random content does not compress, so a whole segment has it as it is."""

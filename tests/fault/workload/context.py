@@ -4,7 +4,7 @@ import collections
 import random
 import ssl
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Optional
 
@@ -58,6 +58,10 @@ class Context:
         self._served_id_set: set[str] = set()
         # For each commit that was pushed, the id of its file "data".
         self.blob_ids: dict[str, str] = {}
+
+    def copy_for_repository(self, repository: str) -> "Context":
+        """Returns a context with the same recorder. Its clients may record only fetches."""
+        return Context(replace(self.options, repository=repository), self.recorder)
 
     def get_repository_url(self, node_url: str) -> str:
         return f"{node_url}/{self.options.repository}.git"
