@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 from typing import ContextManager, Optional, Sequence
 
 from fault.record import Event, Kind, Outcome, Update
@@ -14,6 +15,7 @@ from fault.workload.connection import RequestError, classify_fetch_error
 from fault.workload.context import Context
 from support.packs import GitObject
 from support.programs import make_environment
+from support.waiting import wait_until
 
 # Longer than the 2 minutes for which `weir` waits for a quorum.
 _COMMAND_TIMEOUT_SECONDS = 300.0
@@ -26,6 +28,16 @@ _LIST_FILES_COMMAND = r"find . -path ./.git -prune -o ! -type d -printf %P\n".sp
 
 def get_branch_name(ref: str) -> str:
     return ref.removeprefix("refs/heads/")
+
+
+def remove_workspace(directory: Path) -> None:
+    """Detached maintenance may create files in .git during a removal, which is then repeated."""
+
+    def try_remove() -> bool:
+        shutil.rmtree(directory, ignore_errors=True)
+        return not directory.exists() or not any(directory.iterdir())  # A mount point stays.
+
+    wait_until(try_remove, f"{directory} is removed")
 
 
 class ProcessClient(Client):
@@ -107,7 +119,7 @@ class ProcessClient(Client):
         return result.stdout.decode().strip()
 
     def remove_clone(self) -> None:
-        shutil.rmtree(self.directory, ignore_errors=True)
+        remove_workspace(self.directory)
 
     def commit_change(self, may_be_large: bool = True) -> str:
         """Commits the index and new content of the file "data". Returns the commit's id."""
