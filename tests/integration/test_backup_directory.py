@@ -4,7 +4,7 @@ import json
 import random
 
 import pytest
-from support import run_weir
+from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit
 from support.packs import push_change
 from support.releases import FIRST_RELEASE_DIRECTORY, RELEASE_DIRECTORY
@@ -87,6 +87,26 @@ def test_pruning_keeps_the_newest_snapshot_that_can_be_restored(start_project, g
 
     names = ["--repo", project.name, "--as", "copy"]
     run_backup(node, "restore", directory, "--snapshot", "1", "--allow-damage", *names)
+    assert git.list_remote_refs(project.cluster.get_url("copy")) == {MAIN: tip}
+
+
+def test_pruning_keeps_a_snapshot_that_a_later_run_has_completed(start_project, git, tmp_path):
+    project, directory = start_project(voters=1), tmp_path / "backup"
+    node = project.cluster.nodes[0]
+    tip = project.offload_file("main")[0].id
+    project.proxy.is_down = True
+    assert "incomplete" in run_backup(node, "create", directory, check=False).stderr
+    project.proxy.is_down = False
+    clone_arguments = ["clone", project.cluster.get_url(project.name), tmp_path / "clone"]
+    wait_until(lambda: git.run(*clone_arguments, check=False).returncode == 0, "the store is used")
+    project.push_file("art", size=100_000)
+    flip_bit(find_largest_file(node.list_segment_files()), 50_000)
+
+    result = run_backup(node, "create", directory, "--keep", "1", check=False)
+    assert "no intact copy" in result.stderr and "unavailable" not in result.stderr
+
+    names = ["--repo", project.name, "--as", "copy"]
+    run_backup(node, "restore", directory, "--snapshot", "1", *names)
     assert git.list_remote_refs(project.cluster.get_url("copy")) == {MAIN: tip}
 
 
