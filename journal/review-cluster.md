@@ -114,7 +114,7 @@ checks. One fault was reproduced: 1 loss, and no wrong answer, leak or outage.
 | `--drop-absent-segments` after a deletion, a reuse of the name, and the rewrite of an evicted segment | Nothing else was lost or revived |
 | The checks of locks and paths, SHA-1 detection, format level 1 | Only read. No fault |
 
-Two failures of the checker remain open. The machine was shared, with load averages of up to 300 on 32 cores.
+Two failures of the checker remained open; pass 3 has both. The machine was shared, with load averages of up to 300 on 32 cores.
 
 - `store-hung` failed once with all 4,000 fetches of its five attempts answered correctly. In two such attempts of other runs, no file on
   any node had the blob, so it probably came from a voter's recent blocks in memory. What had read it is unknown.
@@ -126,3 +126,47 @@ Two failures of the checker remain open. The machine was shared, with load avera
 | `store-hung` repeats | **Weaker**, and now tightened: an attempt whose fetches failed at once counted as answered by a cache. `keep-stalled-slots` is still detected, by the ref read that stops |
 | The watch checker's expiry at a recovery | As strict. It excuses only a stream with no position that must be from the new history |
 | The simulation's count of writer tokens | As strict |
+
+## Pass 3
+
+A third model that had not written the code ran the fault checker with new seeds, and tested what pass 2 had only read or had changed.
+It had about 20 minutes. Five faults were reproduced: 1 loss, 4 wrong answers, and no leak or outage. So this pass was not clean, and
+nobody else has reviewed its fixes. Each test failed on the build before its fix.
+
+| # | Harm | Reproduced | Test |
+|---|---|---|---|
+| 1 | Wrong answer | A lock's owner pushes two versions to two branches. Once the newer one is merged, another user can replace it with the older one | `test_lock_routes.py` |
+| 2 | Wrong answer | The owner merges two versions and keeps one. Another user can push the discarded one to the trunk, and is refused the kept one | The same |
+| 3 | Wrong answer | The owner drops a version with a force-push. Another user can push it to the trunk | The same |
+| 4 | Wrong answer | The owner has an unmerged edit, and pushes a branch that only merges the trunk, or is behind it. After the unlock, another user gets the lock without that edit | The same |
+| 5 | Loss | A run repairs an earlier, incomplete snapshot, and itself lacks a newer entry. `--keep` removes the earlier one, the only one that can be restored without `--allow-damage`. No intact object is lost | `test_backup_directory.py` |
+
+| # | Fix | Cost |
+|---|---|---|
+| 1 to 3 | The owner's latest version is what the newest push that adds or drops an edit left on its branch. "From the trunk" is judged by the trunk at the time of that push | If the owner resets an old branch that had an edit, that counts as the latest push. Others are then refused an unmerged version on another branch, until the owner merges it or pushes another edit |
+| 4 | A branch is recorded only if it gains a commit that edits the file and that the trunk lacks | The owner's push of a locked file walks its commits once more |
+| 5 | Only the files decide whether a snapshot is complete | `backup list` reads no files, and still shows such a snapshot as incomplete |
+
+| Checked | Result |
+|---|---|
+| Six runs of the fault checker with 3 or 5 voters, 66 faults, among them every default one and every one of the store | No violation. At load averages near 200 on 32 cores, a push took up to 10.7 s to be seen on a healthy node; the target is 5 s |
+| 3,000 random steps of two users: pushes of up to three refs, merges, force-pushes, tags, and refs outside `refs/heads` | No new commit passed a lock or `max-file-size`, and the trunk never had a path that is not portable. This model did not judge which existing version a branch may take, so it missed 1 to 3 |
+| Submits that delete, rename or replace a directory in which a locked file has since been added | The file stayed |
+| The existing tests of upgrades from both releases, of format level 1, and of two contents under one id | They pass. The SHA-1 detector's call sites were only read: no pair of colliding Git objects is public |
+
+### The two failures of the checker
+
+**The `.git` that was no repository** came from the workload, and no data was at risk. Detached maintenance starts 5 s after a sync, and
+creates files in `.git`. In the record, a sync ended at 359.6 s and the first failure began at 364.9 s. With the maintenance process and
+the removal both slowed, 1 of 6 removals left `.git/objects/info/weir-leases`, which the workload takes for a clone. Two earlier attempts,
+on ext4 and not tmpfs, left nothing. The workload now repeats a removal until nothing is left, and fails if that never happens. A user's
+`rm -rf` can meet the same race, and then reports it.
+
+**`store-hung`** shared its repository with the workload. In one attempt whose fetches did not wait, the voter had read 5 MiB from the
+store since the push. Compaction, or a read of a neighbouring blob, probably cached the block; which one is unknown. The fault now has a
+repository of its own and one attempt, and reads and pushes a ref in both repositories. It passed 5 times of 5 with seed 90212, and
+detects `keep-stalled-slots`. Nobody else has checked these two changes.
+
+| Changed test | Judgement |
+|---|---|
+| Pass 2's check of `store-hung` for fetches that fail at once | Stricter: it only adds an assertion. The single attempt now implies it |
