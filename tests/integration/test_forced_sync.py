@@ -407,3 +407,42 @@ def test_clean_removes_what_git_does_not_list(origin, library, daemon, options):
     workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
     fresh = origin.clone("--recurse-submodules", *options, name="fresh")
     assert read_modes(root) == read_modes(fresh.path)
+
+
+@pytest.mark.parametrize("options", [[], ["--force"]], ids=["unforced", "forced"])
+def test_a_new_branch_does_not_hide_a_tag_or_a_remote_tracking_ref(origin, options):
+    release = origin.commit({"file": "release"})
+    workspace = origin.clone()
+    workspace.run("push", "origin", f"{release}:refs/tags/v1")
+    other = workspace.commit_files({"file": "other"})
+    for name, full_name in [("v1", "refs/tags/v1"), ("origin/main", "refs/heads/main")]:
+        workspace.run("push", "origin", f"{other}:refs/heads/{name}")
+        result = run_weir("sync", *options, name, cwd=workspace.path, check=False)
+        assert result.returncode == 2 and full_name in result.stderr
+    workspace.run_weir("sync", *options, "refs/tags/v1")
+    assert workspace.resolve_revision("HEAD") == release
+
+
+def test_clean_removes_directories_that_git_cannot_read(origin):
+    origin.commit({"a/file": "1"})
+    workspace = origin.clone()
+    inner = workspace.path / "a/outer/inner"
+    inner.mkdir(parents=True)
+    (inner / "file").write_text("1")
+    inner.chmod(0)
+    inner.parent.chmod(0)
+    launcher = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    command = [*(launcher if os.geteuid() == 0 else []), "weir", "sync", "--force", "--clean"]
+    run_command(command, workspace.path)
+    assert os.listdir(workspace.path / "a") == ["file"]
+
+
+def test_a_replace_ref_cannot_change_the_files_of_a_forced_sync(origin):
+    first = origin.commit({"file": "1"})
+    second = origin.commit({"file": "2"})
+    workspace = origin.clone()
+    workspace.run("replace", second, first)
+    workspace.run("reset", "--hard")
+    for arguments in (["verify", "--clean"], ["sync", "--force", second]):
+        result = run_weir(*arguments, cwd=workspace.path, check=False)
+        assert result.returncode == 3 and "git replace -d" in result.stderr

@@ -21,6 +21,7 @@ def test_locking_is_exclusive_and_all_or_none(alice, bob, make_user):
     bob.run_weir("lock", "--new", "--stdin", stdin="\ufeffartwork\r\n\r\n")
     assert bob.list_locks("art") == {HERO: "alice", "art/new ü.psd": "alice"}
     assert bob.list_locks("--mine") == {"artwork": "bob"}
+    assert bob.list_locks("art/h*.psd") == {HERO: "alice"}
     alice.run_weir("unlock", "--all")
     assert bob.list_locks() == {"artwork": "bob"}
 

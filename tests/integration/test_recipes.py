@@ -26,6 +26,24 @@ def base_commit(origin):
     return origin.commit({".weir/profiles/code": "src\n", "src/file": "0", "art/file": "0"})
 
 
+def test_merge_script_deepens_a_virtual_workspace(origin, base_commit, daemon):
+    change = origin.commit({"src/change": "1"}, "topic", base_commit)
+    target = origin.commit({"src/file": "1"})
+    agent = origin.clone("--virtual", "--depth", "1")
+    run_script("build-agents.md", "Testing a merge", agent.path, target, change)
+    expected_tree = origin.source.get_output("merge-tree", "--write-tree", target, change)
+    assert agent.resolve_revision("HEAD^{tree}") == expected_tree
+
+
+def test_fresh_checkout_undoes_the_last_jobs_sparse_checkout(origin, base_commit, tmp_path):
+    agent = Workspace(origin.git, tmp_path / "agent")
+    arguments = [origin.url, agent.path, base_commit]
+    run_script("build-agents.md", "A job without old outputs", *arguments)
+    agent.run("sparse-checkout", "set", "src")
+    run_script("build-agents.md", "A job without old outputs", *arguments)
+    assert (agent.path / "art/file").exists()
+
+
 def test_shallow_agent_merges_a_change_as_a_full_clone_does(origin, base_commit, tmp_path):
     for number in range(100):
         fork = origin.commit({"src/old": str(number)})

@@ -2,6 +2,7 @@
 
 #include "client/store/paths.h"
 #include "client/workspace/files/untracked_files.h"
+#include "client/workspace/history/replacements.h"
 #include "client/workspace/index/directory_listing.h"
 #include "util/path_text.h"
 #include "util/text.h"
@@ -84,6 +85,9 @@ class DifferenceList {
 }  // namespace
 
 void check_clean(LocalRepository& repository, ObjectFetcher& fetcher, const LocalChanges& changes) {
+  if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
+    check_tree_not_replaced(repository, *head);
+  }
   DifferenceList differences;
   differences.add_repository(repository, fetcher.get_progress(), "", changes);
   if (!differences.get_lines().empty()) {

@@ -356,7 +356,13 @@ std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path
   proto::LockQuery query;
   query.add_paths(path);
   query.set_is_own_only(is_own_only);
-  return query_locks(fetcher, query);
+  std::vector<HeldLock> locks = query_locks(fetcher, query);
+  if (locks.empty() && is_glob(path)) {
+    query.set_paths(0, get_literal_directory(path));
+    locks = query_locks(fetcher, query);
+    std::erase_if(locks, [&](const HeldLock& lock) { return !git::match_glob(path, lock.path); });
+  }
+  return locks;
 }
 
 std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fetcher,

@@ -44,7 +44,8 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
 std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                                           const LockOptions& options);
 
-// The locks of every scope at or below `path`, in path order.
+// The locks of every scope at or below `path`, or else those that it matches as a glob, in path
+// order.
 std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path, bool is_own_only);
 // The locks on `paths` in the scope of `branch`, which is as in LockOptions.
 std::vector<HeldLock> find_locks(LocalRepository& repository, ObjectFetcher& fetcher,

@@ -7,6 +7,7 @@
 #include "client/commands/fetch.h"
 #include "client/promises/pins.h"
 #include "client/store/git_command.h"
+#include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
 #include "client/workspace/checkout/preconditions.h"
@@ -156,6 +157,7 @@ class TargetFinder {
     const std::optional<git::ObjectId> upstream =
         fetched_ ? find_fetched_id(find_followed_ref()) : resolve_upstream(repository_, *branch_);
     if (upstream && !local) {
+      check_name_unambiguous();
       remove_blocking_branches();
     }
     if (upstream) {
@@ -175,6 +177,18 @@ class TargetFinder {
     }
     warn(fmt::format("the remote has no branch for {} to follow", quote_branch()));
     return SyncTarget{{{branch_, local}, local}, false};
+  }
+
+  // A new branch such as "v1" or "origin/main" must not hide the ref that Git resolves the name to.
+  void check_name_unambiguous() const {
+    if (fetched_ && fetched_->named_refs.size() > 1) {
+      std::vector<std::string> names;
+      for (const wire::Ref& ref : fetched_->named_refs) {
+        names.push_back(ref.name);
+      }
+      throw Error(ErrorCode::invalid_input, "{} is ambiguous; pass one of the remote's refs:{}",
+                  quote_text(name_), format_list(names));
+    }
   }
 
   // The remote may have replaced the branch "a/b" by "a", or the reverse.
@@ -308,7 +322,11 @@ class TargetFinder {
 
 SyncTarget find_sync_target(LocalRepository& repository, ObjectFetcher& fetcher,
                             const SyncOptions& options) {
-  return TargetFinder(repository, fetcher, options).find();
+  SyncTarget target = TargetFinder(repository, fetcher, options).find();
+  if (options.is_forced && target.checkout.head.commit) {
+    check_tree_not_replaced(repository, *target.checkout.head.commit);
+  }
+  return target;
 }
 
 }  // namespace weir::client

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <fnmatch.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -190,7 +191,8 @@ std::vector<std::string> list_unindexed_paths(const Path& work_tree, const Encod
 }
 
 // `git clean` leaves the pipes, sockets and entries named .git in each directory that stays. This
-// removes those at or below `paths`, which hold no tracked file.
+// removes those at or below `paths`, which hold no tracked file. Git also skips a directory that it
+// cannot read, so this makes that readable and cleans `scope` again.
 void remove_special_files(const GitDirectory& directory, const git::SparseProfile& cone,
                           const CleanScope& scope, std::vector<std::string> paths) {
   const Directory root = Directory::open_root(directory.work_tree);
@@ -215,6 +217,10 @@ void remove_special_files(const GitDirectory& directory, const git::SparseProfil
       if (parent && (name == ".git" || is_other(status))) {
         parent->remove_recursively(name.c_str());
       } else if (is_directory(status)) {
+        if (::access((directory.work_tree / path).c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
+          fs::permissions(directory.work_tree / path, fs::perms::owner_all, fs::perm_options::add);
+          run_git_clean(directory, scope);
+        }
         collect_special_paths(directory.work_tree, path + '/', paths);
       }
     }
@@ -279,8 +285,9 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
 
 void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
                                 const std::string& path) {
-  run_git_clean(directory, {.mode = mode, .paths = {&path, 1}});
-  remove_special_files(directory, {}, {.mode = mode}, {path});
+  const CleanScope scope{.mode = mode, .paths = {&path, 1}};
+  run_git_clean(directory, scope);
+  remove_special_files(directory, {}, scope, {path});
   fs::create_directories(directory.work_tree / path);
 }
 

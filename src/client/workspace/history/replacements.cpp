@@ -1,5 +1,6 @@
 #include "client/workspace/history/replacements.h"
 
+#include "git/commit.h"
 #include "util/environment.h"
 #include "util/text.h"
 
@@ -58,6 +59,20 @@ void check_only_commits_replaced(LocalRepository& repository) {
   if (exists(repository.get_directory().common_dir / "info" / "grafts")) {
     throw Error(ErrorCode::invalid_input,
                 "weir does not support info/grafts; run 'git replace --convert-graft-file'");
+  }
+}
+
+void check_tree_not_replaced(LocalRepository& repository, const git::ObjectId& commit) {
+  if (!repository.get_refs().resolve(fmt::format("{}{}", kReplacePrefix, commit))) {
+    return;
+  }
+  const auto original = repository.get_objects().try_read(commit);
+  const auto replacement = ReplacingReader(repository, repository.get_objects()).try_read(commit);
+  if (original && replacement &&
+      git::parse_commit(repository.get_algorithm(), original->data).tree !=
+          git::parse_commit(repository.get_algorithm(), replacement->data).tree) {
+    throw Error(ErrorCode::conflict,
+                "a replace ref gives commit {0} other files; run 'git replace -d {0}'", commit);
   }
 }
 

@@ -26,4 +26,7 @@ class ReplacingReader final : public git::ObjectSource {
 // ref, if one of them is replaced. It also refuses info/grafts.
 void check_only_commits_replaced(LocalRepository& repository);
 
+// Throws conflict if a replace ref gives `commit` another tree.
+void check_tree_not_replaced(LocalRepository& repository, const git::ObjectId& commit);
+
 }  // namespace weir::client
