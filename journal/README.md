@@ -7,6 +7,7 @@ later one supersedes says so at its top.
 ## Results
 
 - [The targets of 0.2.0: met, missed and not run](targets-0.2.0.md)
+- [The figures of release 0.2.0](figures-0.2.0.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
 
 ## Replication
@@ -54,6 +55,7 @@ later one supersedes says so at its top.
 - [Small reads beside bulk transfers](small-reads.md)
 - [One connection for a small sync](one-connection.md)
 - [Who is served first in a storm](storm-order.md)
+- [The storm of 3,000 agents, against its targets](storm-3000.md)
 - [Trees as edits](tree-edits.md)
 - [Short deltas in groups](delta-groups.md)
 - [Tree slices](tree-slices.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 The [object-store tier](object-store.md) had run on 1.5 GB on one machine. The claim is that small voters serve a repository
-far larger than their disks, as fast as large ones would. [performance.md](../docs/performance.md#the-object-store) has the figures;
+far larger than their disks, as fast as large ones would. [figures-0.2.0.md](figures-0.2.0.md#the-object-store) has the figures;
 this is how the comparison was chosen, and what went wrong.
 
 ## What to compare with

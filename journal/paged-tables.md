@@ -51,7 +51,7 @@ The hash table stays in memory because a push is nearly all misses, and its 32 b
   commits use consecutive entries of the same families.
 - The first clone after a start slowed from 6.3 to 8.7 s: one thread cut every segment into slices, and now missed the cache for
   each page. Cutting the segments in parallel and taking types from memory, changed together, gave 5.2 s. These are single
-  runs on a shared machine; [performance.md](../docs/performance.md#2-million-commits) has the quiet ones.
+  runs on a shared machine; [figures-0.2.0.md](figures-0.2.0.md#2-million-commits) has the quiet ones.
 - A failed update undid only its objects. Its segments of chunks stayed visible, and if a merge replaced one before the retry,
   no later change removed it. A review found that; the update now takes them out again.
 - A scrub read 64 pages at a time, and needed one copy with all of them intact. It now falls back to single pages.

@@ -105,7 +105,7 @@ nothing; a unit test showed it, and the code now asks the socket. A limit on par
 rejected, since at 80 ms it delays a lone sync by 0.6 s (derived).
 
 ## 3,000 agents again
-200 two-core machines; [the figures](../docs/performance.md#transfer-between-hosts) are in the manual. No sync failed in eight storms.
+200 two-core machines; [the figures](figures-0.2.0.md#transfer-between-hosts) have their own page. No sync failed in eight storms.
 An agent opened 5 to 9 connections to hosts and 5 to 9 to nodes, probes included, and the voters sent 2 to 7% of the syncs' bytes.
 
 With the tracker and a fifth of the daemons paused, p99 was 22.1 s against 9.5, with idle cores at the end. The first cure had become
