@@ -5,6 +5,7 @@ import re
 import pytest
 from support import Node, find_program, run_command
 from support.deployment import PORTS_PER_NODE, find_free_ports
+from support.markdown import list_broken_links
 from support.programs import get_binary_directory
 
 
@@ -43,12 +44,20 @@ def check_completion(prefix):
     assert run_command(["bash", "-c", script, path]).stdout == "rule\n"
 
 
+def check_documentation(prefix):
+    pages = list((prefix / "share" / "doc" / "weir").glob("**/*.md"))
+    assert {"CHANGELOG.md", "operations.md"} <= {page.name for page in pages}
+    assert list_broken_links(pages) == []
+    assert "Usage:" in run_command([find_program("weir-import-repository")], check=False).stderr
+
+
 @pytest.mark.parametrize("install", [install_with_cmake, install_from_packages])
 def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch, request):
     prefix = install(tmp_path / "root")
     monkeypatch.setenv("WEIR_BIN_DIR", str(prefix / "bin"))
     check_manual_pages(prefix)
     check_completion(prefix)
+    check_documentation(prefix)
     server, weir = find_program("weir-server"), find_program("weir")
     directory = tmp_path / "cluster"
     first_port = find_free_ports(4 * PORTS_PER_NODE)
