@@ -108,4 +108,4 @@ def test_a_refused_setting_is_named_and_documented(origin, setting):
     result = workspace.run_weir("sync", check=False)
     assert result.returncode == 2 and key in result.stderr, result.stderr
     assert workspace.resolve_revision() == first
-    assert f"`{key}`" in (PROJECT_ROOT / "docs/users/client.md").read_text()
+    assert f"`{key}`" in (PROJECT_ROOT / "docs/users/settings.md").read_text()

@@ -151,3 +151,31 @@ def test_artist_undoes_a_submit(alice, bob):
     run_command(["sh", "-ec", script], alice.clone.path)
     bob.run_weir("sync")
     assert (bob.clone.path / HERO).read_text() == "v1" and bob.list_locks() == {}
+
+
+@pytest.mark.parametrize("heading", ["Clone with Git", "Clone with Scalar"])
+def test_stock_client_clones_a_part_and_submits(origin, tmp_path, heading):
+    origin.commit({"src/engine/file": "0", "audio/file": "not checked out"})
+    script = re.sub(r"https://\S+", origin.url, read_script("windows-and-macos.md", heading))
+    script += """
+        git -C "$SOURCE" push "$URL" topic:main
+        echo 1 >src/engine/file
+        git commit -am Edit
+        git push origin HEAD:refs/submit/main
+        git pull --rebase --autostash
+        pwd
+    """
+    topic = origin.commit({"src/engine/other": "0"}, "topic", "refs/heads/main")
+    env = {
+        "SOURCE": str(origin.source.path),
+        "URL": origin.url,
+        "GIT_CONFIG_GLOBAL": str(tmp_path / "config"),
+        # Keeps Scalar out of the user's crontab.
+        "GIT_TEST_MAINT_SCHEDULER": "crontab:true",
+    }
+    output = run_command(["sh", "-ec", script], tmp_path, env=env).stdout
+    clone = Workspace(origin.git, tmp_path / output.splitlines()[-1])
+    assert clone.resolve_revision("HEAD^") == topic
+    assert clone.resolve_revision() == clone.resolve_revision("origin/main")
+    blob = origin.source.resolve_revision("main:audio/file")
+    assert f"?{blob}" in clone.get_output("rev-list", "--objects", "--missing=print", "HEAD")

@@ -74,7 +74,7 @@ VARIED = [
     "user.useConfigOnly=true",
 ]
 
-# With one of these, a sync exits with 2 and names the setting. docs/users/client.md lists them.
+# With one of these, a sync exits with 2 and names the setting. docs/users/settings.md lists them.
 REFUSED = [
     "attr.tree=HEAD",
     "core.splitIndex=true",

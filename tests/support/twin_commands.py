@@ -1,4 +1,4 @@
-"""Random commands for `Twins`, each with the counterpart in Git of docs/users/client.md."""
+"""Random commands for `Twins`, each with the counterpart in Git of docs/users/settings.md."""
 
 import random
 import shutil
@@ -12,7 +12,7 @@ RIVALS = {"team": "team/a", "team/a": "team"}  # These cannot both exist.
 # "swap" is a file in some commits and a directory in others.
 PATHS = ["a.txt", "b.bat", "c.up", "src/d.txt", "src/e.id", "art/f.bin", "swap", "swap/g.txt"]
 ATTRIBUTES = ["", "* text=auto\n", "*.txt eol=crlf\n*.id ident\n", "*.txt text\n*.up filter=case\n"]
-# Refusals that docs/users/client.md adds to Git's.
+# Refusals that docs/users/settings.md adds to Git's.
 STRICTER_REFUSALS = ["was rewound", "no longer has the branch", "cannot both exist"]
 
 
