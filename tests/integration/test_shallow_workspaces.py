@@ -154,3 +154,18 @@ def test_random_commands_never_cut_or_break_the_history(origin, seed):
         workspace.run_weir("fetch", *generator.choice([[], ["--deepen", "1"]]))
         assert held <= set(workspace.get_output("rev-list", f"kept-{step}").split())
         check_history(workspace)
+
+
+def test_status_knows_a_synced_branch_outside_the_refspecs(origin):
+    commits = add_commits(origin, 2)
+    side_commit = origin.commit({"side": "1"}, "side", commits[0])
+    origin.push("side:refs/pull/7/head")
+    workspace = origin.clone("--depth", "1")
+    for arguments in (["sync", "refs/pull/7/head"], ["sync", "side"], ["fetch"]):
+        workspace.run_weir(*arguments)
+        assert workspace.get_json("status")["expiring"] == []
+
+    origin.commit({"side": "rewritten"}, "side", commits[0])
+    workspace.run_weir("sync", "origin/side")
+    [base] = workspace.get_json("status")["expiring"]
+    assert (base["commit"], base["refs"]) == (side_commit, ["refs/heads/side"])

@@ -248,6 +248,22 @@ class FetchAttempt {
     });
   }
 
+  // Returns the sorted upstreams of local branches that the listing does not cover.
+  std::vector<std::string> list_unlisted_upstreams() const {
+    const std::vector<std::string> prefixes = rules_.list_remote_prefixes();
+    std::vector<std::string> names;
+    for (const LocalRef& branch : refs_.list(kBranchPrefix)) {
+      const std::optional<std::string> upstream = find_upstream(repository_, branch.name);
+      if (upstream && std::ranges::none_of(prefixes, [&](const std::string& prefix) {
+            return upstream->starts_with(prefix);
+          })) {
+        names.push_back(*upstream);
+      }
+    }
+    sort_and_deduplicate(names);
+    return names;
+  }
+
   // Replaces the promises of the refs in the scope.
   void record_promises(int64_t expiry_time) {
     const std::string& remote = repository_.get_remote_name();
@@ -259,9 +275,11 @@ class FetchAttempt {
       current.push_back({remote, ref->name, ref->id, filter, expiry_time});
     }
     if (!scope_.ref_names) {
+      const std::vector<std::string> kept_names = list_unlisted_upstreams();
       update_promises(repository_.get_directory(), [&](std::vector<Promise>& promises) {
         std::erase_if(promises, [&](const Promise& promise) {
-          return promise.remote == remote && !promise.ref.empty();
+          return promise.remote == remote && !promise.ref.empty() &&
+                 !std::ranges::binary_search(kept_names, promise.ref);
         });
         std::ranges::move(current, std::back_inserter(promises));
       });

@@ -25,6 +25,19 @@ std::vector<git::ObjectId> list_remote_tips(LocalRepository& repository) {
   return tips;
 }
 
+std::vector<git::ObjectId> list_untracked_tips(LocalRepository& repository) {
+  const std::vector<Refspec> refspecs = read_refspecs(repository);
+  const int64_t now = get_unix_time();
+  std::vector<git::ObjectId> tips;
+  for (const Promise& promise : read_promises(repository.get_directory())) {
+    if (!promise.ref.empty() && promise.expiry_time >= now &&
+        !find_tracking_ref(refspecs, promise.ref)) {
+      tips.push_back(promise.tip);
+    }
+  }
+  return tips;
+}
+
 std::vector<git::ObjectId> list_upstream_tips(LocalRepository& repository) {
   const RefStore& refs = repository.get_refs();
   const std::vector<Refspec> refspecs = read_refspecs(repository);
