@@ -423,6 +423,33 @@ def test_a_new_branch_does_not_hide_a_tag_or_a_remote_tracking_ref(origin, optio
     assert workspace.resolve_revision("HEAD") == release
 
 
+def run_without_capabilities(workspace, *arguments, **options):
+    """Runs `weir` so that permission bits apply, even to root."""
+    launcher = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    command = [*(launcher if os.geteuid() == 0 else []), "weir", *arguments]
+    return run_command(command, workspace.path, **options)
+
+
+@pytest.mark.parametrize("path, exit_code", [("a/outer/inner", 3), ("a/outer/ignored", 0)])
+def test_verify_clean_reports_directories_that_git_cannot_read(origin, path, exit_code):
+    origin.commit({"a/file": "1", ".gitignore": "ignored/\n"})
+    workspace = origin.clone()
+    (workspace.path / path).mkdir(parents=True)
+    (workspace.path / path / "untracked").write_text("1")
+    (workspace.path / path).chmod(0)
+    result = run_without_capabilities(workspace, "verify", "--clean", check=False)
+    assert result.returncode == exit_code, result.stderr
+    assert (f"no access: {path}/" in result.stderr) == (exit_code == 3)
+
+
+def test_reflog_does_not_call_a_forced_reset_a_fast_forward(origin):
+    commit = origin.commit({"file": "1"})
+    workspace = origin.clone()
+    workspace.commit_files({"file": "local"})
+    workspace.run_weir("sync", "--force")
+    assert workspace.get_output("reflog", "-1", "--format=%gs", "main").endswith(f"to {commit}")
+
+
 def test_clean_removes_directories_that_git_cannot_read(origin):
     origin.commit({"a/file": "1"})
     workspace = origin.clone()
@@ -431,9 +458,7 @@ def test_clean_removes_directories_that_git_cannot_read(origin):
     (inner / "file").write_text("1")
     inner.chmod(0)
     inner.parent.chmod(0)
-    launcher = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
-    command = [*(launcher if os.geteuid() == 0 else []), "weir", "sync", "--force", "--clean"]
-    run_command(command, workspace.path)
+    run_without_capabilities(workspace, "sync", "--force", "--clean")
     assert os.listdir(workspace.path / "a") == ["file"]
 
 

@@ -21,7 +21,9 @@ class DifferenceList {
     add_paths("modified:", prefix, changes.damaged);
     add_paths("deleted:", prefix, changes.deleted);
     add_paths("untracked:", prefix, list_untracked_paths(repository.get_directory()));
-    add_submodules(repository, progress, prefix, read_index(repository).records);
+    const EncodedIndex index = read_index(repository);
+    add_paths("no access:", prefix, list_unreadable_directories(repository.get_directory(), index));
+    add_submodules(repository, progress, prefix, index.records);
   }
 
   const std::vector<std::string>& get_lines() const { return lines_; }

@@ -15,7 +15,7 @@ void move_head(const LocalRepository& repository, const Head& old_head,
   if (branch && refs.resolve(*branch) != commit) {
     const git::ObjectId base =
         target.branch_base.value_or(git::ObjectId(repository.get_algorithm()));
-    refs.update({{*branch, *commit, base}}, "weir sync: fast-forward");
+    refs.update({{*branch, *commit, base}}, fmt::format("weir: moving to {}", *commit));
   }
   if (repository.read_head() == target.head) {
     return;

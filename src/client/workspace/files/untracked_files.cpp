@@ -159,6 +159,20 @@ void collect_special_paths(const Path& work_tree, std::string_view prefix,
   }
 }
 
+bool is_access_denied(const Path& directory) {
+  return ::access(directory.c_str(), R_OK | X_OK) != 0 && errno == EACCES;
+}
+
+// Returns the root and the directories of the checked-out files. They point into `index`.
+std::vector<std::string_view> list_tracked_prefixes(const EncodedIndex& index) {
+  std::vector<std::string_view> prefixes =
+      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  if (prefixes.empty()) {
+    prefixes.emplace_back();
+  }
+  return prefixes;
+}
+
 // Returns the entries of the tracked directories `prefixes` that are not checked out from `index`,
 // and the directories that cannot be read.
 std::vector<std::string> list_unindexed_paths(const Path& work_tree, const EncodedIndex& index,
@@ -217,7 +231,7 @@ void remove_special_files(const GitDirectory& directory, const git::SparseProfil
       if (parent && (name == ".git" || is_other(status))) {
         parent->remove_recursively(name.c_str());
       } else if (is_directory(status)) {
-        if (::access((directory.work_tree / path).c_str(), R_OK | X_OK) != 0 && errno == EACCES) {
+        if (is_access_denied(directory.work_tree / path)) {
           fs::permissions(directory.work_tree / path, fs::perms::owner_all, fs::perm_options::add);
           run_git_clean(directory, scope);
         }
@@ -241,13 +255,32 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory) {
   return list_untracked_paths(directory, CleanScope());
 }
 
+std::vector<std::string> list_unreadable_directories(const GitDirectory& directory,
+                                                     const EncodedIndex& index) {
+  std::vector<std::string> unreadable_paths;
+  std::vector<std::string> paths =
+      list_unindexed_paths(directory.work_tree, index, list_tracked_prefixes(index));
+  while (!paths.empty()) {
+    std::erase_if(paths, [&](const std::string& path) {
+      std::error_code error;
+      return get_base_name(path) == ".git" ||
+             !is_directory(fs::symlink_status(directory.work_tree / path, error));
+    });
+    for (const std::string& path : omit_ignored_paths(directory, std::exchange(paths, {}))) {
+      if (is_access_denied(directory.work_tree / path)) {
+        unreadable_paths.push_back(path + '/');
+      } else {
+        collect_special_paths(directory.work_tree, path + '/', paths);
+      }
+    }
+  }
+  std::ranges::sort(unreadable_paths);
+  return unreadable_paths;
+}
+
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone, const EncodedIndex& index) {
-  std::vector<std::string_view> prefixes =
-      list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
-  if (prefixes.empty()) {
-    prefixes.emplace_back();
-  }
+  const std::vector<std::string_view> prefixes = list_tracked_prefixes(index);
   // Git reads every directory twice, so it runs only if there is something to remove.
   std::vector<std::string> paths = list_unindexed_paths(directory.work_tree, index, prefixes);
   if (mode != CleanMode::ignored_too) {

@@ -20,6 +20,11 @@ enum class CleanMode : uint8_t { none, untracked, ignored_too };
 // ends with '/'.
 std::vector<std::string> list_untracked_paths(const GitDirectory& directory);
 
+// Returns the directories that are not ignored and cannot be read. Git omits their files from
+// list_untracked_paths().
+std::vector<std::string> list_unreadable_directories(const GitDirectory& directory,
+                                                     const EncodedIndex& index);
+
 // `mode` is not `none`. Throws io_failure.
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone, const EncodedIndex& index);
