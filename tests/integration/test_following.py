@@ -331,7 +331,11 @@ def test_setting_starts_following_in_an_existing_workspace(origin):
 
 @pytest.mark.parametrize(
     "options, message",
-    [(["--follow=a..b"], "cannot follow"), (["--follow=a", "--filter=tree:0"], "every tree")],
+    [
+        (["--follow=a..b"], "cannot follow"),
+        (["--follow=origin/main"], "local name for the remote's 'main'"),
+        (["--follow=a", "--filter=tree:0"], "every tree"),
+    ],
 )
 def test_clone_refuses_what_cannot_be_followed(origin, options, message):
     origin.commit({"file": "content"})

@@ -317,3 +317,10 @@ def test_virtual_workspace_submits(bob, origin, daemon, git):
     assert workspace.resolve_revision() == result["landed"]
     assert workspace.get_output("status", "--porcelain") == "M art/tree.psd"
     assert (path / "src/main.c").read_text() == "v2"
+
+
+def test_submit_refuses_the_name_of_a_remote_tracking_branch(alice):
+    alice.clone.commit_files({"new": "v1"})
+    assert "local name for the remote's 'main'" in alice.get_weir_error("submit", "origin/main")
+    alice.push("HEAD^:refs/heads/origin/main")
+    alice.run_weir("submit", "refs/heads/origin/main")

@@ -184,3 +184,13 @@ def test_fsck_objects_applies_to_weir_and_to_git(origin):
     result = workspace.run_weir("sync", check=False)
     assert result.returncode == 8 and "gitmodules" in result.stderr
     assert workspace.resolve_revision("origin/main") == good
+
+
+def test_sync_names_an_upstream_of_another_name(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    workspace.run("switch", "-q", "-c", "work", "--track", "origin/main")
+    workspace.commit_files({"file": "local"})
+    assert "ahead of the remote's branch 'main'" in workspace.run_weir("sync").stderr
+    origin.commit({"file": "2"})
+    assert "the remote's branch 'main' lacks" in workspace.run_weir("sync", check=False).stderr

@@ -41,6 +41,11 @@ bool omits_blobs(const std::string& filter_spec) {
   return !filter.keeps_blob_size(0) || !filter.keeps_depth(1);
 }
 
+std::string get_new_remote_name(const Config& user_config) {
+  return user_config.get_string("clone.defaultRemoteName")
+      .value_or(std::string(kDefaultRemoteName));
+}
+
 }  // namespace
 
 CloneBuilder::CloneBuilder(const CloneOptions& options, const Config& user_config,
@@ -52,8 +57,8 @@ CloneBuilder::CloneBuilder(const CloneOptions& options, const Config& user_confi
                 quote_text(options_.filter));
   }
   if (!options_.follow_patterns.empty()) {
-    check_follow_settings(options_.follow_patterns, options_.filter,
-                          HostStore::open(user_config_, options_.url).get());
+    check_follow_settings(options_.follow_patterns, get_new_remote_name(user_config_),
+                          options_.filter, HostStore::open(user_config_, options_.url).get());
   }
 }
 
@@ -63,8 +68,7 @@ void CloneBuilder::create_repository(const Path& work_tree) {
   const GitDirectory directory =
       GitDirectory::create(work_tree, git::HashAlgorithm::sha1, "refs/heads/main");
   const SharedPermissions permissions(directory.common_dir, get_sharing_rule(user_config_));
-  const std::string remote_name =
-      user_config_.get_string("clone.defaultRemoteName").value_or(std::string(kDefaultRemoteName));
+  const std::string remote_name = get_new_remote_name(user_config_);
   git::check_ref_name(fmt::format("refs/remotes/{}/HEAD", remote_name));
   const auto get_key = [&](std::string_view name) {
     return fmt::format("remote.{}.{}", remote_name, name);

@@ -22,6 +22,7 @@ namespace {
 std::string choose_branch(const LocalRepository& repository, const Head& head,
                           const std::optional<std::string>& name) {
   if (name) {
+    check_not_tracking_name(*name, repository.get_remote_name());
     return name->starts_with(kBranchPrefix) ? *name : std::string(kBranchPrefix) + *name;
   }
   const auto upstream = head.branch ? find_upstream(repository, *head.branch) : std::nullopt;

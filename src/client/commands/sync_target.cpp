@@ -72,6 +72,12 @@ class TargetFinder {
 
   std::string quote_branch() const { return quote_text(branch_->substr(kBranchPrefix.size())); }
 
+  std::string describe_upstream() const {
+    const std::string name = get_branch_setting(repository_, *branch_, "merge").value_or(*branch_);
+    return "the remote's branch " +
+           quote_text(name.substr(name.starts_with(kBranchPrefix) ? kBranchPrefix.size() : 0));
+  }
+
   bool is_from_remote(const git::ObjectId& id) const {
     return PromisorObjects(repository_.get_objects()).contains(id);
   }
@@ -224,19 +230,19 @@ class TargetFinder {
     }
     if (!divergence.only_right.empty()) {
       throw Error(ErrorCode::conflict,
-                  "cannot fast-forward {}: it has {} commits that the remote's branch lacks, and "
+                  "cannot fast-forward {}: it has {} commits that {} lacks, and "
                   "lacks {}; run 'git rebase' or 'git merge', or detach HEAD with 'weir sync {}'",
-                  quote_branch(), divergence.only_left.size(), divergence.only_right.size(),
-                  upstream);
+                  quote_branch(), divergence.only_left.size(), describe_upstream(),
+                  divergence.only_right.size(), upstream);
     }
     if (fetched_ && has_withdrawn_commit(divergence.only_left)) {
       throw Error(ErrorCode::conflict,
-                  "the remote's branch was rewound to {}, and {} has commits that it dropped; run "
+                  "{} was rewound to {}, and {} has commits that it dropped; run "
                   "'git rebase', or discard them and all local work with 'weir sync --force'",
-                  upstream, quote_branch());
+                  describe_upstream(), upstream, quote_branch());
     }
     const size_t commit_count = divergence.only_left.size();
-    warn(fmt::format("{} stays ahead of the remote's branch, by {} commit{}", quote_branch(),
+    warn(fmt::format("{} stays ahead of {}, by {} commit{}", quote_branch(), describe_upstream(),
                      commit_count, commit_count == 1 ? "" : "s"));
     return local;
   }

@@ -35,7 +35,8 @@ std::optional<FollowStatus> get_follow_status(LocalRepository& repository, Objec
   try {
     Remote& remote = fetcher.get_remote();
     read_follow_rate(repository.get_config());
-    check_follow_settings(status.patterns, repository.get_filter(), remote.get_host_store());
+    check_follow_settings(status.patterns, repository.get_remote_name(), repository.get_filter(),
+                          remote.get_host_store());
     const Path directory = get_followed_directory(*remote.get_host_store(), repository);
     const proto::FollowState state = read_follow_state(directory);
     const uint64_t basis = compute_follow_basis(directory, compute_workspace_checksum(repository));

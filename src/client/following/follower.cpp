@@ -12,6 +12,7 @@
 #include "client/following/history_cache.h"
 #include "client/host_store/eviction.h"
 #include "client/store/staged_file.h"
+#include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/selection.h"
 #include "git/commit.h"
 #include "git/object_walk.h"
@@ -35,8 +36,8 @@ RemoteOptions load_background_options(LocalRepository& repository, Progress& pro
   options.needs_idle_node = true;
   options.host_store =
       HostStore::open(repository.get_config(), repository.get_remote_url(), StoreUse::following);
-  check_follow_settings(read_follow_patterns(repository.get_config()), repository.get_filter(),
-                        options.host_store.get());
+  check_follow_settings(read_follow_patterns(repository.get_config()), repository.get_remote_name(),
+                        repository.get_filter(), options.host_store.get());
   return options;
 }
 
@@ -284,9 +285,12 @@ uint64_t read_follow_rate(const Config& config) {
   return rate;
 }
 
-void check_follow_settings(std::span<const std::string> patterns, const std::string& filter,
-                           const HostStore* host_store) {
-  std::ranges::for_each(patterns, check_follow_pattern);
+void check_follow_settings(std::span<const std::string> patterns, std::string_view remote_name,
+                           const std::string& filter, const HostStore* host_store) {
+  for (const std::string& pattern : patterns) {
+    check_follow_pattern(pattern);
+    check_not_tracking_name(pattern, remote_name);
+  }
   if (host_store == nullptr) {
     throw Error(ErrorCode::invalid_input,
                 "following needs the host store, which is off; see weir.cacheSize");

@@ -1,6 +1,8 @@
 #include "client/workspace/history/tracking.h"
 
 #include "client/store/git_command.h"
+#include "util/error.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
@@ -36,6 +38,16 @@ std::optional<std::string> find_tracking_ref(const std::vector<Refspec>& refspec
     }
   }
   return std::nullopt;
+}
+
+void check_not_tracking_name(std::string_view name, std::string_view remote_name) {
+  if (name.starts_with(fmt::format("{}/", remote_name))) {
+    throw Error(
+        ErrorCode::invalid_input,
+        "{} is a local name for the remote's {}; pass that, or {} for a branch of this name",
+        quote_text(name), quote_text(name.substr(remote_name.size() + 1)),
+        quote_text(fmt::format("{}{}", kBranchPrefix, name)));
+  }
 }
 
 std::optional<std::string> get_branch_setting(const LocalRepository& repository,

@@ -17,6 +17,10 @@ std::vector<Refspec> read_refspecs(const LocalRepository& repository);
 std::optional<std::string> find_tracking_ref(const std::vector<Refspec>& refspecs,
                                              std::string_view remote_name);
 
+// Throws invalid_input if `name`, which is to name refs on the remote `remote_name`, has the form
+// of a remote-tracking branch, such as origin/main.
+void check_not_tracking_name(std::string_view name, std::string_view remote_name);
+
 // The value of branch.NAME.`key` for the ref `branch`.
 std::optional<std::string> get_branch_setting(const LocalRepository& repository,
                                               std::string_view branch, std::string_view key);
