@@ -7,7 +7,7 @@ namespace {
 
 // A longer delta compresses well by itself, and the client stores it as it came.
 constexpr uint64_t kMaxGroupedDeltaBytes = 4 * kKibibyte;
-// Past half of this, further deltas stay separate records.
+// Once a group has half of this size, further deltas are sent as separate records.
 constexpr uint64_t kMaxGroupBytes = kMebibyte;
 
 }  // namespace

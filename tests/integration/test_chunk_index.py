@@ -5,7 +5,6 @@ import random
 import shutil
 import struct
 
-import pytest
 from support import run_command, run_weir, wait_until
 from support.cluster import is_process_group_running
 from support.packs import push_change
@@ -112,7 +111,7 @@ def test_completed_uploads_cause_no_mark_of_all_chunks(start_cluster, git, tmp_p
     assert (clone.path / "art.bin").read_bytes() == (author.path / "art.bin").read_bytes()
 
 
-def test_an_edge_that_cannot_load_reads_through(start_cluster, git, tmp_path):
+def test_edge_with_a_failing_disk_serves_clones_through_a_voter(start_cluster, git, tmp_path):
     cluster = start_cluster(voters=1, edges=1)
     name = cluster.create_repository()
     edge = cluster.edges[0]

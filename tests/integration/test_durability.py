@@ -192,7 +192,7 @@ def test_full_disks_never_count_toward_the_majority(start_cluster, git):
     assert git.list_remote_refs(cluster.get_url(name, 0)) == {MAIN: tip}
 
 
-def test_a_voter_that_lacks_a_large_push_sends_clients_on(start_cluster, tmp_path):
+def test_lagging_voter_refuses_requests_that_need_a_current_node(start_cluster, tmp_path):
     """Its full disk keeps the voter in the state that otherwise lasts while it copies."""
     cluster = start_cluster()
     name = cluster.create_repository()
@@ -216,7 +216,7 @@ def test_a_voter_that_lacks_a_large_push_sends_clients_on(start_cluster, tmp_pat
     assert json.loads(output)["commit"] == tip.id
 
 
-def test_an_edge_sends_uploads_and_restores_past_a_full_voter(start_cluster, tmp_path):
+def test_edge_forwards_uploads_and_restores_to_a_voter_with_free_space(start_cluster, tmp_path):
     cluster = start_cluster(edges=1)
     name, edge = cluster.create_repository(), cluster.edges[0]
     push_change(edge.get_repository_url(name), MAIN, b"content")

@@ -136,7 +136,7 @@ def test_edge_repeats_a_push_whose_voter_fails(start_cluster, git, fault):
     assert git.list_remote_refs(url) == {MAIN: objects[0].id}
 
 
-def test_a_refused_repetition_bars_the_first_copy(start_cluster, git):
+def test_delayed_push_is_rejected_after_its_retry_was_rejected(start_cluster, git):
     cluster = start_cluster(edges=1)
     name = cluster.create_repository()
     url = cluster.edges[0].get_repository_url(name)
@@ -152,7 +152,7 @@ def test_a_refused_repetition_bars_the_first_copy(start_cluster, git):
 
 
 @pytest.mark.parametrize("is_copy", [True, False])
-def test_a_late_push_restores_a_deleted_branch_unless_it_is_a_copy(start_cluster, git, is_copy):
+def test_delayed_push_recreates_a_deleted_branch_unless_it_is_a_retry(start_cluster, git, is_copy):
     cluster = start_cluster(edges=1)
     name = cluster.create_repository()
     url = cluster.edges[0].get_repository_url(name)
@@ -237,7 +237,7 @@ def list_wait_channels(node):
     return channels
 
 
-def test_edge_borrows_a_collected_segment_that_it_is_still_loading(start_cluster):
+def test_edge_reports_a_collected_segment_as_in_use_while_loading_it(start_cluster):
     cluster = start_cluster(voters=1, edges=1, retention="1s")
     name = cluster.create_repository()
     voter, edge = cluster.nodes

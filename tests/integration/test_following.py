@@ -384,7 +384,7 @@ def test_deleted_branch_is_not_pending_and_never_enters_the_workspace(origin):
     check_synced(origin, workspace)
 
 
-def test_moved_workspace_keeps_following_and_its_successor_is_left_alone(origin):
+def test_follower_moves_with_its_workspace_and_ignores_a_new_one_at_the_old_path(origin):
     workspace = clone_follower(origin)
     push_topic(origin, make_files("src", 1))
     wait_until_followed(workspace)

@@ -110,7 +110,7 @@ def test_follower_fails_at_each_call(origin, tmp_path, fault, has_another_round)
         scenario.check_synced(host)
 
 
-def test_sync_passes_a_follower_that_is_paused_at_each_call(origin):
+def test_sync_completes_while_the_follower_is_paused_at_any_system_call(origin):
     scenario = Scenario(origin)
     for call_number in itertools.count(1, CALL_STRIDE):
         host = scenario.copy_host()

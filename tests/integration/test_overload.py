@@ -132,7 +132,7 @@ def test_requests_that_stall_early_hold_no_thread(start_cluster, git, tmp_path, 
 @pytest.mark.parametrize(
     "setting", ["admission.push.max_admitted=2", "admission.request_memory=2MiB"]
 )
-def test_stalled_upload_gives_way_to_a_live_one(
+def test_stalled_upload_is_evicted_for_an_active_one(
     start_cluster, git, tmp_path, open_connections, setting
 ):
     node, url, source, workspace = start_node(start_cluster, git, tmp_path, setting)
@@ -145,7 +145,7 @@ def test_stalled_upload_gives_way_to_a_live_one(
     assert refusal.status == 429 and refusal.headers["Retry-After"] == "1"
 
 
-def test_idle_connections_give_way_at_a_low_descriptor_limit(
+def test_idle_connections_are_evicted_at_a_low_descriptor_limit(
     start_cluster, git, tmp_path, open_connections
 ):
     node, _, source, workspace = start_node(start_cluster, git, tmp_path)

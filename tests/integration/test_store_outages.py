@@ -178,7 +178,7 @@ def test_an_edit_is_pushed_and_fetched_while_its_base_is_unavailable(start_proje
     assert (workspaces[1].path / "file7").read_text() == content
 
 
-def test_a_push_is_told_when_lagging_uploads_have_taken_the_space(start_project):
+def test_full_disk_error_names_the_pending_uploads_to_the_store(start_project):
     project = start_project(voters=1, settings=["storage.reserved_space=512MiB"])
     node = project.cluster.nodes[0]
     project.run_admin("object-store", "enable", "--redundant")

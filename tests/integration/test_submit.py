@@ -91,7 +91,7 @@ def test_commits_of_the_default_branch_do_not_land_on_another(alice, run_admin, 
     assert list_subjects(alice, "release")[:3] == ["Feature 3", "Feature 2", "Feature 1"]
 
 
-def test_refusal_follows_the_protected_branches_and_spares_topics_and_merges(alice, bob, run_admin):
+def test_protected_commits_are_refused_but_topics_and_merges_land(alice, bob, run_admin):
     bob.switch("topic")
     bob.clone.commit_files({"topic": "1"}, "Topic")
     bob.push("HEAD", "HEAD:refs/heads/stable/1")

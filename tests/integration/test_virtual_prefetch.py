@@ -245,7 +245,7 @@ def test_mount_forgets_the_trees_of_earlier_syncs(origin):
     wait_until(lambda: sizes.stat().st_size < 4.5 * first_bytes, "the removal of old sizes")
 
 
-def test_a_scan_stops_missing(origin, tmp_path):
+def test_reading_several_directories_prefetches_others(origin, tmp_path):
     unread = {f"dir{index:02}/file": make_content(index) for index in range(20)}
     origin.commit(unread)
     workspace = origin.clone("--virtual", env={"XDG_CACHE_HOME": str(tmp_path / "cache")})

@@ -127,7 +127,7 @@ def test_mixed_reset_to_absent_blobs_does_not_crash_old_git(origin, daemon):
     assert workspace.get_git_status()[-1] == " M z"
 
 
-def test_status_finds_a_file_from_the_second_of_an_earlier_listing(origin, daemon):
+def test_status_finds_a_new_file_although_the_directory_mtime_is_unchanged(origin, daemon):
     origin.commit(FILES)
     workspace = origin.clone("--virtual")
     directory = workspace.path / "dir/sub"

@@ -122,7 +122,7 @@ def test_reader_sees_only_real_files_while_events_are_sent(origin):
     origin.check_workspace(workspace, "main")
 
 
-def test_events_of_an_interrupted_sync_spare_later_edits(origin):
+def test_events_of_an_interrupted_sync_do_not_change_later_edits(origin):
     origin.commit({"changed": "1", "removed": "1"})
     workspace = origin.clone("--virtual")
     read_working_tree(workspace.path)
@@ -155,7 +155,7 @@ def test_setting_turns_the_events_off(origin, tmp_path):
     origin.check_workspace(workspace, "main")
 
 
-def test_events_reach_a_moved_workspace_and_spare_its_old_path(origin):
+def test_events_reach_a_moved_workspace_and_not_its_old_path(origin):
     origin.commit({"removed": "1", "kept": "1"})
     (origin.directory / "old").mkdir()
     workspace = origin.clone("--virtual", name="old/workspace")

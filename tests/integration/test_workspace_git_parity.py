@@ -193,7 +193,7 @@ def test_profile_of_a_linked_worktree_is_its_own(origin, tmp_path):
     origin.check_workspace(workspace, "main", ["in"])
 
 
-def test_series_between_two_picks_and_bisection_elsewhere_are_refused(origin, tmp_path):
+def test_sync_refuses_a_stopped_cherry_pick_and_a_branch_under_bisection(origin, tmp_path):
     base = origin.commit({"file": "base"})
     origin.commit({"file": "topic"}, branch="topic", parent=base)
     origin.commit({"other": "topic"}, branch="topic")

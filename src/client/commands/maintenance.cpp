@@ -142,7 +142,7 @@ class Maintenance {
       write_state(directory_, state_);
     }
     tasks.extends_graph = sizes_.history_bytes >= state_.history_bytes + kMinHistoryGrowthBytes;
-    // An eviction copies the blobs that stay, so it waits until as many bytes are new.
+    // An eviction copies the remaining blobs, so it runs only once `blob_bytes` has doubled.
     tasks.evicts_small_blobs =
         size_limit_ && !has_hydrated_small_blobs(directory_) &&
         sizes_.blob_bytes >= state_.blob_bytes + std::max(state_.blob_bytes, kMinBlobGrowthBytes);
@@ -182,7 +182,7 @@ class Maintenance {
     }
   }
 
-  // A virtual workspace needs no checked-out ones either.
+  // In a virtual workspace, this also evicts the large blobs of checked-out files.
   void evict_large_blobs(EvictOptions options) {
     const Path stamp = get_large_blob_stamp_path(directory_);
     StagedFile(stamp.parent_path()).rename_to(stamp);

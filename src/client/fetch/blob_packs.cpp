@@ -18,7 +18,8 @@ constexpr uint64_t kMinTargetPackBytes = 32 * kMebibyte;
 constexpr uint64_t kMaxTargetPackBytes = 512 * kMebibyte;
 constexpr uint64_t kMaxPackBytes = 2 * kMaxTargetPackBytes;
 constexpr uint64_t kMinDroppedPackBytes = 4 * kMebibyte;
-// The part of the bases that are expected for the remaining blobs on which a count relies.
+// The entry count of a pack assumes only this fraction of the delta bases that are estimated for
+// the remaining blobs.
 constexpr double kReliableBaseFraction = 0.8;
 // Sorting this many offsets takes about as long as inflating one entry to find its end.
 constexpr size_t kSortedOffsetsPerBlob = 100;
@@ -131,7 +132,7 @@ std::unique_ptr<PackWriter> BlobPacks::append_to_pack(EntryRun& run) {
   return is_full ? std::move(blob_writer_) : nullptr;
 }
 
-// A count that is not reached is only slower: the pack is then read again.
+// An estimate that is too high costs only time: the pack is then read again.
 std::optional<uint32_t> BlobPacks::choose_entry_count() const {
   if (written_blob_count_ == 0) {
     return std::nullopt;

@@ -13,7 +13,7 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kMaxSmallPackCount = 8;
-// Each thread has a connection, and a follower has time.
+// Each thread opens a connection, and a background fetch needs no low latency.
 constexpr size_t kThreadCount = 1;
 
 bool has_any_object(const Pack& pack, const absl::flat_hash_set<git::ObjectId>& ids) {

@@ -67,7 +67,7 @@ class FollowRound {
     history_.compact_increments(tips_, min_unix_time);
     std::erase_if(
         refs, [&](const wire::Ref& ref) { return !try_step(ref, [&] { fetch_history(ref.id); }); });
-    // The bound leaves the oldest refs incomplete.
+    // Newest first, so that the size limit leaves only the oldest refs incomplete.
     std::ranges::stable_sort(refs, std::greater(),
                              [&](const wire::Ref& ref) { return read_commit_time(ref.id); });
     std::vector<BlobRequest> requests;
@@ -265,7 +265,7 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
     }
   } catch (const std::exception& exception) {
     const ErrorCode code = to_error(exception).get_code();
-    // The workspace's next fetch does not need the followed data, so what may be damaged goes.
+    // The followed data is only a cache, so it is deleted if it may be damaged.
     if (code == ErrorCode::corruption || code == ErrorCode::io_failure) {
       std::filesystem::remove_all(directory);
       create_directories(directory);

@@ -24,7 +24,7 @@ constexpr size_t kRepeatedIdDivisor = 512;
 constexpr size_t kMaxRememberedListCount = 1024;
 constexpr Milliseconds kFirstPollInterval{1};
 constexpr Milliseconds kMaxPollInterval{10};
-// Its holder only reads and writes lists.
+// Short, because the lock is held only to read and write the lists of ids.
 constexpr Milliseconds kListingLockTimeout{500};
 
 struct flock make_range(int16_t type, uint64_t number) {

@@ -20,7 +20,8 @@ constexpr Milliseconds kFileTimeResolution{20};
 // No file that the store writes by itself is larger, but for copies of packs.
 constexpr uint64_t kMinFreeBytes = 16 * kMebibyte;
 constexpr mode_t kPrivateMode = 0700;
-// The evictor orders files by mtime, and a followed file's lies this far in the past.
+// Subtracted from the mtime of a followed file, so that eviction, which orders by mtime, takes it
+// first.
 constexpr std::chrono::seconds kFollowedFileAge = std::chrono::years(20);
 
 }  // namespace
@@ -129,7 +130,8 @@ bool StoreDirectory::add_link(const Path& name, const Path& source) {
       copy_stream(input, file);
     });
   }
-  // A link takes space once its workspace lets go of the file, so it counts in full.
+  // A hard link counts with its full size, which it occupies once the workspace deletes its own
+  // link.
   count_added_file(error ? 0 : file_size(source, error));
   if (error) {
     create_symlink(weakly_canonical(source), path, error);

@@ -154,7 +154,8 @@ std::optional<StoredBundles::Slot> StoredBundles::find_slot(uint64_t tag) {
   return std::nullopt;
 }
 
-// Eviction leaves the table alone. The slot of an evicted bundle goes when it overflows.
+// Eviction does not update the table. The slot of an evicted bundle is freed when its bucket
+// overflows.
 void StoredBundles::insert_slot(Levels& levels, Slot slot) const {
   for (size_t level = 0; level < kLevelCount; ++level) {
     FilePointer& file = levels.at(level);

@@ -186,7 +186,7 @@ std::vector<StoredChunks::PackedChunk> StoredChunks::list_packed_chunks(
     const git::ObjectId& blob_id) const {
   std::vector<PackedChunk> chunks;
   try {
-    // Being indexed is no use of the blob, so these reads leave the mtimes alone.
+    // Indexing must not change the eviction order, so these reads do not update the mtimes.
     const Bytes ranges = read_file(directory_.get_path(get_file_name(blob_id, ".ranges")));
     const Bytes manifest = read_file(directory_.get_path(get_file_name(blob_id, ".manifest")));
     Decoder decoder(ranges, "chunk ranges");

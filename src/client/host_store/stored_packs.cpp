@@ -18,7 +18,7 @@ constexpr std::string_view kDirectoryName = "packs";
 constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
 constexpr size_t kMaxPackCountPerClass = 64;
 
-// The file with the extension .used is the store's alone, so its mtime can record the last use.
+// No workspace shares the inode of the .used file, so its mtime can record the pack's last use.
 Path get_file_name(const Path& pack_path, const char* extension) {
   return kDirectoryName / pack_path.filename().replace_extension(extension);
 }
@@ -114,7 +114,8 @@ void StoredPacks::add_pack(const Pack& pack) {
   if (directory_.is_shared(get_file_name(path, ".idx"))) {
     return;
   }
-  // Readers find a pack through its index. What a failure leaves is evicted in its turn.
+  // The .idx file is linked last, since readers find a pack through it. Eviction removes the files
+  // of a failed attempt.
   if (directory_.add_file(get_file_name(path, ".used"), "") &&
       directory_.add_link(get_file_name(path, ".pack"), path)) {
     directory_.add_link(get_file_name(path, ".idx"), Path(path).replace_extension(".idx"));

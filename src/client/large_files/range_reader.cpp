@@ -81,7 +81,8 @@ void LargeBlobReader::read_at(uint64_t offset, MutableByteView output, size_t ma
       output = output.subspan(count);
       count_returned_bytes(begin, count);
     } catch (const Error&) {
-      // A read ahead may have failed long ago. Its successor is waited for by its reader.
+      // The failed batch may be an old read-ahead, so it is dropped, and the reader waits for a new
+      // request.
       lock.lock();
       const auto failed = batches_.find(begin);
       if (failed != batches_.end()) {

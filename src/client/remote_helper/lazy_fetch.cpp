@@ -22,9 +22,10 @@ constexpr int64_t kDefaultPrefetchLimitBytes = 128 * kMebibyte;
 constexpr size_t kMaxWantsForPrefetch = 256;
 // Keeps a request far below wire::kMaxRequestBytes.
 constexpr size_t kMaxWantsPerPlan = 1'000'000;
-// This many take a second or more.
+// This many lazy fetches take a second or more.
 constexpr uint64_t kWarnedUnbatchedFetchCount = 50;
-// These take about as long as one fetch of the trees of 2 million files.
+// This many fetches of single trees take about as long as one fetch of all trees of 2 million
+// files.
 constexpr uint64_t kMaxSingleTreeFetchCount = 16;
 
 uint64_t get_prefetch_limit(const LocalRepository& repository) {

@@ -168,7 +168,7 @@ bool UploadPackBridge::try_fetch_natively(const Request& request) {
   return true;
 }
 
-// Any request may be treated as one: that changes how its objects arrive, not which.
+// A false positive is harmless: it changes how the objects are transferred, not which ones.
 bool UploadPackBridge::is_lazy_fetch(const Request& request) const {
   return request.is_done && request.haves.empty() &&
          request.filter == normalize_filter("blob:none") &&

@@ -152,7 +152,8 @@ void NodeDirectory::refresh(absl::FunctionRef<std::vector<std::string>()> downlo
 std::vector<std::string> NodeDirectory::measure_distances() {
   const std::vector<NodeIndex> near_nodes = find_near_nodes(nodes_.get_urls());
   nodes_.set_near_nodes(near_nodes);
-  // The connection to the entry node is open, so the client leaves it only for a reason.
+  // The connection to the entry node is already open, so the nodes are shuffled only if one is
+  // busy.
   if (!has_distances_.exchange(true) && !near_nodes.empty() && nodes_.has_busy_node()) {
     nodes_.shuffle();
   }

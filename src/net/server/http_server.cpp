@@ -209,7 +209,8 @@ class HttpServer::Implementation {
       close_connection(slot);
       return;
     }
-    // A client that was silent in a long listen queue gets no fresh start.
+    // Above the connection limit, the time that a client was silent in the listen queue counts as
+    // stall time.
     if (count_excess(slots_.size(), connection_limit_) > 0 && !slot.is_silence_counted) {
       socket.get_stall_timer().reset(socket.get_silent_time());
       slot.is_silence_counted = operation == EPOLL_CTL_MOD;
@@ -260,7 +261,7 @@ class HttpServer::Implementation {
     std::vector<std::pair<Clock::duration, Slot*>> candidates;
     for (Slot& slot : slots_) {
       const StallTimer& timer = slot.connection.get_socket().get_stall_timer();
-      // One that is evicted and not yet closed goes first, so that it counts as freed.
+      // A connection that is evicted but not yet closed sorts first, so that it counts as freed.
       candidates.emplace_back(timer.is_evicted() ? Clock::duration::max() : timer.get_stall_time(),
                               &slot);
     }

@@ -36,7 +36,8 @@ void LogFollower::run(const std::stop_token& stop_token) {
         sleep_unless_stopped(stop_token, kRetryDelay);
         continue;
       }
-      // Damage to the local log can look like a divergence. If a new copy diverges too, it was not.
+      // Damage to the local log can look like a divergence, so the first divergence is reported as
+      // corruption, which replaces the local copy.
       const bool is_first_divergence =
           error.get_code() == ErrorCode::conflict && !std::exchange(has_diverged, true);
       if (error.get_code() == ErrorCode::corruption || is_first_divergence) {

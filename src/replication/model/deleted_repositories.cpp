@@ -36,7 +36,8 @@ void erase_expired_repositories(State& state, uint64_t cutoff_clock_ms) {
 Empty DeleteRepository::apply(State& state) const {
   const RepositoryRecord repository = get_live_repository(state, deletion.repository_id());
   erase_repository_name(state, repository);
-  // If one of these returns, the name's watchers must not take it for this repository.
+  // If a deleted repository of this name is restored, watchers must not continue from positions of
+  // this one.
   for (const proto::RepositoryDeletion& earlier : list_repository_deletions(state)) {
     if (get_repository(state, earlier.repository_id()).name == repository.name) {
       restart_ref_history(state, earlier.repository_id());

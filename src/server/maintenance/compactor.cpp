@@ -65,7 +65,7 @@ void Compactor::compact(Repository& repository, const std::stop_token& stop_toke
   std::vector<MergeCandidate> segments;
   for (const auto& [index, candidate] : candidates.segments) {
     const auto& [segment, content] = candidate;
-    // A merge of it would fail, and would be chosen again before all others.
+    // Merging a damaged segment would fail, and the retries would block all other merges.
     if (repository.is_segment_damaged(storage::SegmentId::from_bytes(segment.id))) {
       continue;
     }

@@ -6,7 +6,7 @@
 namespace weir::server {
 namespace {
 
-// It gives one segment, with no small remainder.
+// A merge of this size writes one segment, with no small remainder.
 constexpr uint64_t kMaxChunkMergeBytes = 256 * kMebibyte;
 
 // Keeps the smallest of `candidates`, up to the last one that breaks the geometric series.
@@ -28,7 +28,8 @@ void keep_mergeable(std::span<const MergeCandidate> segments, std::vector<size_t
   candidates.resize(merged_count);
 }
 
-// Chunks gain nothing from being together, so they are copied once: when they fill a final segment.
+// Merging does not compress chunks, so they are copied only once: when there are enough for a full
+// segment.
 void keep_filling_run(std::span<const MergeCandidate> segments, std::vector<size_t>& candidates) {
   size_t count = 0;
   uint64_t total_bytes = 0;

@@ -209,7 +209,7 @@ HistoryPlanner::KnownRuns HistoryPlanner::cut_segment(const storage::ObjectReade
     for (storage::HistoryRun& run : storage::cut_history_runs(
              reader, kind == wire::SliceKind::commits ? history.commits : history.others,
              kRunLimits)) {
-      // An object that is stored twice may be read from another segment, which may go first.
+      // Skips runs of other segments, which hold duplicates and may be removed before this one.
       if (run.segment_id == segment.get_id()) {
         storage::ObjectSet objects = list_objects(reader, run.segment_id, run.ranges);
         runs.push_back({std::move(run), std::move(objects), kind});

@@ -65,7 +65,7 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
       }
     }
   }
-  // The outage may concern only bases.
+  // An outage of the object store is ignored here, since it may affect only the delta bases.
   skip_during_outage([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
 }
 

@@ -181,7 +181,7 @@ bool PeerClient::probe_peer(const Peer& peer, Milliseconds timeout) {
   return probes_.run({peer.name, timeout.count()}, [&] {
     net::ClientRequest request = make_request(peer, "GET", "/healthz");
     request.deadline = get_deadline_after(timeout);
-    // A refused connection is no verdict: a peer that is draining still finishes its requests.
+    // A refused connection does not prove failure: a draining peer still finishes its requests.
     const auto is_answering = [&] {
       try {
         http_.send(request);

@@ -121,7 +121,8 @@ void WriteForwarder::forward_to_voter(net::Request& request, net::Response& resp
   forward_request(/*needs_disk_space=*/false, request, response);
 }
 
-// The voter learns that the client has gone, so that it does not grant a lock to nobody.
+// A disconnect of the client is passed on to the voter, so that it grants no lock to a client that
+// has gone.
 void WriteForwarder::forward_request(bool needs_disk_space, net::Request& request,
                                      net::Response& response) {
   const Peer voter = choose_voter(needs_disk_space).peer;

@@ -76,7 +76,8 @@ void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const Disk
   while (true) {
     bool is_refused = false;
     try {
-      // A voter that answers, but far more slowly than another, is left once.
+      // The first attempt is abandoned if its voter is much slower than another and the body can be
+      // sent again.
       const auto is_still_needed = [&] {
         return !schedule.is_first_attempt() || !body.can_rewind() || !peers.is_slow(voter.peer);
       };

@@ -143,7 +143,7 @@ BranchIndex::Tips BranchIndex::BranchTips::list_tips(graph::CommitPosition min_p
   return tips;
 }
 
-// What a fast-forward had, the branch still has, or a later change has dropped.
+// Skips fast-forwards: their old tip is still on the branch, or is reached by a later rewound tip.
 BranchIndex::Tips BranchIndex::list_rewound_tips(const Snapshot& snapshot,
                                                  const std::string& target) {
   Tips tips;

@@ -111,7 +111,8 @@ class SwarmService {
     if (endpoint == wire::kObjectsEndpoint) {
       check_objects_present(content);
     }
-    // The handler's ticket has ended. This one bounds the pieces that wait for slow clients.
+    // The handler has released its admission ticket. This ticket bounds the pieces that are
+    // buffered for slow clients.
     const auto ticket = admission_.admit(CostClass::bulk);
     const Bytes header = wire::sign_piece(keys_.get_own_key(), repository_id,
                                           wire::compute_piece_id(endpoint, body), content);

@@ -24,10 +24,11 @@ constexpr Milliseconds kMinListingInterval = 10s;
 constexpr Milliseconds kMaxListingInterval = 24h;
 constexpr size_t kMaxLoggedKeyCount = 1000;
 constexpr double kMaxScrubPauseDays = 10'000;  // The clock's range is not much longer.
-// No response is expected to last longer than the second, so none reads a deleted object.
+// No response is expected to outlast kMaxDeletionGracePeriod, so none reads a deleted object.
 constexpr Milliseconds kMinDeletionGracePeriod = 2s;
 constexpr Milliseconds kMaxDeletionGracePeriod = 24h;
-// A clone must find a token within its grace period. Each costs a log entry and four requests.
+// A cloned cluster must see a writer token within its deletion grace period. Each token costs a log
+// entry and four requests.
 constexpr int kWriterTokensPerGracePeriod = 4;
 constexpr Milliseconds kMaxWriterTokenInterval = 1min;
 

@@ -13,7 +13,8 @@ namespace {
 using replication::RefChangeRecord;
 using replication::State;
 
-// The client then asks again, so a revoked token ends a watch within this time.
+// The client authenticates again after each response, so a revoked token ends a watch within this
+// time.
 constexpr std::chrono::seconds kResponseDuration{10};
 // With the longest names, a frame stays below wire::kMaxWatchFrameBytes.
 constexpr size_t kMaxChangesPerFrame = 2'000;

@@ -256,7 +256,7 @@ bool ChunkIndex::index_changed_segments(const ChunkGeneration& generation) {
   return !segments.empty();
 }
 
-// Lookups stop trusting their misses before any key goes.
+// Before any key is removed, lookups must stop treating a miss as proof that a chunk is absent.
 void ChunkIndex::discard_keys(uint64_t discard_count, const Error& cause) {
   const std::scoped_lock index_lock(index_mutex_);
   {

@@ -79,7 +79,8 @@ class RewritePlanner {
     return entry.type == git::ObjectType::blob ? plan_.blobs : plan_.history;
   }
 
-  // Nobody can ask whether a chunk has expired, and a revived object needs no tombstone.
+  // Chunks need no tombstone, since no request asks whether one has expired. Neither does a revived
+  // object.
   void add_tombstone(const Entry& entry, Ordinal ordinal) {
     if (entry.kind != EntryKind::chunk && !reader_.is_present(ordinal)) {
       plan_.tombstones.add(ordinal);

@@ -42,7 +42,7 @@ TEST_F(SourcePolicyTest, ASmallTransferWaitsLongerBeforeItConnectsToAlternates) 
   EXPECT_THAT(plan_round(2s, 2, /*is_bulk=*/false).source_indexes, ElementsAre(0));
 }
 
-TEST_F(SourcePolicyTest, HostsNearASilentSourceGiveUpFirst) {
+TEST_F(SourcePolicyTest, TimeoutForASilentSourceGrowsWithTheDepthInTheTree) {
   policy_.record_pending("parent", start_);
   policy_.record_pending("alternate", start_);
   EXPECT_TRUE(plan_round(1s).waits);

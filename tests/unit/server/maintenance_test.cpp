@@ -85,7 +85,7 @@ TEST(RewritePolicyTest, ASmallPartOfASegmentIsNotWorthARewrite) {
   EXPECT_TRUE(estimate_rewrite(table, Roaring::bitmapOf(1, 2)).is_within_write_limit());
 }
 
-TEST(RewritePolicyTest, ABaseThatASurvivorNeedsFreesNothing) {
+TEST(RewritePolicyTest, DeletingTheBaseOfALiveDeltaFreesNoBytes) {
   const std::array<storage::Entry, 2> entries = {
       {{.offset = 0, .content_size = 100'000},
        {.offset = 100'000, .kind = storage::EntryKind::delta, .content_size = 100'000}}};
@@ -94,7 +94,7 @@ TEST(RewritePolicyTest, ABaseThatASurvivorNeedsFreesNothing) {
   EXPECT_EQ(estimate_rewrite(table, Roaring::bitmapOf(2, 0, 1)).freed_bytes, 100'100);
 }
 
-TEST(UploadTest, TheClockOfAnotherClusterProtectsNothing) {
+TEST(UploadTest, AnUploadTimeFromAnotherClusterIsNotRecent) {
   EXPECT_FALSE(is_recent_upload(replication::State(), {.upload_clock_ms = 1}, Milliseconds(1000)));
 }
 

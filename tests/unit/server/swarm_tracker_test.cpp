@@ -108,7 +108,7 @@ TEST(SwarmTrackerTest, SitesAndRepositoriesAreSeparate) {
   EXPECT_THAT(claim(1, 1, "east"), testing::IsEmpty()) << "a repeated claim cannot close a cycle";
 }
 
-TEST(SwarmTrackerTest, TreesEndWithTheirCredentialsOrAtTheMemoryBound) {
+TEST(SwarmTrackerTest, TreesAreDroppedWhenCredentialsExpireOrAtTheMemoryLimit) {
   SwarmTracker tracker(100);
   const auto has_source = [&](int host, Clock::time_point now) {
     return !list_sources(tracker.claim_pieces(kRepository, make_claim(host, 1), now), 0).empty();

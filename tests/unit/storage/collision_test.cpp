@@ -157,7 +157,7 @@ class PendingSegmentsTest : public testing::Test {
   PendingSegments pending{repository.database};
 };
 
-TEST_F(PendingSegmentsTest, RefusesATwinOfAPendingOrCommittedObject) {
+TEST_F(PendingSegmentsTest, RefusesOtherContentUnderAPendingOrCommittedId) {
   const SegmentPointer first = write_twin("good");
   pending.admit(first);
   pending.admit(first);
@@ -185,7 +185,7 @@ TEST_F(PendingSegmentsTest, RefusesAnotherManifest) {
               ThrowsError(ErrorCode::conflict, "other chunks"));
 }
 
-TEST_F(PendingSegmentsTest, AdmitsOneOfManySimultaneousTwins) {
+TEST_F(PendingSegmentsTest, AdmitsOneOfManyConcurrentObjectsWithTheSameId) {
   std::atomic<int> admitted_count = 0;
   run_on_threads(16, 16, [&](size_t index) {
     try {

@@ -113,7 +113,7 @@ TEST_F(ChunkedIngest, AWrongPrefixDoesNotAffectTheBlob) {
               ThrowsError(ErrorCode::invalid_input, "its chunks have"));
 }
 
-TEST_F(ChunkedIngest, AHashedPrefixDoesNotExcuseAWrongManifest) {
+TEST_F(ChunkedIngest, RejectsAWrongManifestAfterAHashedPrefix) {
   upload_chunks(chunks.size());
   hash_prefix(get_prefix(2));
   git::ChunkedBlob wrong_blob = blob;

@@ -42,7 +42,7 @@ TEST_F(SegmentDamage, ATailRepairsEveryByteOfTheTableAndKeepsTheBlobs) {
   }
 }
 
-TEST_F(SegmentDamage, ItsCopyRepairsEveryByteOfTheTable) {
+TEST_F(SegmentDamage, SavedTableCopyRepairsEveryByteOfTheTable) {
   replica.store.save_table_copy(*install(SegmentPart::whole));
   for (size_t offset = original->get_info().table_offset; offset < intact.size(); offset += 7) {
     Bytes damaged = intact;

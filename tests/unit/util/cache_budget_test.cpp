@@ -39,7 +39,7 @@ TEST(CacheBudget, ABusyCacheTakesTheMemoryOfAnIdleOne) {
   }
 }
 
-TEST(CacheBudget, HoldsWhileCachesComeAndGo) {
+TEST(CacheBudget, LimitHoldsWhileCachesAreCreatedAndDestroyed) {
   CacheBudget budget;
   budget.set_limit_bytes(50 * kValueBytes);
   {

@@ -129,7 +129,8 @@ void add_maintenance_commands(CLI::App& command, Console& console) {
       });
   const auto work_tree = std::make_shared<std::string>();
   CLI::App* pins = command.add_subcommand("renew-pins", "Renew the pins of all your workspaces");
-  // The daemon passes one, and reads the interval.
+  // With `directory`, which the daemon passes, it renews that workspace's pins and prints the
+  // interval until the next renewal.
   pins->add_option("directory", *work_tree)->group("");
   pins->callback([work_tree, &console] {
     if (work_tree->empty()) {
@@ -141,7 +142,7 @@ void add_maintenance_commands(CLI::App& command, Console& console) {
   });
 }
 
-// The daemon runs it itself.
+// A hidden subcommand, which only the daemon runs.
 void add_serve_mount_command(CLI::App& command) {
   const auto work_tree = std::make_shared<std::string>();
   const auto umask = std::make_shared<mode_t>();
@@ -151,7 +152,7 @@ void add_serve_mount_command(CLI::App& command) {
   mount->callback([=] { serve_mount(*work_tree, *umask); });
 }
 
-// The daemon runs it itself.
+// A hidden subcommand, which only the daemon runs.
 void add_follow_command(CLI::App& command) {
   const auto work_tree = std::make_shared<std::string>();
   const auto workspace_id = std::make_shared<std::string>();

@@ -9,9 +9,10 @@
 namespace weir::client {
 namespace {
 
-// The CPU time of fetching and storing a typical bundle. A shorter wait is not worth a guess.
+// The CPU time of fetching and storing a typical bundle. A prefetch must be expected to save more
+// latency than this.
 constexpr std::chrono::microseconds kBundleCpuTime{1500};
-// The content that is worth a guess for each second that a miss has waited.
+// The prefetch budget that a miss adds for each second of its latency.
 constexpr double kBytesPerSecond = 5e6;
 // The least budget of a miss. Without one, a scan near the server would prefetch nothing.
 constexpr int64_t kMinBudgetBytes = 8 * kKibibyte;
@@ -23,7 +24,7 @@ constexpr size_t kMaxQueuedRequests = 32;
 constexpr size_t kMaxRememberedCount = 200'000;
 
 constexpr double kHitRateWeight = 1.0 / 16;
-// A mount with no use of a bundle for this long has no job to compete with.
+// A mount that has read no bundle for this long is idle, so its prefetch continues at any hit rate.
 constexpr Milliseconds kIdleTime{500};
 constexpr Milliseconds kPausePollInterval{50};
 
@@ -97,7 +98,7 @@ void Prefetcher::record_use(const BundleUse& use) {
   }
   last_use_time_ = Clock::now();
   history_hit_rate_ += ((use.was_read_before ? 1 : 0) - history_hit_rate_) * kHitRateWeight;
-  // A miss of a predicted file has only overtaken its prefetch.
+  // A predicted file missed only because it was read before its prefetch completed.
   const bool is_predicted =
       use.was_read_before || listed_paths_.contains(compute_checksum(use.path));
   int64_t budget_bytes =
@@ -189,7 +190,8 @@ void Prefetcher::prefetch_paths(const git::ObjectId& root_tree,
   }
 }
 
-// A guess that is right saves a round trip, and one that is wrong wastes CPU time.
+// Waits until the expected latency that a prefetch saves exceeds the expected CPU time that it
+// wastes, or the mount is idle.
 bool Prefetcher::wait_until_history_useful(const std::stop_token& stop_token) {
   do {
     const std::scoped_lock lock(mutex_);

@@ -93,7 +93,8 @@ Bytes encode_untracked_cache_extension(git::HashAlgorithm algorithm,
   write_offset_varint(encoder, columns.is_clean.size());
   output += columns.blocks + encode_bitmap(columns.is_clean) + encode_bitmap({}) +
             encode_bitmap(columns.has_ignore_file);
-  // Zero stat data matches no directory, so without the hook's word Git lists each again.
+  // Zero stat data matches no directory, so Git lists each one again unless the fsmonitor hook
+  // reports it as unchanged.
   output.append(std::ranges::count(columns.is_clean, true) * sizeof(StatData), '\0');
   return output + columns.ignore_files + '\0';
 }

@@ -208,7 +208,8 @@ void IndexGate::absorb_saved_index() {
     spdlog::warn("the index stays as it is: {}", error.what());
     return;
   }
-  // The first hides the second, which may be older.
+  // find_saved_index() prefers the file without a generation. Removing that one last keeps a crash
+  // from exposing the other, which may be older.
   remove_file(get_saved_index_path(paths_, get_checkout().generation()));
   sync_directory(paths_.root);
   remove_file(get_saved_index_path(paths_));

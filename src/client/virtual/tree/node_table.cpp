@@ -342,7 +342,8 @@ VirtualNode& NodeTable::add_source_child(VirtualNode& directory, const ListedEnt
   const FileTime time = directory.directory->get_source_time(entry.name);
   const uint64_t inode_key = derive_inode_key(directory.inode_key, entry.name, time);
   if (!entry.is_blob()) {
-    // From now on a sync compares its entries, so that unchanged files keep their times.
+    // With a node, later syncs compare the directory's entries, so unchanged files keep their
+    // times.
     TransactionBuilder changes;
     const NodeId id = allocate_id();
     changes.add_node(id, inode_key, to_file_mode(entry.mode), time)

@@ -481,7 +481,8 @@ class SwitchPlanner {
     *paths.Add() = entry.path;
   }
 
-  // The name counts as absent, so that its directory does not become a question too.
+  // Lists `entry` as undecided. It counts as absent, so that its directory is not listed as
+  // undecided too.
   SwitchResult ask_caller(const Name& entry) {
     proto::LocalPath& local = *plan_.response.add_undecided();
     local.set_version(get_version_stamp(entry));

@@ -79,7 +79,7 @@ void assign_move_bases(const ObjectStore& store, std::span<const FileChange> cha
   if (removed.is_empty()) {
     return;
   }
-  // Those that are not absent have moved without an edit.
+  // An added file whose blob is already stored was moved without an edit.
   size_t move_count = std::ranges::count_if(changes, is_added);
   for (size_t index = 0; index < absent.size(); ++index) {
     if (!is_added(*absent[index])) {

@@ -44,7 +44,7 @@ struct DirectoryNode {
   std::vector<FileChange> changes;
   std::vector<DirectoryNode> children;
 
-  // These come to include the subdirectories.
+  // After the children are merged, the following fields cover the subdirectories too.
   bool equals_target = true;
   bool has_checked_out_file = false;
   size_t record_count = 0;

@@ -32,7 +32,7 @@ bool is_bare(const GitDirectory& worktree) {
 }  // namespace
 
 std::optional<std::string> find_operation_in_progress(const GitDirectory& directory) {
-  // A rebase can stop inside any of the later ones.
+  // The rebase markers come first, since a stopped rebase can also have any of the later ones.
   constexpr std::pair<std::string_view, std::string_view> kMarkers[] = {
       {"rebase-apply/applying", "am"}, {"rebase-apply", "rebase"},
       {"rebase-merge", "rebase"},      {"MERGE_HEAD", "merge"},

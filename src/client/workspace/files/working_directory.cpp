@@ -14,7 +14,7 @@ constexpr uint64_t kMaxAttributeFileBytes = 100 * kMebibyte;  // As in Git.
 
 // Like Git, it ignores a symbolic link and a file that it cannot read.
 std::optional<Bytes> read_attribute_file(const Directory& root, const std::string& path) {
-  // Few directories have one, and this takes one call in place of three.
+  // The file is usually absent, and faccessat() finds that with one system call instead of three.
   if (::faccessat(root.get_descriptor(), path.c_str(), F_OK, AT_EACCESS) != 0 && errno == ENOENT) {
     return std::nullopt;
   }

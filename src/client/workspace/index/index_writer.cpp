@@ -147,7 +147,8 @@ void EncodedIndex::configure_format(const Config& config) {
   if (file.empty()) {
     format.compresses_paths = is_path_compression_configured(config);
   }
-  // Git 2.39 calls a file without a checksum corrupt, so only one that Git wrote that way stays so.
+  // Git 2.39 rejects an index without a checksum, so it is omitted only if the existing index omits
+  // it.
   format.omits_checksum &= config.get_bool("index.skiphash")
                                .value_or(config.get_bool("feature.manyfiles").value_or(false));
   // It is a boolean or a count, and 0 selects a count automatically.

@@ -18,7 +18,7 @@ TEST(HedgePolicyTest, ProgressPostponesAHedgeUntilSlicesHaveAUsualDuration) {
   EXPECT_EQ(policy.get_due_time({start, progress, false}), start + seconds(21));
 }
 
-TEST(HedgePolicyTest, ASliceOnABusyNodeIsDueDespiteProgress) {
+TEST(HedgePolicyTest, ASliceOnABusyNodeIsHedgedDespiteProgress) {
   const Clock::time_point start;
   EXPECT_EQ(HedgePolicy().get_due_time({start, start + seconds(20), true, true}),
             start + Milliseconds(500));

@@ -28,7 +28,7 @@ TEST(NodeSetTest, AffinityIsBalancedAndIndependentOfTheOrderOfDiscovery) {
   }
 }
 
-TEST(NodeSetTest, AFarNodeIsNoSpareCapacityForABusySite) {
+TEST(NodeSetTest, AcquireIdleReturnsNoFarNodeWhileANearOneIsBusy) {
   NodeSet nodes;
   nodes.add_nodes({"near", "other near", "far"});
   nodes.set_near_nodes({0, 1});
@@ -39,7 +39,7 @@ TEST(NodeSetTest, AFarNodeIsNoSpareCapacityForABusySite) {
   EXPECT_EQ(nodes.acquire(1, {0}), 1);
 }
 
-TEST(NodeSetTest, WorkMovesFromANodeThatCollectsRequests) {
+TEST(NodeSetTest, AffinityIsIgnoredForANodeWithManyRequestsInFlight) {
   NodeSet nodes;
   nodes.add_nodes({"a", "b", "c", "d"});
   const NodeIndex owner = nodes.acquire(5, {}).value();
