@@ -41,3 +41,19 @@ def test_clone_that_is_killed_after_its_download_is_resumed(origin, tmp_path):
 
     with ThreadPoolExecutor(4) as pool:
         assert sum(pool.map(try_point, range(first_point - EARLIER_CALL_COUNT, len(paths)))) > 10
+
+
+def test_a_failed_clone_keeps_a_file_that_was_saved_meanwhile(origin, daemon, tmp_path):
+    origin.commit({"file": "1"})
+    destination = tmp_path / "game"
+    destination.mkdir()
+    hook = tmp_path / "hooks/reference-transaction"
+    hook.parent.mkdir()
+    hook.write_text(f"#!/bin/sh\necho saved >{destination}/notes\n")
+    hook.chmod(0o755)
+    (tmp_path / "config").write_text(f"[core]\nhooksPath = {hook.parent}\n")
+    arguments = ["clone", "--virtual", "--profile", "absent", origin.url, destination]
+    result = run_weir(*arguments, env={"GIT_CONFIG_GLOBAL": str(tmp_path / "config")}, check=False)
+    assert result.returncode == 4 and "files were saved" in result.stderr
+    listed_path = run_weir("mount", destination).stderr.split()[-1]
+    assert (destination / listed_path).read_text() == "saved\n"

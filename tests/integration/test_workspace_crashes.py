@@ -181,6 +181,16 @@ def test_recovery_repairs_lost_writes_and_keeps_later_edits(origin):
     assert workspace.get_git_status() == [" M edited", " M src/2/5"]
 
 
+def test_recovery_keeps_a_new_file_that_the_user_has_shortened(origin):
+    scenario = SyncScenario(origin)
+    kill_before_index_is_replaced(scenario)
+    path = scenario.workspace.path / "src/2/5"
+    shortened = path.read_bytes()[:-1]
+    path.write_bytes(shortened)
+    assert "src/2/5 (local edit)" in scenario.workspace.run_weir("status").stderr
+    assert path.read_bytes() == shortened
+
+
 def test_recovery_yields_to_a_later_git_commit(origin):
     scenario = SyncScenario(origin)
     workspace = scenario.workspace

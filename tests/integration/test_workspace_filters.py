@@ -49,7 +49,7 @@ def test_failed_driver_fails_the_sync_until_it_works(origin, workspace):
     for command in ("fetch", "status"):
         assert "The checkout is incomplete" in workspace.run_weir(command).stderr
     workspace.run("config", "filter.upper.smudge", CONFIG["smudge"])
-    (workspace.path / "a.up").write_text("OL")  # What a Git leaves that is killed in the undo.
+    (workspace.path / "a.up").write_text("")  # What a Git leaves that is killed in the undo.
     workspace.run_weir("sync")
     check_new_files(origin, workspace)
 

@@ -330,6 +330,16 @@ def test_outer_repository_spares_the_git_directory_of_a_mount(origin, git, tmp_p
     assert git.list_remote_refs(str(inner.path))["refs/heads/main"] == commit
 
 
+@pytest.mark.parametrize("options", [[], ["--clean-ignored"]])
+def test_clean_refuses_to_enter_a_mount(origin, options):
+    origin.commit(FILES)
+    outer = origin.clone(name="outer")
+    inner = origin.clone("--virtual", name="outer/jobs/game")
+    (inner.path / "edited").write_text("edit")
+    assert "is mounted at" in get_weir_error(outer.path, "sync", "--force", "--clean", *options)
+    check_unchanged(inner)
+
+
 @pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
 def test_sync_spares_the_workspace_that_has_taken_its_path(origin, tmp_path, options):
     origin.commit(FILES)

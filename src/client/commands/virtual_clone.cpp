@@ -3,8 +3,11 @@
 #include "client/commands/after_checkout.h"
 #include "client/commands/clone_builder.h"
 #include "client/commands/workspace_lock.h"
+#include "client/store/staged_file.h"
 #include "client/virtual/git_settings.h"
 #include "client/virtual/mount_client.h"
+#include "client/virtual/state/layout.h"
+#include "client/virtual/tree/local_files.h"
 #include "client/virtual/virtual_working_tree.h"
 #include "util/text.h"
 
@@ -33,6 +36,13 @@ std::optional<VirtualWorkspace> find_destination_workspace(const Path& destinati
   return workspace != VirtualWorkspace::find(path.parent_path()) ? workspace : std::nullopt;
 }
 
+// For an unmounted workspace. One of its local files is the mount's .git.
+bool holds_saved_files(const VirtualWorkspace& workspace) {
+  const VirtualStatePaths paths(workspace.get_inner_git_directory());
+  return exists(paths.unmounted_writes) ||
+         list_directory(paths.root / kLocalFileDirectoryName).size() > 1;
+}
+
 }  // namespace
 
 void mount_new_clone(const Path& work_tree, const CloneOptions& options, Progress& progress,
@@ -45,8 +55,14 @@ void mount_new_clone(const Path& work_tree, const CloneOptions& options, Progres
     check_out_first_commit(work_tree, options, progress, result);
   } catch (const std::exception&) {
     unmount_workspace(workspace, /*is_forced=*/true);
-    std::filesystem::remove_all(workspace.get_inner_git_directory());
-    std::filesystem::remove(work_tree / ".git");
+    if (holds_saved_files(workspace)) {
+      progress.warn(fmt::format(
+          "keeping {}, because files were saved in it during the clone; 'weir mount' shows them",
+          quote_text(work_tree.native())));
+    } else {
+      std::filesystem::remove_all(workspace.get_inner_git_directory());
+      std::filesystem::remove(work_tree / ".git");
+    }
     throw;
   }
 }

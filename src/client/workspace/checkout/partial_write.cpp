@@ -77,10 +77,9 @@ bool is_partial_write(const File& file, ByteView old_content,
   if (file_size > std::max(new_size, old_content.size())) {
     return false;
   }
-  // An old file with any other size was shortened by the user.
-  if (file_size != old_content.size() && file_size != new_size && file_size % kSectorBytes != 0) {
-    old_content = {};
-  }
+  // Only the user shortens a file to any other size, unless a power loss has left it all zeros.
+  const bool may_have_content =
+      file_size == old_content.size() || file_size == new_size || file_size % kSectorBytes == 0;
   const auto is_unwritten = [&](size_t begin, size_t end) {
     const ByteView actual = window.read(begin, end - begin);
     const ByteView old = get_range(old_content, begin, actual.size());
@@ -90,7 +89,8 @@ bool is_partial_write(const File& file, ByteView old_content,
     const size_t end = begin + kSectorBytes;
     const bool is_written =
         !comparison.differs_at(begin) && is_unwritten(std::clamp(new_size, begin, end), end);
-    if (!is_written && !is_unwritten(begin, end)) {
+    if (may_have_content ? !is_written && !is_unwritten(begin, end)
+                         : !is_zero(window.read(begin, kSectorBytes))) {
       return false;
     }
   }

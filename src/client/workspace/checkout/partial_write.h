@@ -13,8 +13,9 @@ inline constexpr size_t kSectorBytes = 512;
 // empty.
 //
 // A killed process stops at a page boundary, and a power loss keeps or drops whole sectors. So each
-// sector is new, old or zero. An edit by a person almost never has that form, and if it does, it
-// holds no byte that the repository lacks.
+// sector is new, old or zero, and the file has the old size, the new size or whole sectors. An edit
+// by a person almost never has that form, and if it does, it holds no byte that the repository
+// lacks.
 bool is_partial_write(const File& file, ByteView old_content,
                       absl::FunctionRef<void(Sink&)> write_new);
 

@@ -69,7 +69,51 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
                         absl::SkipEmpty());
 }
 
+std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
+                                            std::span<const std::string> paths) {
+  if (paths.empty()) {
+    return {};
+  }
+  Bytes input;
+  for (const std::string& path : paths) {
+    input.append("./").append(path).push_back('\0');
+  }
+  const GitResult result = try_run_git(
+      directory, {.arguments = {"check-ignore", "--no-index", "-z", "--stdin"}, .input = input});
+  if (result.exit_code != 0 && result.exit_code != 1) {
+    throw Error(ErrorCode::io_failure, "cannot find the ignored files: {}",
+                result.describe_errors());
+  }
+  const absl::flat_hash_set<std::string> ignored = absl::StrSplit(result.output, '\0');
+  std::vector<std::string> others;
+  std::ranges::copy_if(paths, std::back_inserter(others),
+                       [&](const std::string& path) { return !ignored.contains("./" + path); });
+  return others;
+}
+
+// Git would delete the files in the mount, with its edits, and then fail at its mount point.
+void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& scope) {
+  for (const VirtualWorkspace& workspace : VirtualWorkspace::list_mounted()) {
+    const Path path = workspace.work_tree.lexically_relative(directory.work_tree);
+    if (path == "." || *path.begin() == "..") {
+      continue;
+    }
+    const auto contains_mount = [&](const std::string& untracked_path) {
+      return untracked_path.ends_with('/') && (path.native() + '/').starts_with(untracked_path);
+    };
+    if (std::ranges::any_of(list_untracked_paths(directory, scope), contains_mount) &&
+        (scope.mode == CleanMode::ignored_too ||
+         !omit_ignored_paths(directory, {&path.native(), 1}).empty())) {
+      throw Error(ErrorCode::conflict,
+                  "cannot remove the untracked files, because another workspace is mounted at {}; "
+                  "run 'weir unmount' on it, then move or delete it",
+                  quote_text(workspace.work_tree.native()));
+    }
+  }
+}
+
 void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
+  check_no_mount_cleaned(directory, scope);
   std::vector<std::string> arguments = {"clean", "--quiet", "-d", "--force", "--force"};
   if (scope.mode == CleanMode::ignored_too) {
     arguments.emplace_back("-x");
@@ -117,28 +161,6 @@ void clean_scope(const GitDirectory& directory, const git::SparseProfile& cone,
   if (scope.mode == CleanMode::ignored_too) {
     remove_empty_sparse_directories(directory.work_tree, cone, "");
   }
-}
-
-std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
-                                            std::span<const std::string> paths) {
-  if (paths.empty()) {
-    return {};
-  }
-  Bytes input;
-  for (const std::string& path : paths) {
-    input.append("./").append(path).push_back('\0');
-  }
-  const GitResult result = try_run_git(
-      directory, {.arguments = {"check-ignore", "--no-index", "-z", "--stdin"}, .input = input});
-  if (result.exit_code != 0 && result.exit_code != 1) {
-    throw Error(ErrorCode::io_failure, "cannot find the ignored files: {}",
-                result.describe_errors());
-  }
-  const absl::flat_hash_set<std::string> ignored = absl::StrSplit(result.output, '\0');
-  std::vector<std::string> others;
-  std::ranges::copy_if(paths, std::back_inserter(others),
-                       [&](const std::string& path) { return !ignored.contains("./" + path); });
-  return others;
 }
 
 bool is_in_cone(const Path& work_tree, const git::SparseProfile& cone, const std::string& path) {

@@ -42,17 +42,22 @@ RC_GTEST_PROP(PartialWriteTest, AcceptsEveryMixOfSectors, (bool has_new_size, bo
   RC_ASSERT(is_partial(file, old_content, new_content));
 }
 
-RC_GTEST_PROP(PartialWriteTest, AcceptsEveryPrefixOfANewFile, ()) {
+RC_GTEST_PROP(PartialWriteTest, AcceptsAPrefixOfANewFileOnlyIfItHasWholeSectors, ()) {
   const Bytes content = generate_content('n');
-  RC_ASSERT(
-      is_partial(content.substr(0, *rc::gen::inRange<size_t>(0, content.size() + 1)), "", content));
+  for (size_t size = 0; size < content.size(); size += kSectorBytes) {
+    RC_ASSERT(is_partial(content.substr(0, size), "", content));
+  }
+  const size_t size = *rc::gen::inRange<size_t>(0, content.size() + 1);
+  RC_ASSERT(is_partial(content.substr(0, size), "", content) ==
+            (size % kSectorBytes == 0 || size == content.size()));
 }
 
 TEST(PartialWriteTest, RejectsEdits) {
   const Bytes old_content = "version 1.0.0\nsecond line\n";
   const Bytes new_content = "version 2.1.0\nsecond line\n";
-  for (const Bytes& edit : {Bytes("version 2.0.0\nsecond line\n"), Bytes("version 1.0.0\n"),
-                            old_content + "third line\n", new_content + "third line\n"}) {
+  for (const Bytes& edit :
+       {Bytes("version 2.0.0\nsecond line\n"), Bytes("version 1.0.0\n"), Bytes("version 2.1.0\n"),
+        old_content + "third line\n", new_content + "third line\n"}) {
     EXPECT_FALSE(is_partial(edit, old_content, new_content)) << edit;
   }
 }
