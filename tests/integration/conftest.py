@@ -17,7 +17,7 @@ from support.object_store import StoreProxy, run_minio, run_object_store  # noqa
 from support.programs import run_command  # noqa: E402
 from support.tiered_project import TieredProject  # noqa: E402
 from support.users import HERO, User  # noqa: E402
-from support.workspaces import Origin  # noqa: E402
+from support.workspaces import Origin, make_submodule  # noqa: E402
 
 
 @pytest.fixture(scope="session")
@@ -159,3 +159,13 @@ def remove_data_directories(stopped_cluster):
     """Frees the space that etcd preallocates. Logs and configs stay."""
     for node in stopped_cluster.nodes:
         shutil.rmtree(node.data_dir, ignore_errors=True)
+
+
+@pytest.fixture
+def library(git, cluster, origin, tmp_path):
+    """A second repository, which `origin` has as the submodule `lib`."""
+    (tmp_path / "library").mkdir()
+    library = Origin(git, tmp_path / "library", cluster.get_url(cluster.create_repository()))
+    modules = f'[submodule "lib"]\npath = lib\nurl = {library.url}\n'
+    origin.commit({".gitmodules": modules, "lib": make_submodule(library.commit({"file": "1"}))})
+    return library

@@ -7,7 +7,7 @@ import pytest
 from support.disks import cut_power, mount, needs_mounts
 from support.fault_points import record_calls
 from support.programs import run_command, run_weir
-from support.workspaces import Origin, Workspace, make_executable, make_submodule
+from support.workspaces import Workspace, make_executable, make_submodule
 
 
 def test_a_forced_sync_ends_at_the_servers_value_from_any_state(origin):
@@ -68,15 +68,6 @@ def test_a_forced_sync_replaces_a_ref_that_a_power_loss_emptied(origin):
     origin.commit({"old": None, "new": "2"})
     workspace.run_weir("sync", "--force", "main")
     origin.check_workspace(workspace, "main")
-
-
-@pytest.fixture
-def library(git, cluster, origin, tmp_path):
-    (tmp_path / "library").mkdir()
-    library = Origin(git, tmp_path / "library", cluster.get_url(cluster.create_repository()))
-    modules = f'[submodule "lib"]\npath = lib\nurl = {library.url}\n'
-    origin.commit({".gitmodules": modules, "lib": make_submodule(library.commit({"file": "1"}))})
-    return library
 
 
 def test_submodules_follow_the_option_and_the_setting(origin, library):
@@ -471,3 +462,43 @@ def test_a_replace_ref_cannot_change_the_files_of_a_forced_sync(origin):
     for arguments in (["verify", "--clean"], ["sync", "--force", second]):
         result = run_weir(*arguments, cwd=workspace.path, check=False)
         assert result.returncode == 3 and "git replace -d" in result.stderr
+
+
+@pytest.mark.parametrize("keeps_blobs", ["true", "false"])
+@pytest.mark.parametrize("cause", ["git_add", "sync", "git_pull"])
+def test_line_endings_that_the_index_hides(origin, cause, keeps_blobs):
+    old_rules, new_rules, expected = {
+        "git_add": ("file text", "file text", b"1\n"),
+        "sync": ("", "file eol=crlf", b"1\r\n"),
+        "git_pull": ("file eol=crlf", "", b"1\n"),
+    }[cause]
+    origin.commit({".gitattributes": old_rules})
+    workspace = origin.clone()
+    workspace.run("config", "weir.keepBlobs", keeps_blobs)
+    origin.commit({"file": "1\n"})
+    workspace.run_weir("sync", "--force")
+    path = workspace.path / "file"
+    if cause == "git_add":
+        path.write_bytes(b"1\r\n")
+    os.utime(path, (1, 1))
+    workspace.run("add", "file")
+    if cause != "git_add":
+        workspace.run_weir("sync", "--force")
+        origin.commit({".gitattributes": new_rules})
+        (workspace.run_weir if cause == "sync" else workspace.run)(cause.removeprefix("git_"))
+    assert workspace.get_git_status() == []
+    assert workspace.run_weir("verify", "--clean", check=False).returncode in (3, 8)
+    workspace.run_weir("sync", "--force")
+    assert path.read_bytes() == expected
+    assert workspace.get_json("sync", "--force")["written_files"] == 0
+    workspace.run_weir("verify", "--clean")
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+def test_verify_clean_reads_no_untracked_attributes(origin, daemon, options):
+    origin.commit({"file": "1\n", ".gitignore": ".gitattributes"})
+    workspace = origin.clone(*options)
+    (workspace.path / ".gitattributes").write_text("* eol=crlf")
+    (workspace.path / "file").write_bytes(b"1\r\n")
+    workspace.run_weir("verify")
+    assert "converted: file" in workspace.run_weir("verify", "--clean", check=False).stderr

@@ -6,6 +6,7 @@ import stat
 
 import pytest
 from support import run_weir
+from support.metering_proxy import DelayingProxy
 
 LARGE_FILE_BYTES = 9 << 20
 COMMANDS = ("status", "sync")
@@ -80,3 +81,33 @@ def test_git_push_that_unlocks_makes_the_file_read_only(origin, daemon, options)
     workspace.run("-C", "art", "push", "-o", "unlock")
     paths = workspace.path.glob("art/*")
     assert [path.name for path in paths if path.stat().st_mode & stat.S_IWUSR] == ["b.psd"]
+
+
+GIT_COMMANDS = {
+    "switch": ["switch", "topic"],
+    "merge": ["merge", "--no-ff", "--no-commit", "topic"],
+    "widen": ["sparse-checkout", "add", "art"],
+    "disable": ["sparse-checkout", "disable"],
+}
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",)], ids=["real", "virtual"])
+@pytest.mark.parametrize("endpoint", ["/refs", "/objects"])
+@pytest.mark.parametrize("name", GIT_COMMANDS)
+def test_git_command_during_a_download_is_not_undone(
+    origin, cluster, daemon, name, endpoint, options
+):
+    origin.commit({"src/file": "old", "art/file": "old"})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("src"), *options)
+    workspace.run_weir("hydrate", "src", "art")
+    workspace.run("switch", "-c", "topic")
+    workspace.commit_files({"topic": "1"})
+    workspace.run("switch", "main")
+    # A mount downloads only the attributes and the converted files before it switches.
+    origin.commit({"src/file": "new", "art/file": "new", ".gitattributes": "*.txt text"})
+    with DelayingProxy(cluster, endpoint, lambda: workspace.run(*GIT_COMMANDS[name])) as proxy:
+        result = workspace.run_weir("sync", env={"http_proxy": proxy.url}, check=False)
+    if name in ("switch", "merge"):
+        assert result.returncode == 3
+    else:
+        assert (workspace.path / "art/file").read_text() == {0: "new", 3: "old"}[result.returncode]

@@ -1,8 +1,11 @@
 #include "client/commands/after_checkout.h"
 
+#include <sys/file.h>
+
 #include "client/commands/maintenance.h"
 #include "client/commands/submodules.h"
 #include "client/host_store/host_store.h"
+#include "client/store/staged_file.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
 #include "client/virtual/submodule_links.h"
@@ -38,19 +41,30 @@ void run_post_checkout(const LocalRepository& repository,
 
 }  // namespace
 
-void finish_sync(const LocalRepository& repository, const CheckoutResult& result,
-                 const SyncOptions& options, std::optional<bool> recurses_submodules) {
-  const auto& [branch, commit] = result.new_head;
-  if (!commit) {
+void sync_submodules(const LocalRepository& repository, const CheckoutResult& result,
+                     const SyncOptions& options, std::optional<bool> recurses_submodules,
+                     Progress& progress) {
+  if (!result.new_head.commit) {
     return;
   }
   if (follows_submodules(repository, recurses_submodules) ||
       (options.is_forced && recurses_submodules != false)) {
-    update_submodules(repository, {.initializes = recurses_submodules == true,
-                                   .is_forced = options.is_forced,
-                                   .clean_mode = options.clean_mode});
+    update_submodules(repository,
+                      {.initializes = recurses_submodules == true,
+                       .is_forced = options.is_forced,
+                       .clean_mode = options.clean_mode,
+                       .cone = result.sparse.cone},
+                      progress);
   }
   adapt_submodules_to_mount(repository);
+}
+
+void run_sync_hooks(const LocalRepository& repository, const CheckoutResult& result,
+                    const SyncOptions& options) {
+  const auto& [branch, commit] = result.new_head;
+  if (!commit) {
+    return;
+  }
   // On the current branch a sync is a `git pull`, and otherwise a `git checkout`.
   if (!branch || branch != result.old_head.branch) {
     if (options.revision != "HEAD") {
@@ -73,8 +87,10 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
   if (const std::optional<git::ObjectId> commit = repository.read_head().commit) {
     run_post_checkout(repository, std::nullopt, *commit);
     if (follows_submodules(repository, recurses_submodules)) {
+      const File workspace_lock = lock_directory(repository.get_directory().git_dir, LOCK_EX);
       update_config(repository.get_directory(), {{"submodule.active", {"."}}});
-      update_submodules(repository, {.initializes = true});
+      const SparseState sparse = read_sparse_state(repository).value_or(SparseState());
+      update_submodules(repository, {.initializes = true, .cone = sparse.cone}, progress);
       adapt_submodules_to_mount(repository);
     }
   }

@@ -1,5 +1,4 @@
-// What Git does once HEAD has moved: submodules, then hooks. The caller has released the
-// WorkspaceLock, so a hook may run `weir`.
+// What Git does once HEAD has moved: submodules, then hooks.
 
 #pragma once
 
@@ -7,10 +6,18 @@
 
 namespace weir::client {
 
-// `recurses_submodules` is the command's option; unset follows submodule.recurse. Both throw
-// conflict if a submodule cannot be updated or post-checkout fails.
-void finish_sync(const LocalRepository& repository, const CheckoutResult& result,
-                 const SyncOptions& options, std::optional<bool> recurses_submodules);
+// `recurses_submodules` is the command's option; unset follows submodule.recurse. The caller holds
+// the WorkspaceLock. Throws conflict if a submodule cannot be updated.
+void sync_submodules(const LocalRepository& repository, const CheckoutResult& result,
+                     const SyncOptions& options, std::optional<bool> recurses_submodules,
+                     Progress& progress);
+
+// The caller has released the WorkspaceLock, so a hook may run `weir`. Throws conflict if
+// post-checkout fails.
+void run_sync_hooks(const LocalRepository& repository, const CheckoutResult& result,
+                    const SyncOptions& options);
+
+// Both steps for a clone. The caller has released the WorkspaceLock.
 void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules,
                   Progress& progress);
 

@@ -19,6 +19,7 @@ class DifferenceList {
     add_paths("staged:", prefix, changes.staged);
     add_paths("modified:", prefix, changes.modified);
     add_paths("modified:", prefix, changes.damaged);
+    add_paths("converted:", prefix, changes.converted);
     add_paths("deleted:", prefix, changes.deleted);
     add_paths("untracked:", prefix, list_untracked_paths(repository.get_directory()));
     const EncodedIndex index = read_index(repository);

@@ -95,8 +95,18 @@ void move_workspace(LocalRepository& repository, ObjectFetcher& fetcher, const H
     if (summary.landed_id != summary.submitted_id) {
       write_orig_head(repository, summary.submitted_id);
     }
+    // A repeated submit finds HEAD at the result, and so would leave the submodules as they are.
+    try {
+      sync_submodules(repository, *result, {}, std::nullopt, fetcher.get_progress());
+    } catch (const Error& error) {
+      fetcher.get_progress().warn(fmt::format(
+          "the commits have landed, but updating the submodules failed. Run 'weir sync HEAD' to "
+          "finish. The cause: {}",
+          error.what()));
+      return;
+    }
   }
-  finish_sync(repository, *result, {}, std::nullopt);
+  run_sync_hooks(repository, *result, {});
 }
 
 // A submit with no new commit succeeds, as a repeated one must. The user may have forgotten to

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "client/store/local_repository.h"
+#include "client/transport/progress.h"
 #include "client/workspace/working_tree.h"
 
 namespace weir::client {
@@ -16,9 +17,12 @@ struct SubmoduleUpdate {
   bool initializes = false;  // Otherwise only the active submodules are updated.
   bool is_forced = false;
   CleanMode clean_mode = CleanMode::none;
+  git::SparseProfile cone;  // No submodule outside it is populated.
 };
 
-// Throws conflict if Git fails, as when an unforced update would overwrite local work.
-void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update);
+// Throws conflict if Git fails, as when an unforced update would overwrite local work. The
+// caller holds the WorkspaceLock.
+void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update,
+                       Progress& progress);
 
 }  // namespace weir::client

@@ -5,6 +5,7 @@
 #include "client/commands/sync_target.h"
 #include "client/store/promisor_objects.h"
 #include "client/workspace/checkout/file_flusher.h"
+#include "client/workspace/checkout/preparation.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/history/special_refs.h"
@@ -70,7 +71,16 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
   const uint64_t initial_dirty_bytes = read_dirty_bytes();
   repository.get_reflog().prefetch_signature();
   check_only_commits_replaced(repository);
+  const Bytes sparse_settings = read_sparse_settings(repository.get_directory());
   const auto [target, matches_remote] = find_sync_target(repository, fetcher, options);
+  // Stock Git may have run during the fetch.
+  if (options.revision.value_or("HEAD") == "HEAD" && repository.read_head().branch != head.branch) {
+    throw Error(ErrorCode::conflict,
+                "the current branch changed during the fetch; run the command again");
+  }
+  if (read_sparse_settings(repository.get_directory()) != sparse_settings) {
+    repository.reload_config();
+  }
   const auto& [branch, commit] = target.head;
   if (!commit) {
     return {{.old_head = head, .new_head = head}, matches_remote};

@@ -51,12 +51,6 @@ void warn_of_recovered_files(const LocalRepository& repository, Progress& progre
   }
 }
 
-uint64_t compute_settings_checksum(const AttributeSettings& settings) {
-  return compute_checksum(fmt::format(
-      "{} {} {} {}\n{}{}", settings.detects_text, settings.prefers_crlf, settings.ignores_case,
-      settings.global_rules.size(), settings.global_rules, settings.local_rules));
-}
-
 void throw_if_conflicts(std::vector<std::string> lines) {
   if (!lines.empty()) {
     sort_and_deduplicate(lines);
@@ -165,7 +159,7 @@ class TreeSwitch {
   // A forced switch converts the unchanged files whose attributes may have changed. As in Git,
   // another switch leaves them, so the next forced one has to look at every file.
   void apply_attribute_changes(const proto::CheckoutState& mounted) {
-    const uint64_t checksum = compute_settings_checksum(directory_.attribute_settings);
+    const uint64_t checksum = directory_.attribute_settings.compute_checksum();
     const bool was_current =
         SelectedTree::decode(mounted.selection()).id == old_tree_.id &&
         (old_tree_.id.is_zero() || mounted.attribute_settings_checksum() == checksum);
@@ -375,7 +369,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   }
   const std::vector<Path> output_directories = list_output_directories(repository_.get_config());
   migrate_linked_outputs(repository_, fetcher_.get_progress());
-  const auto [intent, tree, old_cone] =
+  const auto [intent, tree, old_cone, sparse_settings] =
       prepare_checkout(repository_, fetcher_, target, options.selection, options.is_forced);
   TreeSwitch tree_switch =
       prepare_switch(repository_, fetcher_, intent, old_cone, {tree, intent.sparse.cone});
@@ -386,7 +380,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     const DeferredSignals deferred_signals;
     LockSet index_lock(directory);
     index_lock.acquire(repository_.get_index_path());
-    check_head_unmoved(repository_, intent);
+    check_state_unchanged(repository_, intent, sparse_settings);
     add_mounted_commit(repository_, *target.head.commit);
     response = tree_switch.run();
     if (options.is_forced) {

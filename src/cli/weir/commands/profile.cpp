@@ -2,6 +2,7 @@
 
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
+#include "client/commands/after_checkout.h"
 #include "client/commands/sync.h"
 #include "client/commands/workspace_lock.h"
 #include "client/store/paths.h"
@@ -110,6 +111,7 @@ void change_profiles(Arguments& arguments, bool keeps_current, Console& console)
   }
   selection.add(arguments.get_selection());
   const client::CheckoutResult result = client::sync(repository, fetcher, {"HEAD", selection});
+  client::sync_submodules(repository, result, {}, std::nullopt, console.get_progress());
   print_checkout(console, result, fetcher.get_remote_statistics());
 }
 

@@ -67,12 +67,14 @@ void run_sync(Arguments& arguments, Console& console) {
     }
     client::SyncResult synced = client::sync(repository, fetcher, arguments.sync);
     marker->finish();
+    if (read_list) {
+      read_list->start_prefetch(repository, fetcher);
+    }
+    client::sync_submodules(repository, synced, arguments.sync, arguments.recurses_submodules,
+                            console.get_progress());
     return synced;
   }();
-  if (read_list) {
-    read_list->start_prefetch(repository, fetcher);
-  }
-  client::finish_sync(repository, result, arguments.sync, arguments.recurses_submodules);
+  client::run_sync_hooks(repository, result, arguments.sync);
   client::request_following(repository, console.get_progress());
   print_checkout(console, result, fetcher.get_remote_statistics(), result.matches_remote);
 }

@@ -75,6 +75,12 @@ AttributeSettings AttributeSettings::load(const GitDirectory& directory, const C
   };
 }
 
+uint64_t AttributeSettings::compute_checksum() const {
+  return weir::compute_checksum(fmt::format("{} {} {} {}\n{}{}", detects_text, prefers_crlf,
+                                            ignores_case, global_rules.size(), global_rules,
+                                            local_rules));
+}
+
 Attributes::Attributes(const AttributeSettings& settings, FileReader read_file)
     : detects_text_(settings.detects_text),
       prefers_crlf_(settings.prefers_crlf),

@@ -24,6 +24,8 @@ struct AttributeSettings {
 
   // Throws invalid_input if Git is told to read attributes from a tree.
   static AttributeSettings load(const GitDirectory& directory, const Config& config);
+
+  uint64_t compute_checksum() const;
 };
 
 // Maps paths to conversions. It reads the .gitattributes file of a directory when a path below it

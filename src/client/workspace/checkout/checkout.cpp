@@ -10,6 +10,7 @@
 #include "client/workspace/checkout/checkout_blobs.h"
 #include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/dirty_records.h"
+#include "client/workspace/checkout/exact_stamp.h"
 #include "client/workspace/checkout/file_writer.h"
 #include "client/workspace/checkout/inspection.h"
 #include "client/workspace/checkout/intent.h"
@@ -81,12 +82,12 @@ class Checkout {
         options_(get_plan_options()),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}
 
-  CheckoutResult run() {
+  CheckoutResult run(ByteView sparse_settings) {
     // The download runs without the index lock, so Git stays usable during it.
     const StatData index_identity = get_file_identity(repository_.get_index_path());
     prepare();
     lock_index();
-    check_head_unmoved(repository_, intent_);
+    check_state_unchanged(repository_, intent_, sparse_settings);
     if (get_file_identity(repository_.get_index_path()) != index_identity) {
       prepare();
     }
@@ -216,7 +217,7 @@ class Checkout {
       progress_.warn(fmt::format("replacing the index, because {}", error.what()));
       old_index_ = {.algorithm = directory_.algorithm};
     }
-    mark_dirty_records(tree_, options_.assumes_unchanged,
+    mark_dirty_records(directory_, tree_, options_.assumes_unchanged,
                        /*trusts_stat_data=*/flush_mode_ != FlushMode::repair, old_index_);
   }
 
@@ -373,6 +374,9 @@ class Checkout {
     index.format.resolve_undo.clear();  // As `git checkout` does.
     index.configure_format(repository_.get_config());
     index.replace_file(directory_, repository_.get_index_path());
+    if (!is_recovery_ && (intent_.is_forced || !intent_.old_head.commit)) {
+      ExactStamp(directory_, tree_, index).write();
+    }
   }
 
   // A driver may fail for good on a commit, as Git LFS does on a pointer to lost content, and an
@@ -478,12 +482,12 @@ void undo_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
 
 CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
                          const CheckoutTarget& target, const CheckoutOptions& options) {
-  const auto [intent, tree, cone] =
+  const auto [intent, tree, cone, sparse_settings] =
       prepare_checkout(repository, fetcher, target, options.selection, options.is_forced);
   try {
     return Checkout(repository, fetcher, intent, tree, cone, options.flush_mode,
                     options.initial_dirty_bytes)
-        .run();
+        .run(sparse_settings);
   } catch (const AbandonedCheckoutError& error) {
     undo_checkout(repository, fetcher, read_intent(repository.get_directory()).value());
     throw Error(error.get_code(), "the checkout was undone, because {}", error.what());

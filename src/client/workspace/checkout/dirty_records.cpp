@@ -7,6 +7,7 @@
 #include <mutex>
 #include <ranges>
 
+#include "client/workspace/checkout/exact_stamp.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
@@ -67,10 +68,26 @@ bool has_version_on_disk(const FileComparator& comparator, const DiskEntry& entr
   }
 }
 
+// For a file whose stat data matches `record`. The bytes that a filter driver writes are unknown.
+bool may_have_other_conversion(const WorkingDirectory& tree, const Attributes& attributes,
+                               const DiskEntry& entry, const IndexRecord& record) {
+  if (!S_ISREG(record.get_mode())) {
+    return false;
+  }
+  const Conversion conversion = attributes.get_conversion(entry.path);
+  if (tree.filters.is_known(conversion.filter_driver)) {
+    return false;
+  }
+  // Every conversion changes the size.
+  const auto header = tree.objects.try_read_header(record.get_id());
+  return conversion.may_change_blob() || !header ||
+         header->size != static_cast<uint64_t>(entry.status.st_size);
+}
+
 }  // namespace
 
-void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bool trusts_stat_data,
-                        EncodedIndex& index) {
+void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
+                        bool assumes_unchanged, bool trusts_stat_data, EncodedIndex& index) {
   // An edited .gitattributes file could hide other edits, so those of the index count.
   const Attributes attributes = tree.get_checkout_attributes(index, index);
   const FileComparator comparator(tree, attributes, ContentMatch::exact);
@@ -80,9 +97,15 @@ void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bo
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
+  const ExactStamp stamp(git_directory, tree, index);
   const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
-    return trusts_stat_data ? comparator.is_unmodified(entry, record)
-                            : has_version_on_disk(comparator, entry, record);
+    if (!trusts_stat_data) {
+      return has_version_on_disk(comparator, entry, record);
+    }
+    const bool needs_content = record.matches(entry.status) && !stamp.covers_file(entry.status) &&
+                               may_have_other_conversion(tree, attributes, entry, record);
+    return needs_content ? comparator.has_version(entry, record)
+                         : comparator.is_unmodified(entry, record);
   };
   const auto compare_batch = [&](const DirectoryBatch<IndexRecord>& batch) {
     const std::optional<Directory> directory = tree.root.open_below(batch.prefix);

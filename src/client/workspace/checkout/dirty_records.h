@@ -10,8 +10,8 @@ namespace weir::client {
 // what a checkout writes. It refreshes the stat data of the others, and sets their assume-unchanged
 // bit to `assumes_unchanged`. First it resets the permissions of the tracked files and directories.
 // Unless `trusts_stat_data`, every file is read from the disk.
-void mark_dirty_records(const WorkingDirectory& tree, bool assumes_unchanged, bool trusts_stat_data,
-                        EncodedIndex& index);
+void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
+                        bool assumes_unchanged, bool trusts_stat_data, EncodedIndex& index);
 
 // Only resets the permissions.
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index);

@@ -12,6 +12,7 @@ struct PreparedCheckout {
   CheckoutIntent intent;
   git::ObjectId tree;
   git::SparseProfile old_cone;
+  Bytes sparse_settings;  // A result of read_sparse_settings().
 };
 
 // Checks the state, and resolves the selection.
@@ -19,8 +20,13 @@ PreparedCheckout prepare_checkout(LocalRepository& repository, ObjectFetcher& fe
                                   const CheckoutTarget& target,
                                   const std::optional<Selection>& selection, bool is_forced);
 
-// Throws conflict if HEAD or the branch has moved since `intent` was made.
-void check_head_unmoved(const LocalRepository& repository, const CheckoutIntent& intent);
+// Returns bytes that every `git sparse-checkout` command that has an effect changes.
+Bytes read_sparse_settings(const GitDirectory& directory);
+
+// Stock Git may run during the download. This throws conflict if it has changed anything that
+// prepare_checkout() has read or checked. The caller holds Git's index lock.
+void check_state_unchanged(const LocalRepository& repository, const CheckoutIntent& intent,
+                           ByteView sparse_settings);
 
 // False if the user has moved HEAD or the branch with stock Git since an interruption.
 bool is_intent_current(const LocalRepository& repository, const CheckoutIntent& intent);

@@ -50,8 +50,8 @@ bool FileComparator::has_content(const DiskEntry& entry, const git::ObjectId& id
   }
   const Conversion conversion = attributes_.get_conversion(entry.path);
   const auto size = static_cast<uint64_t>(entry.status.st_size);
-  const bool needs_conversion =
-      match_ == ContentMatch::exact && conversion.may_change_blob() && tree_.objects.contains(id);
+  const bool needs_conversion = match_ == ContentMatch::exact && conversion.may_change_blob() &&
+                                !has_no_builtin_conversion(*file, conversion);
   if (!needs_conversion &&
       hash_file(*file, size, {id.get_algorithm(), git::ObjectType::blob, size}) == id) {
     return true;
@@ -91,9 +91,14 @@ bool FileComparator::has_converted_content(const File& file, uint64_t size, cons
     return false;
   }
   Bytes buffer;
-  const std::optional<Bytes> blob =
-      convert_to_blob(conversion, read_file_range(file, 0, size, buffer));
-  return blob && is_blob_with_id(*blob, id);
+  const ByteView content = read_file_range(file, 0, size, buffer);
+  const auto is_source = [&](ByteView blob) {
+    return is_blob_with_id(blob, id) &&
+           (match_ == ContentMatch::equivalent ||
+            convert_to_file(conversion, id, blob).value_or(Bytes(blob)) == content);
+  };
+  const std::optional<Bytes> blob = convert_to_blob(conversion, content);
+  return (blob && is_source(*blob)) || (match_ == ContentMatch::exact && is_source(content));
 }
 
 bool is_stored_unconverted(const File& file, const Conversion& conversion) {

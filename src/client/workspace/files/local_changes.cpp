@@ -89,9 +89,11 @@ std::vector<IndexRecord> list_unproved_records(const GitDirectory& directory,
 class FileScanner {
  public:
   FileScanner(LocalRepository& repository, const EncodedIndex& index, FileCheck check)
-      : tree_(repository),
+      : tree_(repository, /*is_forced_checkout=*/true),
         attributes_(tree_.get_checkin_attributes(index)),
         comparator_(tree_, attributes_),
+        checkout_attributes_(tree_.get_checkout_attributes(index, index)),
+        exact_comparator_(tree_, checkout_attributes_, ContentMatch::exact),
         is_thorough_(check == FileCheck::by_content),
         ignores_flags_(check != FileCheck::by_stat),
         looks_at_skipped_(ignores_flags_ ||
@@ -131,7 +133,8 @@ class FileScanner {
   LocalChanges get_changes() const {
     return {.modified = sort_paths(modified_),
             .deleted = sort_paths(deleted_),
-            .damaged = sort_paths(damaged_)};
+            .damaged = sort_paths(damaged_),
+            .converted = sort_paths(converted_)};
   }
 
  private:
@@ -156,8 +159,13 @@ class FileScanner {
   }
 
   void compare_file(const DiskEntry& entry, const IndexRecord& record) {
-    if (is_thorough_ ? !comparator_.has_version(entry, record)
-                     : !comparator_.is_unmodified(entry, record)) {
+    if (is_thorough_ ? exact_comparator_.has_version(entry, record)
+                     : comparator_.is_unmodified(entry, record)) {
+      return;
+    }
+    if (is_thorough_ && comparator_.has_version(entry, record)) {
+      converted_.emplace_back(entry.path);
+    } else {
       (is_damaged(entry, record) ? damaged_ : modified_).emplace_back(entry.path);
     }
   }
@@ -175,6 +183,8 @@ class FileScanner {
   const WorkingDirectory tree_;
   const Attributes attributes_;
   const FileComparator comparator_;
+  const Attributes checkout_attributes_;
+  const FileComparator exact_comparator_;
   const bool is_thorough_;
   const bool ignores_flags_;
   const bool looks_at_skipped_;
@@ -182,6 +192,7 @@ class FileScanner {
   PathList modified_;
   PathList deleted_;
   PathList damaged_;
+  PathList converted_;
 };
 
 }  // namespace

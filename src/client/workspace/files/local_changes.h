@@ -16,6 +16,9 @@ struct LocalChanges {
   std::vector<std::string> deleted;
   // Files whose content differs although their stat data matches the index, so Git cannot notice.
   std::vector<std::string> damaged;
+  // Files that Git takes for unmodified, but that a checkout would write with other line endings,
+  // keywords or encoding. Only FileCheck::by_content finds them.
+  std::vector<std::string> converted;
   std::vector<std::string> submodules;  // All that the index has, changed or not.
 
   // The sorted paths that are unmerged, staged, modified or deleted.
