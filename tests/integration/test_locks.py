@@ -8,6 +8,7 @@ import pytest
 from support import Cluster, run_weir, send_request, wait_until
 from support.users import HERO, User
 from support.voters import find_leader
+from support.workspaces import make_link
 
 
 def test_locking_is_exclusive_and_all_or_none(alice, bob, make_user):
@@ -405,3 +406,28 @@ def test_a_lock_follows_its_workspace_and_not_the_path(origin, daemon, options):
     result = origin.clone(*options).run_weir("lock", HERO, check=False)
     assert result.returncode == 3 and "another workspace" in result.stderr
     run_weir("-C", moved_path, "lock", HERO)
+
+
+@pytest.mark.parametrize("directory", ["tracked_link", "untracked_link", "lib"])
+def test_lock_refuses_a_path_that_would_protect_nothing(origin, library, directory):
+    origin.commit({"art/file": "1", "tracked_link": make_link("art")})
+    workspace = origin.clone("--recurse-submodules")
+    (workspace.path / "untracked_link").symlink_to("art")
+    for options in ([], ["--new"]):
+        result = workspace.run_weir("lock", *options, f"{directory}/file", check=False)
+        assert result.returncode == 2 and f"'{directory}'" in result.stderr
+    assert workspace.get_json("locks")["locks"] == []
+
+
+@pytest.mark.parametrize("option", ["unlock", f"unlock={HERO}"])
+@pytest.mark.parametrize("is_checked_out", [True, False])
+def test_push_keeps_the_lock_of_a_file_with_a_later_commit(origin, option, is_checked_out):
+    origin.commit({HERO: "v1"})
+    workspace = origin.clone()
+    workspace.run_weir("lock", HERO)
+    earlier = workspace.commit_files({HERO: "v2"})
+    workspace.commit_files({HERO: "v3"})
+    workspace.run("switch", "--detach", "HEAD" if is_checked_out else earlier)
+    assert workspace.run_weir("push", "-o", option, f"{earlier}:main", check=False).returncode == 3
+    workspace.run_weir("push", "-o", option, "main")
+    assert workspace.get_json("locks")["locks"] == []

@@ -18,6 +18,7 @@
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/schema.h"
+#include "util/text.h"
 #include "wire/lock_requests.pb.h"
 #include "wire/locks.h"
 
@@ -205,6 +206,31 @@ class FileFinder {
            (tree_ && git::find_path(objects_, *tree_, path));
   }
 
+  // A lock below such a directory would name no file of this repository, and so protect nothing.
+  void check_directories(std::string_view path) {
+    for (std::string_view prefix = get_parent_prefix(path);
+         !prefix.empty() && checked_prefixes_.emplace(prefix).second;
+         prefix = get_parent_prefix(prefix)) {
+      const std::string directory(strip_trailing_slash(prefix));
+      const Path disk_path = repository_.get_directory().work_tree / directory;
+      const std::filesystem::file_status status = symlink_status(disk_path);
+      const auto entry = tree_ ? git::find_path(objects_, *tree_, directory) : std::nullopt;
+      const uint32_t mode = entry ? entry->mode : 0;
+      if (is_symlink(status) || (mode == git::kModeSymlink && !is_directory(status))) {
+        throw Error(
+            ErrorCode::invalid_input,
+            "nothing was locked: {} is below the symbolic link {}; pass the file's own path",
+            quote_text(path), quote_text(directory));
+      }
+      if (mode == git::kModeGitlink ||
+          (mode != git::kModeTree && is_directory(status) && exists(disk_path / ".git"))) {
+        throw Error(ErrorCode::invalid_input,
+                    "nothing was locked: {} belongs to the repository at {}; run 'weir lock' there",
+                    quote_text(path), quote_text(directory));
+      }
+    }
+  }
+
   void add_matches(const std::string& glob, std::vector<std::string>& paths) const {
     const std::string directory = get_literal_directory(glob);
     const std::string prefix = directory.empty() ? "" : directory + '/';
@@ -237,6 +263,7 @@ class FileFinder {
   LocalRepository& repository_;
   FetchingReader objects_;
   std::optional<git::ObjectId> tree_;
+  std::set<std::string> checked_prefixes_;
 };
 
 }  // namespace
@@ -244,10 +271,11 @@ class FileFinder {
 std::vector<std::string> expand_lock_patterns(LocalRepository& repository, ObjectFetcher& fetcher,
                                               const std::vector<std::string>& patterns,
                                               bool allows_new_files) {
-  const FileFinder finder(repository, fetcher);
+  FileFinder finder(repository, fetcher);
   std::vector<std::string> paths;
   std::vector<std::string> unmatched;
   for (const std::string& pattern : patterns) {
+    finder.check_directories(pattern);
     const size_t previous_count = paths.size();
     if ((allows_new_files && !is_glob(pattern)) || finder.has_path(pattern)) {
       paths.push_back(pattern);

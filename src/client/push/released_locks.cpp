@@ -41,18 +41,12 @@ bool may_release_locks(const PushOptions& options) {
   });
 }
 
-// The files that the commits of `ref` change, without those that its destination is known to have.
-std::vector<std::string> list_edited_paths(const LocalRepository& repository, const RefPush& ref) {
-  const std::string destination =
-      ref.name.starts_with(wire::kSubmitRefPrefix)
-          ? std::string(kBranchPrefix) +
-                ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
-          : ref.name;
-  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), destination);
-  const auto base = tracking_ref ? repository.get_refs().resolve(*tracking_ref) : std::nullopt;
-  const Bytes commits = run_git(
-      repository.get_directory(),
-      {{"rev-list", ref.new_id.to_hex(), "--not", base ? base->to_hex() : "--remotes", "--"}});
+// The files that the commits change. `revisions` are arguments of `git rev-list`.
+std::vector<std::string> list_edited_paths(const LocalRepository& repository,
+                                           std::vector<std::string> revisions) {
+  revisions.insert(revisions.begin(), "rev-list");
+  revisions.emplace_back("--");
+  const Bytes commits = run_git(repository.get_directory(), {std::move(revisions)});
   const Bytes paths = run_git(repository.get_directory(),
                               {.arguments = {"diff-tree", "--stdin", "-r", "-c", "--root",
                                              "--no-commit-id", "--name-only", "-z"},
@@ -60,7 +54,40 @@ std::vector<std::string> list_edited_paths(const LocalRepository& repository, co
   return absl::StrSplit(paths, '\0', absl::SkipEmpty());
 }
 
-// The uncommitted or stashed files whose locks the push would release.
+// The files that the commits of `ref` change, without those that its destination is known to have.
+std::vector<std::string> list_pushed_edits(const LocalRepository& repository, const RefPush& ref) {
+  const std::string destination =
+      ref.name.starts_with(wire::kSubmitRefPrefix)
+          ? std::string(kBranchPrefix) +
+                ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
+          : ref.name;
+  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), destination);
+  const auto base = tracking_ref ? repository.get_refs().resolve(*tracking_ref) : std::nullopt;
+  return list_edited_paths(repository,
+                           {ref.new_id.to_hex(), "--not", base ? base->to_hex() : "--remotes"});
+}
+
+// The files that change in unpushed commits of HEAD, or of a branch that continues a pushed commit.
+std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
+                                             std::span<const RefPush> refs) {
+  GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
+  std::vector<std::string> exclusions = {"--not", "--remotes"};
+  for (const RefPush& ref : refs) {
+    if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
+      exclusions.push_back(ref.new_id.to_hex());
+      list_branches.arguments.push_back("--contains=" + ref.new_id.to_hex());
+    }
+  }
+  std::vector<std::string> revisions =
+      absl::StrSplit(run_git(repository.get_directory(), list_branches), '\n', absl::SkipEmpty());
+  if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
+    revisions.push_back(head->to_hex());
+  }
+  std::ranges::move(exclusions, std::back_inserter(revisions));
+  return list_edited_paths(repository, std::move(revisions));
+}
+
+// The files whose locks the push would release, and that have an edit which it does not send.
 std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const PushOptions& options,
                                                std::span<const RefPush> refs) {
   if (run_git(Path("."), {{"rev-parse", "--is-inside-work-tree"}}) != "true\n") {
@@ -76,7 +103,7 @@ std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const Pus
   if (std::ranges::count(options.server_options, "unlock") > 0) {
     for (const RefPush& ref : refs) {
       if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
-        std::ranges::copy(list_edited_paths(repository, ref),
+        std::ranges::copy(list_pushed_edits(repository, ref),
                           std::inserter(released_paths, released_paths.end()));
       }
     }
@@ -85,6 +112,8 @@ std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const Pus
   std::ranges::set_union(list_uncommitted_edits(repository, fetcher, released_paths),
                          list_stashed_edits(repository, fetcher, released_paths),
                          std::back_inserter(paths));
+  std::ranges::copy_if(list_withheld_edits(repository, refs), std::back_inserter(paths),
+                       [&](const std::string& path) { return released_paths.contains(path); });
   if (!paths.empty()) {
     LockedPathSet unlocked_paths(paths.begin(), paths.end());
     erase_held_paths(fetcher.get_remote(), unlocked_paths);
@@ -105,7 +134,8 @@ void reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOptions& op
     if (!paths.empty() && ref.status == PushStatus::pending) {
       ref.reject(fmt::format(
           "it would unlock {}, which has an uncommitted edit in the working tree or the "
-          "newest stash; commit or discard the edit, or keep the locks",
+          "newest stash, or a commit that is not being pushed; send or discard the edit, or "
+          "keep the locks",
           quote_text(paths.front())));
     }
   }
