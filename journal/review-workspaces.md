@@ -153,3 +153,75 @@ A file with the old id would have avoided that, at the price of a second identit
 | A sync without `--force` fails after the URL of a submodule has changed. A forced one succeeds | Other |
 | It also fails on the way back across the move of a submodule, since both directories share one index | Other |
 | A submodule with a split index or a reftable keeps its pipes and permissions, and a gitlink that `.gitmodules` lacks keeps its files | The rest of 2 and 3, by reading |
+
+## Pass 4
+
+A fourth model that had not written the code ran 33 scripted scenarios, in real, virtual and `tree:0` workspaces where they apply, and 29 failed.
+By cause, 23 faults: 6 losses, 16 wrong answers, no leak and 1 outage. **The pass was not clean.** The reflog still had the work of losses 5 and 6.
+Earlier passes had filed 6, 10, 17 and 21 under "other". The reviewer also wrote the fixes, and no one else has reviewed them.
+
+| # | Loss | Fix | Test |
+|---|---|---|---|
+| 1 | After a killed sync, a file whose last lines the user had removed was taken for a partial write, and overwritten | A partial write has the old size, the new size or whole sectors | `test_workspace_crashes.py` |
+| 2 | A virtual clone that failed deleted a file that was saved in its directory meanwhile | The workspace is then kept | `test_virtual_clone_crashes.py` |
+| 3 | `--clean` deleted the files and edits of another workspace that was mounted inside, and then failed | It is refused | `test_workspace_identity.py` |
+| 4 | A sync across the move of a submodule deleted the index of its old directory | It is refused while two directories use one repository | `test_submodule_updates.py` |
+| 5 | A sync moved a submodule in a stopped rebase, which then dropped a commit | It is refused | The same |
+| 6 | A sync silently left a commit on a submodule's detached HEAD behind | It warns, as for the workspace's own HEAD | The same |
+
+| # | Wrong answer | Fix | Test |
+|---|---|---|---|
+| 7 | With real files, a forced sync kept wrong line endings after `git add`, or after a plain sync or `git pull` had changed the attributes | See below | `test_forced_sync.py` |
+| 8 | `weir verify --clean` accepted such files | It compares bytes, by the tracked attributes | The same |
+| 9 | `weir lock` succeeded below a symbolic link or a submodule, and protected nothing | It is refused | `test_locks.py` |
+| 10 | `-o unlock` released a file that a later local commit edits | It is refused | The same |
+| 11 | A sync undid a `git switch` that ran during its fetch | It is refused | `test_workspace_interactions.py` |
+| 12 | It moved HEAD under a merge that had stopped during its download | Every precondition is checked again under the index lock | The same |
+| 13 | It removed the files that `git sparse-checkout` had added meanwhile | The same | The same |
+| 14 | After one submodule had failed to clone, the repeated sync exited with 0 and left the others empty | A submodule without an index is checked out | `test_submodule_updates.py` |
+| 15 | A sync to a commit with plain files in place of a submodule, and back, emptied the submodule | The first sync is refused | The same |
+| 16 | Two syncs updated the submodules at once, and the older commit won | The workspace's lock covers the update | The same |
+| 17 | A sync across the move of a submodule and back left its old files | As for 4 | The same |
+| 18 | A submit that could not update a submodule advised a second submit, which did not update it | It advises `weir sync HEAD` | The same |
+| 19 | A forced sync kept a submodule's old line endings after a change of attributes | The comparison of 7 runs there, and Git rewrites what differs | The same |
+| 20 | It followed a replace ref in a submodule | Git ignores them | The same |
+| 21 | It kept a stopped rebase in a submodule | That is discarded | The same |
+| 22 | Submodules outside the profile were populated, and survived `--clean` | They are excluded and removed | The same |
+
+Submodules account for 12 of the 22. The fix of 19 also ends the rest of fault 5 of pass 2: an untracked `.gitattributes` that converts a file is refused.
+
+The fix of 1 changed two tests that had called any prefix of a file a partial write. A killed write ends at a page boundary, so they now use whole sectors.
+A loose blob above 4 MiB is written in pieces that are not aligned, so a part of one can now be kept as an edit, with a warning.
+
+### Stat data and line endings
+
+Stat data proves that `git add` would store a file as its blob, and not that a checkout would write those bytes.
+
+| Option | Judgement |
+|---|---|
+| Compare each file's size with its blob's | No state, but it reads a page of a pack for each file in every forced sync, and must hash every converted file. On 40,000 files with a warm cache that doubled the CPU time: the second row below |
+| **A stamp with the time of the last forced checkout and a checksum of the attributes** | Chosen. Only newer files get that comparison. Without the stamp, all do, once |
+
+The stamp misses a file that gets other attributes or another blob while its ctime stays, as by `git mv` of its directory. `weir verify --clean` finds that.
+
+Four alternating runs with a local server, on a 32-core machine with a load average near 35:
+
+| | Before, s | After, s | CPU before, s | CPU after, s |
+|---|---|---|---|---|
+| `sync --force` of 40,000 unchanged files | 0.087-0.100 | 0.085-0.097 | 0.22-0.23 | 0.21-0.23 |
+| The same without the stamp | 0.084-0.104 | 0.119-0.131 | 0.21-0.23 | 0.38-0.51 |
+| `sync --force --clean`, 5 unchanged submodules | 0.39-0.46 | 0.46-0.53 | 0.40-0.45 | 0.46-0.51 |
+| `sync --recurse-submodules`, the same | 0.22-0.26 | 0.33-0.37 | 0.23-0.26 | 0.34-0.37 |
+
+### What remains
+
+A password from `url.*.insteadOf` reached no file or message. Offline work after `weir hydrate`, a damaged or deleted host store, and edits between
+syncs with `--no-flush` showed nothing, in one scenario each. The pass had no power loss, full disk, expiry or transfer between hosts, and used Git 2.39 only.
+
+| Not fixed | Class |
+|---|---|
+| A submodule that is removed and later returns under its name with another URL keeps its old repository, so a forced sync exits with 3 | Outage, reproduced |
+| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented. Git writes that path, and no `weir` command runs in between |
+| The removals of `--clean` are not flushed | Other, by reading |
+| Repeating a clone that was killed in its submodules does not resume it. `weir sync --recurse-submodules` does | Other, by reading |
+| A save during the upload of `weir submit --unlock` gives no warning | Other, by reading |
