@@ -166,6 +166,99 @@ def test_push_of_many_tags_checks_each_change_once(cluster):
     assert cluster.nodes[0].get_metric("weir_checked_objects_total") - checked_count < 20 * 100
 
 
+class LinearHistory:
+    """A line of commits with one file in each directory. push() sends those that are new."""
+
+    def __init__(self, url, directory_count):
+        self.url, self.objects, self.commits, self.refs = url, [], [], {}
+        self.directories = {}
+        for index in range(directory_count):
+            self.write_file(index, b"first")
+        self.add_commit()
+
+    def write_file(self, index, content, name="file"):
+        blob = GitObject("blob", content)
+        self.directories[f"{index:03}"] = make_tree({name: blob})
+        self.objects += [blob, self.directories[f"{index:03}"]]
+
+    def add_commit(self, *parent_ids):
+        root = make_tree(self.directories)
+        first_id, *other_ids = parent_ids or self.commits[-1:] or [None]
+        content = make_commit(root, first_id).content
+        other_lines = "".join(f"parent {parent_id}\n" for parent_id in other_ids).encode()
+        commit = GitObject("commit", content.replace(b"author ", other_lines + b"author ", 1))
+        self.objects += [root, commit]
+        self.commits.append(commit.id)
+        return commit.id
+
+    def add_edits(self, indexes):
+        for index in indexes:
+            self.write_file(index, b"edit %d" % len(self.commits))
+            self.add_commit()
+        return self.commits[-1]
+
+    def push(self, **values):
+        """Returns the names of the refused branches."""
+        updates = [
+            (self.refs.get(name, ZERO_ID), value, f"refs/heads/{name}")
+            for name, value in values.items()
+        ]
+        objects = list({item.id: item for item in self.objects}.values())
+        report = send_push(self.url, updates, encode_pack(objects))
+        self.objects = []
+        refused_names = [name for name in values if f"ok refs/heads/{name}" not in report]
+        self.refs |= {name: values[name] for name in values if name not in refused_names}
+        return refused_names
+
+
+@contextlib.contextmanager
+def limit_checked_objects(cluster, max_count):
+    initial_count = cluster.nodes[0].get_metric("weir_checked_objects_total")
+    yield
+    assert cluster.nodes[0].get_metric("weir_checked_objects_total") - initial_count <= max_count
+
+
+@pytest.mark.parametrize("update", ["fast-forward", "rebase", "merge"])
+def test_path_check_skips_what_a_topic_gains_from_main(cluster, update):
+    url = cluster.get_url(cluster.create_repository(allows_any_path=False))
+    history = LinearHistory(url, directory_count=200)
+    fork = history.commits[0]
+    old_tip = history.add_edits([0])
+    main = history.add_commit(fork)
+    main = history.add_edits(range(100))
+    assert history.push(main=main, topic=fork if update == "fast-forward" else old_tip) == []
+    parent_ids = [old_tip, main] if update == "merge" else [main]
+    if update != "fast-forward":
+        history.write_file(1, b"not portable", name="aux")
+        assert history.push(topic=history.add_commit(*parent_ids)) == ["topic"]
+        history.objects = []
+        history.write_file(1, b"portable")
+    tip = main if update == "fast-forward" else history.add_commit(*parent_ids)
+
+    with limit_checked_objects(cluster, 20):
+        assert history.push(topic=tip) == []
+
+
+def test_refusable_path_does_not_make_the_check_compare_each_of_many_tips(cluster):
+    url = cluster.get_url(cluster.create_repository(allows_any_path=False))
+    history = LinearHistory(url, directory_count=100)
+    assert history.push(main=history.commits[0]) == []
+    history.write_file(98, b"not portable", name="aux")
+    tips = {f"topic{index}": history.add_edits([index]) for index in range(100)}
+
+    with limit_checked_objects(cluster, 40 * len(tips)):
+        assert history.push(**tips) == list(tips)[:98]
+
+
+def test_checks_skip_the_commits_of_a_short_release_branch(cluster, url):
+    history = LinearHistory(url, directory_count=2)
+    assert history.push(main=history.commits[0], release=history.add_edits([0] * 300)) == []
+    send_lock_request(url, "artist", "", {"path": "001/file"})
+
+    with limit_checked_objects(cluster, 20):
+        assert history.push(backport=history.add_edits([0])) == []
+
+
 def test_status_and_unlock_read_no_unrelated_tracking_ref(origin):
     origin.commit({"texture": "1", "source": "1"})
     workspace = origin.clone()

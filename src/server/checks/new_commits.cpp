@@ -9,7 +9,9 @@
 namespace weir::server {
 namespace {
 
-// Checking more stored commits than this costs more than reading all refs.
+// Checking more stored commits than these costs more than asking the branch index, and than reading
+// all refs.
+constexpr size_t kMaxCommitCountWithoutIndex = 16;
 constexpr size_t kMaxInexactCommitCount = 1000;
 
 }  // namespace
@@ -54,6 +56,11 @@ void NewCommits::add_stored_commits() {
   const auto commits = context_.stored.list_commits(stored_tips_, published_tips_);
   if (!is_exact_ && commits.size() > kMaxInexactCommitCount) {
     erase_published();
+    return;
+  }
+  if (!is_exact_ && commits.size() > kMaxCommitCountWithoutIndex &&
+      context_.are_on_branches(stored_tips_)) {
+    is_exact_ = true;
     return;
   }
   absl::flat_hash_set<git::ObjectId> ids;
