@@ -16,8 +16,9 @@ namespace {
 
 using storage::ObjectSet;
 
-// A shallow commit is compared with this many of the newest commits that the receiver has.
-constexpr size_t kMaxHaveBaseCount = 4;
+// A shallow commit is compared with this many of the newest commits that the receiver has, and with
+// the nearest.
+constexpr size_t kMaxHaveBaseCount = 3;
 
 // A checkpoint is this many first parents below the newest want. It is then on a long-lived branch
 // even if the want is on a topic branch, and survives most force-pushes.
@@ -184,8 +185,8 @@ class Selector {
       return {};
     }
     std::vector<Ordinal> whole_trees;
-    std::vector<Ordinal> base_trees = list_have_trees();
-    const size_t have_base_count = base_trees.size();
+    std::vector<Ordinal> base_trees;
+    size_t have_base_count = 0;
     ChangeReader change_reader = graph_.open_change_reader();
     for (const CommitPosition position : std::views::reverse(commits)) {
       const CommitRecord& record = graph_.get_record(position);
@@ -194,6 +195,10 @@ class Selector {
           collector.add_changes(*changes);
           continue;
         }
+      }
+      if (base_trees.empty()) {
+        base_trees = list_have_trees(position);
+        have_base_count = base_trees.size();
       }
       if (record.commit != request_.commit_without_content &&
           (base_trees.empty() || !collector.try_add_difference(record.tree, base_trees))) {
@@ -207,10 +212,15 @@ class Selector {
     return collector.finish();
   }
 
-  std::vector<Ordinal> list_have_trees() const {
+  std::vector<Ordinal> list_have_trees(CommitPosition target) const {
+    if (haves_.commits.empty()) {
+      return {};
+    }
+    const CommitPosition nearest = find_nearest_commit(graph_, target, haves_.commits);
     CommitList newest(std::min(kMaxHaveBaseCount, haves_.commits.size()));
     std::ranges::partial_sort_copy(haves_.commits, newest, std::greater());
-    std::vector<Ordinal> trees;
+    std::erase(newest, nearest);
+    std::vector<Ordinal> trees = {graph_.get_record(nearest).tree};
     for (const CommitPosition position : newest) {
       trees.push_back(graph_.get_record(position).tree);
     }

@@ -90,6 +90,27 @@ def test_shallow_clones_and_syncs_encode_only_trees_that_no_earlier_one_had(wide
         check_all_trees(workspace)
 
 
+@pytest.mark.parametrize("module_count", [0, 1, 150])
+def test_agent_that_returns_to_a_branch_gets_only_its_changed_trees(wide, lone_cluster, module_count):
+    fork = wide.source.resolve_revision("main")
+    target = commit_after_gap(wide, make_edits(1))
+    workspace = wide.clone("--depth", "1", "--profile", "small", "--revision", target)
+    if module_count > 0:
+        target = commit_after_gap(wide, {"README": "2"})
+    # The releases are then nearer to the target in the order of the history index.
+    for version in range(4):
+        release = wide.commit(make_edits(f"release {version}"), f"release{version}", fork)
+        sync(workspace, release)
+    if module_count > 0:
+        target = wide.commit(make_edits(2, list_modules()[-module_count:]))
+    initial_count = lone_cluster.nodes[0].get_metric(ENCODED_COUNT)
+
+    assert sync(workspace, target)["received_bytes"] < 4_000 + 100 * module_count
+    assert lone_cluster.nodes[0].get_metric(ENCODED_COUNT) - initial_count < 10 + 2 * module_count
+    wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+    check_all_trees(workspace)
+
+
 def test_equal_swapped_and_moved_directories_arrive_once(wide):
     copies = {f"copy{index}/{name}/file": "same" for index in range(3) for name in "ab"}
     wide.commit(copies | {"left/file": "1", "right/file": "2"})

@@ -3,10 +3,14 @@
 #include <algorithm>
 
 #include "client/store/promisor_objects.h"
+#include "client/store/reflog.h"
 #include "util/algorithm.h"
 
 namespace weir::client {
 namespace {
+
+// About 400 entries.
+constexpr uint64_t kMaxOfferedReflogBytes = 64 * kKibibyte;
 
 void add_remote_tips(const LocalRepository& repository, std::vector<git::ObjectId>& tips) {
   const RefStore& refs = repository.get_refs();
@@ -40,6 +44,10 @@ std::vector<git::ObjectId> prepare_haves(LocalRepository& repository,
   add_remote_tips(repository, candidates);
   copy_pushed_objects(repository.get_objects(), candidates);
   candidates.insert(candidates.end(), local_tips.begin(), local_tips.end());
+  if (repository.is_shallow()) {
+    std::ranges::copy(list_reflog_ids(repository.get_directory(), "HEAD", kMaxOfferedReflogBytes),
+                      std::back_inserter(candidates));
+  }
   return select_haves(repository, std::move(candidates));
 }
 

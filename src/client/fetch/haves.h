@@ -9,7 +9,9 @@ namespace weir::client {
 // fetched one refers to (promisor_objects.h).
 //
 // The candidates are both arguments, HEAD, and the remote's default branch or else all of its
-// branches. What was pushed to the remote's tips is first copied into promisor packs.
+// branches. A shallow workspace adds the recent values of HEAD, since no ref keeps what an agent
+// has built on another branch. What was pushed to the remote's tips is first copied into promisor
+// packs.
 std::vector<git::ObjectId> prepare_haves(LocalRepository& repository,
                                          std::vector<git::ObjectId> remote_tips,
                                          std::span<const git::ObjectId> local_tips);

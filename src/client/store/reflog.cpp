@@ -26,6 +26,18 @@ std::string query_signature(const GitDirectory& directory) {
   return listing.substr(start, listing.find('\n', start) - start);
 }
 
+// The whole lines within the last `max_bytes` of the file.
+Bytes read_last_lines(const Path& path, uint64_t max_bytes) {
+  const File file = File::open(path, O_RDONLY);
+  const uint64_t size = file.get_size();
+  Bytes text(std::min(size, max_bytes), '\0');
+  file.read_at(size - text.size(), text);
+  if (text.size() < size) {
+    text.erase(0, text.find('\n'));
+  }
+  return text;
+}
+
 }  // namespace
 
 ReflogWriter::ReflogWriter(const GitDirectory& directory, const Config& config)
@@ -68,10 +80,11 @@ std::string ReflogWriter::format_signature() const {
                      signature.substr(signature.rfind(' ')));
 }
 
-std::vector<git::ObjectId> list_reflog_ids(const GitDirectory& directory, std::string_view name) {
+std::vector<git::ObjectId> list_reflog_ids(const GitDirectory& directory, std::string_view name,
+                                           uint64_t max_bytes) {
   const Path path = get_reflog_path(directory, name);
   std::error_code error;
-  const Bytes text = is_regular_file(path, error) ? read_file(path) : "";
+  const Bytes text = is_regular_file(path, error) ? read_last_lines(path, max_bytes) : "";
   const size_t hex_size = 2 * git::get_hash_size(directory.algorithm);
   std::vector<git::ObjectId> ids;
   for (const std::string_view line : split_trimmed_lines(text)) {

@@ -32,7 +32,8 @@ class ReflogWriter {
   mutable std::shared_future<std::string> signature_;  // "NAME <EMAIL> TIME ZONE", as Git gave it.
 };
 
-// Every old and new value in the log of `name`.
-std::vector<git::ObjectId> list_reflog_ids(const GitDirectory& directory, std::string_view name);
+// Every old and new value in the last `max_bytes` of the log of `name`.
+std::vector<git::ObjectId> list_reflog_ids(const GitDirectory& directory, std::string_view name,
+                                           uint64_t max_bytes = UINT64_MAX);
 
 }  // namespace weir::client

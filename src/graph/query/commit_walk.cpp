@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <queue>
 #include <ranges>
+#include <tuple>
 
 namespace weir::graph {
 namespace {
@@ -77,6 +78,48 @@ bool is_ancestor(const CommitGraph& graph, CommitPosition ancestor, CommitPositi
   const CommitList commits =
       list_commits(graph, {.included = {descendant}, .min_position = ancestor});
   return !commits.empty() && commits.back() == ancestor;
+}
+
+CommitPosition find_nearest_commit(const CommitGraph& graph, CommitPosition target,
+                                   const CommitList& candidates) {
+  // The first-parent line of a candidate, as far as it has been walked.
+  struct Line {
+    CommitPosition position;
+    uint32_t link_count;
+    CommitPosition candidate;
+
+    bool operator<(const Line& other) const {
+      return std::tie(position, other.link_count) < std::tie(other.position, link_count);
+    }
+  };
+  std::priority_queue<Line> lines;
+  for (const CommitPosition candidate : candidates) {
+    lines.push({candidate, 0, candidate});
+  }
+  CommitPosition nearest = lines.top().candidate;
+  uint32_t min_distance = lines.size() == 1 ? 0 : UINT32_MAX;
+  for (uint32_t link_count = 0; link_count < min_distance && !lines.empty(); ++link_count) {
+    while (!lines.empty() && lines.top().position >= target) {
+      const Line line = lines.top();
+      while (!lines.empty() && lines.top().position == line.position) {
+        lines.pop();
+      }
+      if (link_count + line.link_count >= min_distance) {
+        continue;
+      }
+      if (line.position == target) {
+        min_distance = link_count + line.link_count;
+        nearest = line.candidate;
+      } else if (const auto parents = graph.get_record(line.position).parents; !parents.empty()) {
+        lines.push({parents.front(), line.link_count + 1, line.candidate});
+      }
+    }
+    if (graph.get_record(target).parents.empty()) {
+      break;
+    }
+    target = graph.get_record(target).parents.front();
+  }
+  return nearest;
 }
 
 bool do_all_extend(const CommitGraph& graph, const CommitList& sources, const CommitSet& targets) {

@@ -33,6 +33,12 @@ CommitList list_commits(const CommitGraph& graph, const CommitRange& range);
 // A commit is its own ancestor.
 bool is_ancestor(const CommitGraph& graph, CommitPosition ancestor, CommitPosition descendant);
 
+// The one of `candidates` with the fewest first-parent links between it and `target`, whose tree is
+// then probably the most similar. Positions do not tell: those of parallel branches interleave.
+// `candidates` must not be empty. The cost follows the distance.
+CommitPosition find_nearest_commit(const CommitGraph& graph, CommitPosition target,
+                                   const CommitList& candidates);
+
 // Returns whether each of `sources` reaches one of `targets` through commits that no target
 // reaches.
 bool do_all_extend(const CommitGraph& graph, const CommitList& sources, const CommitSet& targets);

@@ -74,13 +74,11 @@ TreeSlicePlan extract_boundary_trees(const TreeEncoder& encoder, graph::HistoryI
   const storage::ObjectReader& reader = encoder.get_reader();
   const graph::CommitPosition target = history.get_positions(reader, {&commit, 1}).front();
   const graph::CommitList haves = get_commit_positions(reader, history, selection.haves);
-  const auto nearest = std::ranges::min_element(haves, {}, [&](graph::CommitPosition have) {
-    return std::max(have, target) - std::min(have, target);
-  });
   const graph::CommitGraph& graph = history.get_graph();
-  TreeSlicePlan plan =
-      plan_if_many(encoder, {nearest == haves.end() ? kNoTree : get_root(reader, graph, *nearest),
-                             get_root(reader, graph, target)});
+  const storage::Ordinal base =
+      haves.empty() ? kNoTree
+                    : get_root(reader, graph, graph::find_nearest_commit(graph, target, haves));
+  TreeSlicePlan plan = plan_if_many(encoder, {base, get_root(reader, graph, target)});
   if (!plan.slices.empty()) {
     selection.commit_without_content = commit;
   }

@@ -75,6 +75,15 @@ class MergeGraphTest : public testing::Test {
   CommitGraph graph;
 };
 
+TEST_F(MergeGraphTest, TheNearestCommitHasTheFewestFirstParentLinksToTheTarget) {
+  EXPECT_EQ(find_nearest_commit(graph, 5, {2, 4}), 2);
+  EXPECT_EQ(find_nearest_commit(graph, 4, {0, 3, 5}), 0);
+  EXPECT_EQ(find_nearest_commit(graph, 3, {0, 4, 6}), 6);
+  EXPECT_EQ(find_nearest_commit(graph, 3, {2, 3, 5}), 3);
+  append_commit(graph, {});
+  EXPECT_EQ(find_nearest_commit(graph, 7, {2, 6}), 6);
+}
+
 TEST_F(MergeGraphTest, EverySourceMustExtendATarget) {
   EXPECT_TRUE(do_all_extend(graph, {6, 3}, {2}));
   EXPECT_FALSE(do_all_extend(graph, {6, 4}, {2}));
