@@ -91,7 +91,7 @@ def test_shallow_clones_and_syncs_encode_only_trees_that_no_earlier_one_had(wide
 
 
 @pytest.mark.parametrize("module_count", [0, 1, 150])
-def test_agent_that_returns_to_a_branch_gets_only_its_changed_trees(wide, lone_cluster, module_count):
+def test_agent_that_returns_to_a_branch_gets_only_changed_trees(wide, lone_cluster, module_count):
     fork = wide.source.resolve_revision("main")
     target = commit_after_gap(wide, make_edits(1))
     workspace = wide.clone("--depth", "1", "--profile", "small", "--revision", target)

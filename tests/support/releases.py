@@ -14,7 +14,8 @@ RELEASE_DIRECTORY = os.environ.get(
 )
 
 needs_first_release = pytest.mark.skipif(
-    not os.path.exists(f"{FIRST_RELEASE_DIRECTORY}/weir-server"), reason="release 0.1.0 is not built"
+    not os.path.exists(f"{FIRST_RELEASE_DIRECTORY}/weir-server"),
+    reason="release 0.1.0 is not built",
 )
 needs_release = pytest.mark.skipif(
     not os.path.exists(f"{RELEASE_DIRECTORY}/weir-server"), reason="release 0.2.0 is not built"
