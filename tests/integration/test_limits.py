@@ -157,15 +157,19 @@ def make_repeating_trees(leaf, level_count, names=("a", "b")):
 
 
 def push_trees(node, roots, objects):
-    """Moves main through a commit for each of `roots`, and waits for the node to examine it."""
+    """Moves main through a commit for each of `roots`.
+
+    The commits go to another branch first, which the node examines to prepare its merge.
+    """
     url = node.get_repository_url("game")
     commits = [push_change(url, "refs/heads/main", b"first")[0]]
-    wait_until(lambda: node.get_metric("weir_native_tip_moves_total") == 1, "the first move")
     for root in roots:
         commits.append(make_commit(root, commits[-1].id))
-    update = (commits[0].id, commits[-1].id, "refs/heads/main")
+    update = (ZERO_ID, commits[-1].id, "refs/heads/topic")
     assert send_push(url, [update], encode_pack([*commits[1:], *objects]))[-1].startswith("ok ")
-    wait_until(lambda: node.get_metric("weir_native_tip_moves_total") == 2, "the second move")
+    wait_until(lambda: node.get_metric("weir_native_tip_moves_total") == 1, "the topic is examined")
+    update = (commits[0].id, commits[-1].id, "refs/heads/main")
+    assert send_push(url, [update], encode_pack([]))[-1].startswith("ok ")
     return commits
 
 

@@ -8,6 +8,8 @@ from support import run_weir, wait_until
 
 FILE_COUNT = 1500
 BUILT_RECORDS = "weir_native_records_built_total"
+EXAMINED_MOVES = "weir_native_tip_moves_total"
+FILLED_BYTES = "weir_native_records_filled_bytes_total"
 
 
 def make_text(index, version):
@@ -101,24 +103,22 @@ def test_edges_get_deltas_from_upstream(git, start_cluster, source, tmp_path):
     sync_to_merge(source, workspace)
     # An edge builds a record itself only after its sources have timed out.
     assert sum(edge.get_metric(BUILT_RECORDS) for edge in cluster.edges) - built_count < 100
-    assert sum_metric(cluster, "weir_native_records_filled_bytes_total") > 0
+    assert sum_metric(cluster, FILLED_BYTES) > 0
 
 
-def test_a_large_push_is_prepared_once_across_the_cluster(start_cluster, source):
-    cluster = start_cluster()
-    url = cluster.get_url(cluster.create_repository())
-    source.run("push", "-q", url, "old:refs/heads/main")
-    # A node prepares a move only from a tip that it has seen.
-    wait_until(
-        lambda: all(node.get_metric("weir_native_tip_moves_total") == 1 for node in cluster.nodes),
-        "every node has seen the old tip",
-    )
-    source.run("push", "-q", url, "merge:refs/heads/main")
-    wait_until(
-        lambda: sum_metric(cluster, "weir_native_tip_moves_total") == 6, "every node has prepared"
-    )
-    wait_until(lambda: sum_metric(cluster, BUILT_RECORDS) >= FILE_COUNT, "the records are built")
-    assert sum_metric(cluster, BUILT_RECORDS) == FILE_COUNT
+def test_an_edge_fetches_a_large_move_before_its_clients_ask(git, start_cluster, source, tmp_path):
+    cluster = start_cluster(voters=1, edges=1)
+    name, edge = cluster.create_repository(), cluster.edges[0]
+    source.run("push", "-q", cluster.get_url(name), "old:refs/heads/main")
+    # An edge prepares a move only from a tip that it has seen.
+    wait_until(lambda: edge.get_metric(EXAMINED_MOVES) == 1, "the edge has seen the old tip")
+    workspace = clone_at(git, source, edge.get_repository_url(name), tmp_path / "workspace", "old")
+    old_bytes = edge.get_metric(FILLED_BYTES)
+    source.run("push", "-q", cluster.get_url(name), "merge:refs/heads/main")
+    wait_until(lambda: edge.get_metric(EXAMINED_MOVES) == 2, "the edge has prepared the move")
+    filled_bytes = edge.get_metric(FILLED_BYTES)
+    sync_to_merge(source, workspace)
+    assert old_bytes < filled_bytes == edge.get_metric(FILLED_BYTES)
     assert "prepare" not in cluster.read_logs()
 
 
@@ -137,15 +137,13 @@ def test_the_merge_of_a_large_branch_is_prepared_on_every_voter(
     assert sum_metric(cluster, BUILT_RECORDS) == expected_count
 
 
-def test_a_run_of_small_pushes_is_prepared(start_cluster, git, tmp_path):
+def test_a_voter_prepares_no_move_of_the_default_branch(start_cluster, source):
     cluster = start_cluster(voters=1)
     url = cluster.get_url(cluster.create_repository())
-    source = git.init(tmp_path / "small")
-    for number in range(1, 5):
-        source.commit_files({"file": f"version {number}"})
-        source.run("push", "-q", url, "main")
-        wait_until(lambda: sum_metric(cluster, "weir_native_tip_moves_total") == number, "a move")
-    assert sum_metric(cluster, BUILT_RECORDS) == 3
+    for refspec in ("old:refs/heads/main", "merge:refs/heads/main", "merge:refs/heads/topic"):
+        source.run("push", "-q", url, refspec)
+    wait_until(lambda: sum_metric(cluster, EXAMINED_MOVES) == 1, "the last push is examined")
+    assert sum_metric(cluster, BUILT_RECORDS) == 0
 
 
 @pytest.mark.parametrize("object_format", ["sha1", "sha256"])

@@ -73,9 +73,10 @@ SliceCacheWarmer::SliceCacheWarmer(RepositoryRegistry& repositories, SliceCaches
     : repositories_(repositories),
       log_(repositories.get_replica()),
       caches_(caches),
+      is_edge_(log_.get_options().self.role == replication::Role::edge),
       move_count_(metrics.add_counter("weir_native_tip_moves_total",
-                                      "Moves of a default branch whose records were prepared")),
-      branch_task_("follow default branches", kFollowInterval,
+                                      "Branch moves that were checked for records to prepare")),
+      branch_task_("follow branches", kFollowInterval,
                    std::bind_front(&SliceCacheWarmer::follow_branches, this)) {}
 
 void SliceCacheWarmer::follow_branches(const std::stop_token& stop_token) {
@@ -100,24 +101,27 @@ void SliceCacheWarmer::follow_repository(const replication::State& state,
   if (!tip) {
     return;
   }
-  if (const auto old_tip = std::exchange(tips_[record.id], tip->value); old_tip != tip->value) {
-    const absl::Cleanup count_move = [&] { move_count_.Increment(); };
-    if (!old_tip.is_zero()) {
-      warm_move(*repositories_.get_repository(record.id), old_tip, tip->value, Share::own,
-                stop_token);
+  const auto count_move = [this] { move_count_.Increment(); };
+  if (is_edge_) {
+    if (const auto old_tip = std::exchange(tips_[record.id], tip->value); old_tip != tip->value) {
+      const absl::Cleanup count_on_exit = count_move;
+      if (!old_tip.is_zero()) {
+        warm_move(*repositories_.get_repository(record.id), old_tip, tip->value, stop_token);
+      }
     }
+    return;
   }
-  if (log_.get_options().self.role == replication::Role::edge ||
-      followed_change_id_ >= state.get_last_id()) {
+  if (followed_change_id_ >= state.get_last_id()) {
     return;
   }
   size_t change_count = 0;
   replication::visit_ref_changes(state, record.id, followed_change_id_, [&](const auto& change) {
     if (change.name.starts_with("refs/heads/") && change.name != default_branch &&
         !change.new_value.is_zero()) {
+      const absl::Cleanup count_on_exit = count_move;
       const auto repository = repositories_.get_repository(record.id);
       if (const auto base = find_base_of_large_push(*repository, change, tip->value)) {
-        warm_move(*repository, *base, change.new_value, Share::all, stop_token);
+        warm_move(*repository, *base, change.new_value, stop_token);
       }
     }
     return ++change_count < kMaxInspectedChangeCount && !stop_token.stop_requested();
@@ -125,7 +129,7 @@ void SliceCacheWarmer::follow_repository(const replication::State& state,
 }
 
 void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& old_commit,
-                                 const git::ObjectId& new_commit, Share share,
+                                 const git::ObjectId& new_commit,
                                  const std::stop_token& stop_token) {
   const storage::ObjectReader reader = repository.open_reader({&new_commit, 1});
   if (!reader.find(old_commit)) {
@@ -136,12 +140,10 @@ void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& ol
                                                 {.target_tree = read_root_tree(reader, new_commit),
                                                  .base_tree = read_root_tree(reader, old_commit)},
                                                 list_slice_owner_urls(log_.get_membership()));
-  if (log_.get_options().self.role == replication::Role::edge &&
-      plan.count_blobs() < kMinLargeMoveBlobCount) {
+  if (is_edge_ && plan.count_blobs() < kMinLargeMoveBlobCount) {
     return;
   }
-  const std::vector<wire::CheckoutSlice> slices =
-      share == Share::all ? plan.slices : list_own_slices(plan);
+  const std::vector<wire::CheckoutSlice> slices = is_edge_ ? list_own_slices(plan) : plan.slices;
   std::atomic<uint64_t> byte_count = 0;
   run_on_threads(slices.size(), get_core_count() / kCoresPerThread + 1, [&](size_t index) {
     if (!stop_token.stop_requested() && byte_count < caches_.capacity_bytes / 2) {
@@ -156,8 +158,8 @@ void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& ol
   });
 }
 
-// Clients rank only the nodes near them, which may be just the edges, and edges fill from the
-// voters. So the voters share a plan among themselves, and so do the edges.
+// Clients rank only the nodes near them, which may be just the edges, so the edges divide a plan
+// among themselves.
 std::vector<wire::CheckoutSlice> SliceCacheWarmer::list_own_slices(
     const wire::CheckoutPlan& plan) const {
   const Peer& self = log_.get_options().self;
