@@ -324,7 +324,7 @@ def test_unlock_sees_an_edit_in_a_virtual_workspace(origin, daemon):
     workspace.run_weir("unlock", "--all")
 
 
-def test_force_passes_an_own_edit_or_breaks_a_lock_but_not_both(alice, bob):
+def test_forced_unlock_overrides_an_edit_or_another_owner_but_not_both(alice, bob):
     alice.run_weir("lock", HERO)
     bob.run_weir("lock", "art/tree.psd")
     edit_file(alice)

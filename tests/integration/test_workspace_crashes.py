@@ -191,7 +191,7 @@ def test_recovery_keeps_a_new_file_that_the_user_has_shortened(origin):
     assert path.read_bytes() == shortened
 
 
-def test_recovery_yields_to_a_later_git_commit(origin):
+def test_interrupted_checkout_is_abandoned_after_a_git_commit(origin):
     scenario = SyncScenario(origin)
     workspace = scenario.workspace
     kill_before_index_is_replaced(scenario)
@@ -281,7 +281,7 @@ def test_each_step_is_durable_before_the_next(origin, extra_file_count):
 
 
 @pytest.mark.parametrize("is_dirty_at_start", [False, True])
-def test_only_data_from_before_a_sync_counts_as_foreign(origin, cluster, is_dirty_at_start):
+def test_flush_method_depends_on_the_initial_dirty_bytes(origin, cluster, is_dirty_at_start):
     scenario = SyncScenario(origin, extra_file_count=150)
     meminfo, log = origin.directory / "meminfo", origin.directory / "calls"
 
@@ -383,7 +383,7 @@ def test_large_clone_resumes_after_a_cut_connection(origin, cluster, tmp_path):
     origin.check_workspace(Workspace(origin.git, tmp_path / "clone"), "main")
 
 
-def test_commands_at_once_take_turns(origin):
+def test_concurrent_commands_are_serialized(origin):
     scenario = SyncScenario(origin)
     commands = [["sync", scenario.old_commit], ["sync", "main"], ["fetch"], ["verify"], ["evict"]]
     commands += [

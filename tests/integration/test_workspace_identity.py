@@ -311,7 +311,7 @@ def test_git_directory_beside_a_mount_is_private(workspace):
     assert get_git_directory(workspace).stat().st_mode & 0o777 == 0o700
 
 
-def test_outer_repository_spares_the_git_directory_of_a_mount(origin, git, tmp_path):
+def test_cleaning_an_outer_repository_keeps_the_git_directory_of_a_mount(origin, git, tmp_path):
     origin.commit(FILES)
     outer = origin.clone(name="outer")
     inner = origin.clone("--virtual", name="outer/game")
@@ -341,7 +341,7 @@ def test_clean_refuses_to_enter_a_mount(origin, options):
 
 
 @pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
-def test_sync_spares_the_workspace_that_has_taken_its_path(origin, tmp_path, options):
+def test_sync_does_not_modify_another_workspace_moved_to_its_path(origin, tmp_path, options):
     origin.commit(FILES)
     workspace = origin.clone(*options, name="job/game")
     successor = origin.clone(*options, name="other/game")

@@ -253,7 +253,7 @@ class TreeSwitch {
     converted_.write_files(paths_.incoming, request_);
   }
 
-  // Then replacing the file loses nothing.
+  // Whether the local file already has the target's version, so that replacing it loses nothing.
   bool has_new_version(const proto::LocalPath& local) {
     const proto::PathChange& change = local.change();
     const std::optional<git::PathEntry> version = decode_version(change.new_file());
@@ -261,7 +261,7 @@ class TreeSwitch {
       return false;
     }
     const FileComparator comparator(directory_, converted_.get_attributes());
-    // Another mode is an edit only if it is all that differs from the old version.
+    // A different mode counts as an edit only if both versions have the same blob.
     return change.old_file().object_id() == change.new_file().object_id()
                ? has_version(comparator, local, *version)
                : has_content(comparator, local, version->id);

@@ -42,7 +42,7 @@ GitCommand create_command(const GitDirectory& directory, const std::vector<std::
       {"--literal-pathspecs", "-c", "core.fsmonitor=false", "-c", "core.untrackedCache=false"}};
   command.arguments.insert(command.arguments.end(), arguments.begin(), arguments.end());
   if (scope.mode != CleanMode::ignored_too) {
-    // Its working tree may be ignored.
+    // Keeps the Git directory of a nested virtual workspace, whose working tree may be ignored.
     command.arguments.push_back("--exclude=" + get_outer_git_directory_pattern());
     for (const Path& path : scope.ignored_directories) {
       command.arguments.push_back("--exclude=/" + path.native());
