@@ -93,6 +93,127 @@ def test_unmerged_edit_stays_protected_when_its_owner_pushes_another_branch(
     assert "on branch art" in bob.get_weir_error("lock", HERO)
 
 
+def push_two_versions(owner):
+    """Locks the file, and pushes v2 and then v3 to the branch art."""
+    owner.run_weir("lock", HERO)
+    owner.switch("art")
+    for version in ("v2", "v3"):
+        owner.clone.commit_files({HERO: version})
+        owner.push()
+
+
+def move_trunk(user):
+    user.clone.commit_files({"src/main.c": "v2"})
+    user.push("HEAD:main")
+
+
+@pytest.mark.parametrize("deleted, remaining", [("copy", "art"), ("art", "copy")])
+@pytest.mark.parametrize("kind", ["copy", "descendant", "rebased"])
+def test_unmerged_edit_stays_protected_while_one_of_its_branches_exists(
+    alice, bob, kind, deleted, remaining
+):
+    push_two_versions(alice)
+    if kind == "descendant":
+        alice.clone.commit_files({HERO: "v4"})
+    elif kind == "rebased":
+        move_trunk(bob)
+        alice.clone.run("pull", "-q", "--rebase", "origin", "main")
+    alice.push("art:copy")
+    alice.push(f":{deleted}")
+    alice.run_weir("unlock", "--force", HERO)
+    bob.switch("main")
+    assert f"on branch {remaining}" in bob.get_weir_error("lock", HERO)
+
+
+@pytest.mark.parametrize("ref", ["heads/main", "heads/backup", "submit/main"])
+def test_unmerged_edit_stays_protected_when_its_owner_pushes_an_older_version(alice, bob, ref):
+    alice.run_weir("lock", HERO)
+    alice.switch("art")
+    for version in ("v2", "v3"):
+        (alice.clone.path / HERO).write_text(version)
+        # A replay then has a later commit time.
+        alice.clone.run("commit", "-qam", version, env={"GIT_COMMITTER_DATE": "2020-01-01T00:00"})
+    alice.push()
+    if ref == "submit/main":
+        move_trunk(bob)
+    alice.push(f"art~:refs/{ref}")
+    alice.run_weir("unlock", HERO)
+    bob.switch("work", f"origin/{ref.partition('/')[2]}")
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
+def test_unmerged_edit_stays_protected_when_one_push_also_merges_an_older_one(alice, bob):
+    push_two_versions(alice)
+    alice.clone.commit_files({HERO: "v4"})
+    alice.push("art", "art~:main")
+    alice.run_weir("unlock", HERO)
+    bob.switch("main")
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
+@pytest.mark.parametrize("branch", ["main", "other"])
+def test_independent_edit_of_the_owner_ends_the_protection_of_an_earlier_one(alice, bob, branch):
+    push_locked_versions(alice, "art", branch)
+    alice.run_weir("unlock", HERO)
+    bob.switch("work", f"origin/{branch}")
+    bob.run_weir("lock", HERO)
+
+
+def test_merge_of_the_trunk_does_not_replace_a_newer_version_of_the_owner(alice, bob):
+    move_trunk(bob)
+    alice.run_weir("lock", HERO)
+    alice.clone.commit_files({HERO: "v2"})
+    alice.push("HEAD:refs/submit/main")
+    alice.clone.commit_files({HERO: "v3"})
+    alice.push("HEAD:refs/heads/art")
+    bob.switch("art", "origin/art")
+    bob.clone.run("merge", "-q", "-X", "theirs", "-m", "Merge", "origin/main")
+    assert "would discard the owner's latest version" in bob.get_push_error("art")
+
+    alice.switch("main")
+    alice.clone.commit_files({HERO: "v4"})
+    alice.push()
+    bob.switch("art", "origin/art")
+    bob.clone.run("merge", "-q", "-X", "theirs", "-m", "Merge", "origin/main")
+    bob.push("art")
+
+
+@pytest.mark.parametrize("ref", ["heads/main", "submit/main"])
+def test_merge_by_another_user_does_not_discard_the_owners_latest_version(alice, bob, ref):
+    push_two_versions(alice)
+    bob.switch("main")
+    bob.clone.run("merge", "-q", "-s", "ours", "-m", "Merge", "origin/art")
+    assert "would discard the owner's latest version" in bob.get_push_error(f"HEAD:refs/{ref}")
+
+    alice.run_weir("unlock", HERO)
+    alice.run_weir("lock", HERO)
+    bob.push(f"HEAD:refs/{ref}")  # The version is not from the current lock.
+
+
+def test_latest_version_is_the_trunks_once_the_owners_merge_has_taken_that(alice, bob):
+    push_two_versions(alice)
+    move_trunk(bob)
+    alice.clone.run("pull", "-q", "--no-rebase", "--no-commit", "origin", "main")
+    alice.clone.commit_files({HERO: "v1"})
+    alice.push()
+    bob.switch("main")
+    bob.clone.run("merge", "-q", "-m", "Merge", "origin/art~")
+    assert "is locked by alice" in bob.get_push_error("main")
+    bob.push("origin/art:main")
+
+
+def test_push_with_unlock_keeps_the_lock_of_a_file_that_only_the_trunk_has_edited(alice, bob):
+    alice.switch("topic")
+    alice.clone.commit_files({"src/main.c": "v2"})
+    alice.push()
+    bob.clone.commit_files({HERO: "v2"})
+    bob.push()
+    alice.clone.run("pull", "-q", "--no-rebase", "--no-edit", "origin", "main")
+    alice.run_weir("lock", HERO)
+    alice.push("-o", "unlock", "topic")
+    assert alice.list_locks() == {HERO: "alice"}
+
+
 def test_others_can_merge_and_rebase_onto_the_trunk(alice, bob, make_user):
     bob.switch("topic")
     bob.clone.commit_files({"src/main.c": "v2"})

@@ -1,9 +1,51 @@
 #include "replication/model/commit_push.h"
 
+#include <algorithm>
+
 #include "replication/model/refs.h"
 #include "replication/model/rules.h"
 
 namespace weir::replication {
+namespace {
+
+constexpr FormatLevel kEditBranchListFormatLevel = 3;
+// Bounds the work of a lock request for one path. The oldest records go first.
+constexpr size_t kMaxEditBranchCount = 16;
+
+// Records those of `edits` whose branch has changed after `last_id`. One edit may name the branch
+// of another as obsolete, by its value before the push, so all removals precede all additions.
+void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last_id,
+                         const google::protobuf::RepeatedPtrField<proto::LockedEdit>& edits) {
+  const auto update_records = [&](const auto& update_branches) {
+    for (const proto::LockedEdit& edit : edits) {
+      if (const auto change = find_latest_ref_change(state, repository_id, edit.branch());
+          change && change->id > last_id) {
+        auto branches = list_edit_branches(state, repository_id, edit.scope(), edit.path());
+        update_branches(edit, branches);
+        set_edit_branches(state, repository_id, edit.scope(), edit.path(), branches);
+      }
+    }
+  };
+  update_records([](const proto::LockedEdit& edit, std::vector<std::string>& branches) {
+    std::erase(branches, edit.branch());
+    for (const std::string& branch : edit.obsolete_branches()) {
+      std::erase(branches, branch);
+    }
+  });
+  update_records([&](const proto::LockedEdit& edit, std::vector<std::string>& branches) {
+    if (get_format_level(state) < kEditBranchListFormatLevel) {
+      branches.clear();
+    }
+    if (!edit.is_scope_branch()) {
+      branches.push_back(edit.branch());
+    }
+    if (branches.size() > kMaxEditBranchCount) {
+      branches.erase(branches.begin());
+    }
+  });
+}
+
+}  // namespace
 
 UpdateRefsResult CommitPush::apply(State& state) const {
   const RepositoryRecord repository = get_live_repository(state, push.repository_id);
@@ -13,14 +55,7 @@ UpdateRefsResult CommitPush::apply(State& state) const {
   }
   const uint64_t last_id = state.get_last_id();
   UpdateRefsResult result = push.apply(state);
-  for (const proto::LockedEdit& edit : details.locked_edits()) {
-    const std::optional<RefChangeRecord> change =
-        find_latest_ref_change(state, repository.id, edit.branch());
-    if (change && change->id > last_id) {
-      set_edit_branch(state, repository.id, edit.scope(), edit.path(),
-                      edit.is_scope_branch() ? "" : edit.branch());
-    }
-  }
+  record_locked_edits(state, repository.id, last_id, details.locked_edits());
   return result;
 }
 

@@ -1,5 +1,8 @@
 #include "replication/model/locks.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 namespace weir::replication {
@@ -10,7 +13,8 @@ constexpr RepositoryTable<LockRecord> kLocks{TableId::locks};  // By path.
 constexpr RepositoryTable<std::string> kPathsById{TableId::lock_paths};
 constexpr RepositoryTable<uint64_t> kIdsBySpelling{TableId::lock_spellings};
 constexpr RepositoryTable<std::string> kSpellingsById{TableId::lock_spelling_keys};
-constexpr RepositoryTable<std::string> kEditBranches{TableId::locked_edits};  // By path.
+// By path. A space, which no ref name contains, separates the names.
+constexpr RepositoryTable<std::string> kEditBranches{TableId::locked_edits};
 
 // No path or ref name contains a NUL.
 std::string qualify_path(std::string_view scope, std::string_view path) {
@@ -110,18 +114,20 @@ uint64_t add_lock(State& state, RepositoryId repository_id, LockRecord lock,
   return lock.id;
 }
 
-std::optional<std::string> find_edit_branch(const State& state, RepositoryId repository_id,
+std::vector<std::string> list_edit_branches(const State& state, RepositoryId repository_id,
                                             std::string_view scope, std::string_view path) {
-  return state.find(kEditBranches.make_key(repository_id, qualify_path(scope, path)));
+  const std::string names =
+      state.find(kEditBranches.make_key(repository_id, qualify_path(scope, path))).value_or("");
+  return absl::StrSplit(names, ' ', absl::SkipEmpty());
 }
 
-void set_edit_branch(State& state, RepositoryId repository_id, std::string_view scope,
-                     std::string_view path, const std::string& branch) {
+void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
+                       std::string_view path, std::span<const std::string> branches) {
   const Key<std::string> key = kEditBranches.make_key(repository_id, qualify_path(scope, path));
-  if (branch.empty()) {
+  if (branches.empty()) {
     state.erase(key);
   } else {
-    state.put(key, branch);
+    state.put(key, absl::StrJoin(branches, " "));
   }
 }
 

@@ -46,13 +46,14 @@ bool has_lock_with_prefix(const State& state, RepositoryId repository_id, std::s
 uint64_t add_lock(State& state, RepositoryId repository_id, LockRecord lock,
                   std::string_view folded_path);
 
-// The branch to which a lock's owner last pushed an edit of `path`, unless that is the scope's own
-// branch. The record outlives the lock, since the edit may be merged later.
-std::optional<std::string> find_edit_branch(const State& state, RepositoryId repository_id,
+// The branches, other than the scope's own, to which the owners of its locks have pushed an edit of
+// `path` that may be unmerged; oldest first. The record outlives the lock, since the edit may be
+// merged later.
+std::vector<std::string> list_edit_branches(const State& state, RepositoryId repository_id,
                                             std::string_view scope, std::string_view path);
-// For commands. An empty `branch` erases the record.
-void set_edit_branch(State& state, RepositoryId repository_id, std::string_view scope,
-                     std::string_view path, const std::string& branch);
+// For commands. Below format level 3, `branches` has at most one name.
+void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
+                       std::string_view path, std::span<const std::string> branches);
 
 // A push is checked against the locks before it is submitted. This lets the state machine find out
 // whether a lock that was granted since then would have changed the result, at a cost that depends

@@ -1,6 +1,7 @@
 #include "server/checks/lock_check.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/model/refs.h"
 #include "server/checks/version_origins.h"
@@ -66,6 +67,7 @@ void LockCheck::check_scope(const std::string& scope, const UpdateList& updates,
   NewCommits new_commits(context_, updates, are_branches ? "refs/heads/" : "refs/");
   new_commits.refuse_violations([&](const git::ObjectId& id) { return check_commit(id); });
   if (!are_branches) {
+    mark_edited_locks(own_edited_paths_);
     return;
   }
   for (CheckedUpdate* checked : updates) {
@@ -99,51 +101,101 @@ std::string LockCheck::check_net_change(const CheckedUpdate& checked,
   if (!context_.stored.has_commit(old_value)) {
     return "";
   }
+  const git::ObjectId scope_tip = is_scope_branch ? old_value : context_.find_tip(scope_branch);
+  const git::ObjectId old_tree = git::peel_to_tree(context_.objects, old_value);
+  const std::vector<git::ObjectId> tips = new_commits.list_stored_tips(checked.get_tip());
+  VersionLists candidates =
+      list_foreign_versions(context_.stored.list_commits(tips, {{old_value, scope_tip}}));
   VersionMap versions;
   visit_edits(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
-              {{git::peel_to_tree(context_.objects, old_value)}},
-              std::bind_front(&LockCheck::select_path, this),
+              {{old_tree}}, std::bind_front(&LockCheck::select_path, this),
               [&](std::string_view path, const FileVersion& version) {
                 if (record_edit(path)) {
                   versions.emplace(path, version);
                 }
               });
   if (versions.empty()) {
-    return "";
+    return check_discarded_versions(checked, candidates);
   }
-  const VersionOrigins origins = find_version_origins(
-      context_.stored, versions, new_commits.list_stored_tips(checked.get_tip()), old_value,
-      is_scope_branch ? old_value : context_.find_tip(scope_branch));
-  std::erase_if(versions, [&](const auto& entry) { return origins.merged.contains(entry.first); });
+  const VersionOrigins origins =
+      find_version_origins(context_.stored, versions, tips, old_value, scope_tip);
+  VersionMap replaced_versions;
+  for (const std::string& path : origins.merged) {
+    replaced_versions.emplace(path, find_file(context_.objects, old_tree, path));
+    versions.erase(path);
+  }
   PathsByOwner unmerged_paths;
   for (const std::string& path : origins.unmerged) {
     if (versions.contains(path)) {
       unmerged_paths[record_edit(path)->owner].insert(path);
     }
   }
-  const VersionMap latest = find_latest_versions(context_, scope_, unmerged_paths);
+  const LatestVersions latest = find_latest_versions(context_, scope_, unmerged_paths);
   for (const auto& [path, version] : versions) {
-    if (const auto match = latest.find(path); match == latest.end() || match->second != version) {
+    if (const auto match = latest.find(path);
+        match == latest.end() || match->second.version != version) {
       return describe_violation(*record_edit(path));
+    }
+    candidates.erase(path);
+  }
+  for (const std::string& path :
+       find_version_origins(context_.stored, replaced_versions, {{old_value}}, scope_tip, scope_tip)
+           .unmerged) {
+    candidates[path].push_back(replaced_versions.at(path));
+  }
+  return check_discarded_versions(checked, candidates);
+}
+
+std::string LockCheck::check_discarded_versions(const CheckedUpdate& checked,
+                                                const VersionLists& candidates) {
+  const auto find_new_version = [&](const std::string& path) {
+    return find_file(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
+                     path);
+  };
+  PathsByOwner paths;
+  for (const auto& [path, versions] : candidates) {
+    if (std::cmp_less(std::ranges::count(versions, find_new_version(path)), versions.size())) {
+      paths[record_edit(path)->owner].insert(path);
+    }
+  }
+  for (const auto& [path, latest] : find_latest_versions(context_, scope_, paths)) {
+    const LockRecord lock = record_edit(path).value();
+    if (latest.change_id > lock.id && latest.version != find_new_version(path) &&
+        std::ranges::count(candidates.at(path), latest.version) > 0) {
+      return describe_violation(lock) + "; the push would discard the owner's latest version";
     }
   }
   return "";
 }
 
+LockCheck::VersionLists LockCheck::list_foreign_versions(
+    std::span<const StoredHistory::DatedCommit> commits) {
+  VersionLists versions;
+  for (const StoredHistory::DatedCommit& commit : commits) {
+    visit_commit_edits(context_.objects, commit.id, std::bind_front(&LockCheck::select_path, this),
+                       [&](std::string_view path, const FileVersion& version) {
+                         if (record_edit(path)) {
+                           versions[std::string(path)].push_back(version);
+                         }
+                       });
+  }
+  return versions;
+}
+
 void LockCheck::record_locked_edits(const CheckedUpdate& checked, const NewCommits& new_commits) {
   const std::string scope_branch = get_scope_branch(context_.state, context_.repository, scope_);
+  const bool is_scope_branch = checked.update.name == scope_branch;
   const git::ObjectId scope_tip = context_.find_tip(scope_branch);
   const git::ObjectId base =
       checked.update.old_value.is_zero() ? scope_tip : checked.update.old_value;
+  // A branch that only merges the scope's branch, or is behind it, has no edit of its own.
+  const PathSet paths =
+      list_own_edits(list_commits(checked.get_tip(), {{base, scope_tip}}, new_commits));
+  mark_edited_locks(paths);
   if (!context_.stored.has_commit(base)) {
     return;
   }
-  const bool is_scope_branch = checked.update.name == scope_branch;
-  // A branch that only merges the scope's branch, or is behind it, has no edit of its own, and must
-  // not replace the record of a branch that has one.
-  const PathSet paths = is_scope_branch
-                            ? own_edited_paths_
-                            : list_own_edits(checked.get_tip(), {{base, scope_tip}}, new_commits);
+  const size_t first_index = locked_edits_.size();
   visit_edits(
       context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
       {{git::peel_to_tree(context_.objects, base)}},
@@ -152,7 +204,7 @@ void LockCheck::record_locked_edits(const CheckedUpdate& checked, const NewCommi
       },
       [&](std::string_view path, const FileVersion& /*version*/) {
         if (!is_scope_branch ||
-            find_edit_branch(context_.state, context_.repository.id, scope_, path)) {
+            !list_edit_branches(context_.state, context_.repository.id, scope_, path).empty()) {
           proto::LockedEdit& edit = locked_edits_.emplace_back();
           edit.set_scope(scope_);
           edit.set_path(std::string(path));
@@ -160,15 +212,46 @@ void LockCheck::record_locked_edits(const CheckedUpdate& checked, const NewCommi
           edit.set_is_scope_branch(is_scope_branch);
         }
       });
+  add_obsolete_branches(checked, new_commits, std::span(locked_edits_).subspan(first_index));
 }
 
-PathSet LockCheck::list_own_edits(const git::ObjectId& tip, std::span<const git::ObjectId> excluded,
-                                  const NewCommits& new_commits) const {
-  std::vector<git::ObjectId> commits = new_commits.list_unstored_members(tip);
-  for (const auto& commit :
-       context_.stored.list_commits(new_commits.list_stored_tips(tip), excluded)) {
-    commits.push_back(commit.id);
+// A record ends when its edit reaches the scope's branch, or when the owner pushes an independent
+// one. A copy, an older version and a descendant on another branch all leave it.
+void LockCheck::add_obsolete_branches(const CheckedUpdate& checked, const NewCommits& new_commits,
+                                      std::span<proto::LockedEdit> edits) const {
+  std::map<std::string, std::vector<proto::LockedEdit*>> edits_by_branch;
+  for (proto::LockedEdit& edit : edits) {
+    for (const std::string& branch :
+         list_edit_branches(context_.state, context_.repository.id, scope_, edit.path())) {
+      edits_by_branch[branch].push_back(&edit);
+    }
   }
+  edits_by_branch.erase(checked.update.name);
+  const git::ObjectId& tip = checked.get_tip();
+  const git::ObjectId scope_tip =
+      context_.find_tip(get_scope_branch(context_.state, context_.repository, scope_));
+  const auto find_version = [&](const git::ObjectId& commit, std::string_view path) {
+    return find_file(context_.objects, git::peel_to_tree(context_.objects, commit), path);
+  };
+  for (const auto& [branch, branch_edits] : edits_by_branch) {
+    const git::ObjectId other_tip = context_.find_tip(branch);
+    std::vector<git::ObjectId> reached = new_commits.list_stored_tips(tip);
+    reached.push_back(scope_tip);
+    const PathSet lacked = list_own_edits(list_commits(other_tip, reached, new_commits));
+    const PathSet added = list_own_edits(list_commits(tip, {{other_tip, scope_tip}}, new_commits));
+    for (proto::LockedEdit* edit : branch_edits) {
+      const std::string& path = edit->path();
+      const bool has_other_edit =
+          lacked.contains(path) && find_version(other_tip, path) != find_version(tip, path);
+      if (other_tip.is_zero() ||
+          (has_other_edit ? added.contains(path) : edit->is_scope_branch())) {
+        edit->add_obsolete_branches(branch);
+      }
+    }
+  }
+}
+
+PathSet LockCheck::list_own_edits(std::span<const git::ObjectId> commits) const {
   PathSet paths;
   for (const git::ObjectId& commit : commits) {
     visit_commit_edits(
@@ -179,6 +262,24 @@ PathSet LockCheck::list_own_edits(const git::ObjectId& tip, std::span<const git:
         [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
   }
   return paths;
+}
+
+std::vector<git::ObjectId> LockCheck::list_commits(const git::ObjectId& tip,
+                                                   std::span<const git::ObjectId> excluded,
+                                                   const NewCommits& new_commits) const {
+  std::vector<git::ObjectId> commits = new_commits.list_unstored_members(tip);
+  for (const auto& commit :
+       context_.stored.list_commits(new_commits.list_stored_tips(tip), excluded)) {
+    commits.push_back(commit.id);
+  }
+  return commits;
+}
+
+void LockCheck::mark_edited_locks(const PathSet& paths) {
+  for (const std::string& path : paths) {
+    edited_own_lock_ids_.insert(
+        find_lock(context_.state, context_.repository.id, path, scope_)->id);
+  }
 }
 
 bool LockCheck::select_path(std::string_view path, bool is_directory) {
@@ -196,7 +297,6 @@ std::optional<LockRecord> LockCheck::record_edit(std::string_view path) {
   if (lock->owner != context_.author) {
     return lock;
   }
-  edited_own_lock_ids_.insert(lock->id);
   own_edited_paths_.emplace(path);
   return std::nullopt;
 }

@@ -5,6 +5,8 @@
 //   2. A branch may change to another version only if one of the commits that it gains made that
 //      version, and either the scope's branch has that commit, or the version is the owner's
 //      latest. So others can merge the trunk or the owner's work, but cannot replace that work.
+//   3. A branch that has or gains the latest version, pushed under the current lock and unmerged,
+//      must end at that version. So no merge by others discards the owner's work.
 //
 // It reads only the changed directories that have a lock below them, so its cost follows the size
 // of the push and not the number of locks.
@@ -36,15 +38,28 @@ class LockCheck {
   std::vector<uint64_t> list_released_locks(const ParsedPushOptions& options) const;
 
  private:
+  using VersionLists = std::map<std::string, std::vector<FileVersion>>;  // By path.
+
   void check_scope(const std::string& scope, const UpdateList& updates, bool are_branches);
   // These return the refusal, or an empty string.
   std::string check_commit(const git::ObjectId& commit);
   std::string check_net_change(const CheckedUpdate& checked, const NewCommits& new_commits);
+  std::string check_discarded_versions(const CheckedUpdate& checked,
+                                       const VersionLists& candidates);
+  // The versions of others' locked files that `commits` have made.
+  VersionLists list_foreign_versions(std::span<const StoredHistory::DatedCommit> commits);
+
   void record_locked_edits(const CheckedUpdate& checked, const NewCommits& new_commits);
-  // Those of `own_edited_paths_` that are edited by a commit which `tip` reaches and `excluded` do
-  // not.
-  PathSet list_own_edits(const git::ObjectId& tip, std::span<const git::ObjectId> excluded,
-                         const NewCommits& new_commits) const;
+  // Names in `edits`, which `checked` makes, the recorded branches that no longer need a record.
+  void add_obsolete_branches(const CheckedUpdate& checked, const NewCommits& new_commits,
+                             std::span<proto::LockedEdit> edits) const;
+  // Those of `own_edited_paths_` that one of `commits` edits.
+  PathSet list_own_edits(std::span<const git::ObjectId> commits) const;
+  // The commits that `tip`, which may be unstored, reaches and `excluded` do not.
+  std::vector<git::ObjectId> list_commits(const git::ObjectId& tip,
+                                          std::span<const git::ObjectId> excluded,
+                                          const NewCommits& new_commits) const;
+  void mark_edited_locks(const PathSet& paths);
 
   // A PathSelector that also records `path` for the fence.
   bool select_path(std::string_view path, bool is_directory);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "git/tree_diff.h"
@@ -18,6 +19,7 @@ using replication::RefChangeRecord;
 constexpr size_t kMaxOwnerChangeCount = 256;
 
 struct OwnerChange {
+  uint64_t id = 0;
   git::ObjectId old_value;
   git::ObjectId new_value;
   // The value of the scope's branch when the change was made. Zero for a change of that branch.
@@ -50,8 +52,8 @@ std::map<std::string, OwnerChanges> list_branch_changes(const PushContext& conte
         !change.new_value.is_zero() &&
         replication::get_lock_scope(context.rules, context.repository, change.name) == scope) {
       OwnerChanges& changes = changes_by_owner[change.author];
-      changes.push_front(
-          {change.old_value, change.new_value, is_scope_branch ? zero : scope_tip.value_or(zero)});
+      changes.push_front({change.id, change.old_value, change.new_value,
+                          is_scope_branch ? zero : scope_tip.value_or(zero)});
       changes.resize(std::min(changes.size(), kMaxOwnerChangeCount));
     }
     return true;
@@ -64,10 +66,28 @@ std::map<std::string, OwnerChanges> list_branch_changes(const PushContext& conte
 
 // For each of `paths`, finds the newest of one owner's `changes` that adds or drops an edit of it,
 // and adds to `versions` the version that this change left on its branch. A merge or a force-push
-// may have discarded the edit itself.
+// may have discarded the edit itself. A later change may have replaced that version by the one of
+// the scope's branch, which adds no edit.
 void add_latest_versions(const StoredHistory& history, const OwnerChanges& changes, PathSet paths,
-                         VersionMap& versions) {
+                         LatestVersions& versions) {
+  struct Replacement {
+    FileVersion old_version;
+    LatestVersion result;
+  };
+  std::map<std::string, std::vector<Replacement>> replacements;  // Newest first.
+  const auto select = [&](std::string_view path, bool is_directory) {
+    return is_selected(paths, path, is_directory);
+  };
   for (const OwnerChange& change : changes) {
+    const git::ObjectId tree = git::peel_to_tree(history, change.new_value);
+    const auto add_version = [&](std::string_view edited_path, const FileVersion& /*version*/) {
+      const std::string path(edited_path);
+      LatestVersion& latest = versions[path] = {find_file(history, tree, path), change.id};
+      for (const Replacement& replacement : std::views::reverse(replacements[path])) {
+        latest = replacement.old_version == latest.version ? replacement.result : latest;
+      }
+      paths.erase(path);
+    };
     // What the owner merged from the scope's branch is not the owner's work.
     auto commits =
         history.list_commits({{change.new_value}}, {{change.old_value, change.scope_tip}});
@@ -75,19 +95,18 @@ void add_latest_versions(const StoredHistory& history, const OwnerChanges& chang
         history.list_commits({{change.old_value}}, {{change.new_value, change.scope_tip}}),
         std::back_inserter(commits));
     for (const auto& commit : commits) {
-      visit_commit_edits(
-          history, commit.id,
-          [&](std::string_view path, bool is_directory) {
-            return is_selected(paths, path, is_directory);
-          },
-          [&](std::string_view path, const FileVersion& /*version*/) {
-            const git::ObjectId tree = git::peel_to_tree(history, change.new_value);
-            versions.emplace(path, find_file(history, tree, path));
-            paths.erase(std::string(path));
-          });
+      visit_commit_edits(history, commit.id, select, add_version);
       if (paths.empty()) {
         return;
       }
+    }
+    if (!change.old_value.is_zero()) {
+      const git::ObjectId old_tree = git::peel_to_tree(history, change.old_value);
+      visit_edits(history, tree, {{old_tree}}, select,
+                  [&](std::string_view path, const FileVersion& version) {
+                    replacements[std::string(path)].push_back(
+                        {find_file(history, old_tree, path), {version, change.id}});
+                  });
     }
   }
 }
@@ -98,6 +117,9 @@ VersionOrigins find_version_origins(const StoredHistory& history, const VersionM
                                     std::span<const git::ObjectId> tips,
                                     const git::ObjectId& old_value,
                                     const git::ObjectId& scope_tip) {
+  if (versions.empty()) {
+    return {};
+  }
   absl::flat_hash_set<git::ObjectId> unmerged_ids;
   for (const auto& commit : history.list_commits(tips, {{old_value, scope_tip}})) {
     unmerged_ids.insert(commit.id);
@@ -121,9 +143,9 @@ VersionOrigins find_version_origins(const StoredHistory& history, const VersionM
   return origins;
 }
 
-VersionMap find_latest_versions(const PushContext& context, const std::string& scope,
-                                const PathsByOwner& paths) {
-  VersionMap versions;
+LatestVersions find_latest_versions(const PushContext& context, const std::string& scope,
+                                    const PathsByOwner& paths) {
+  LatestVersions versions;
   if (!paths.empty()) {
     for (const auto& [owner, changes] : list_branch_changes(context, scope, paths)) {
       add_latest_versions(context.stored, changes, paths.at(owner), versions);

@@ -22,10 +22,16 @@ VersionOrigins find_version_origins(const StoredHistory& history, const VersionM
                                     std::span<const git::ObjectId> tips,
                                     const git::ObjectId& old_value, const git::ObjectId& scope_tip);
 
+struct LatestVersion {
+  FileVersion version;
+  uint64_t change_id = 0;  // Of the push.
+};
+using LatestVersions = std::map<std::string, LatestVersion>;  // By path.
+
 // The version of each of `paths` that its owner last pushed to a branch of `scope`. It reads the
 // audit log, so a path is absent if that push is older than the retention period or the owner's
 // last 256.
-VersionMap find_latest_versions(const PushContext& context, const std::string& scope,
-                                const PathsByOwner& paths);
+LatestVersions find_latest_versions(const PushContext& context, const std::string& scope,
+                                    const PathsByOwner& paths);
 
 }  // namespace weir::server

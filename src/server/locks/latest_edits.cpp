@@ -14,6 +14,7 @@ using DatedCommit = StoredHistory::DatedCommit;
 struct Edit {
   size_t commit_index = 0;
   FileVersion version;
+  std::vector<FileVersion> all_versions;  // Of every edit of the path, this one included.
 };
 
 // Returns the newest edit of each of `paths` in `commits`, which lists children before parents.
@@ -35,22 +36,33 @@ std::map<std::string, Edit> find_newest_edits(const StoredHistory& history, cons
           const std::scoped_lock lock(mutex);
           const auto [edit, is_first] = edits.try_emplace(std::string(path));
           if (is_first || is_newer(index, edit->second.commit_index)) {
-            edit->second = {index, version};
+            edit->second.commit_index = index;
+            edit->second.version = version;
           }
+          edit->second.all_versions.push_back(version);
         });
   });
   return edits;
 }
 
-// Removes the paths that `bases` have edited after, and independently of, `missing_commit`.
+// Removes the paths that `bases` have edited after, and independently of, `missing_commit`. A copy
+// of a version that precedes that commit among `missing_edits`, such as a submit makes, does not
+// count.
 void erase_superseded_paths(const StoredHistory& history, const DatedCommit& missing_commit,
+                            const std::map<std::string, Edit>& missing_edits,
                             std::span<const git::ObjectId> bases, PathSet& paths) {
   std::vector<DatedCommit> commits = history.list_commits(bases, {{missing_commit.id}});
   std::erase_if(commits, [&](const DatedCommit& commit) {
     return commit.commit_time <= missing_commit.commit_time;
   });
   for (const auto& [path, edit] : find_newest_edits(history, paths, commits)) {
-    paths.erase(path);
+    const Edit& missing = missing_edits.at(path);
+    if (std::ranges::any_of(edit.all_versions, [&](const FileVersion& version) {
+          return version == missing.version ||
+                 std::ranges::count(missing.all_versions, version) == 0;
+        })) {
+      paths.erase(path);
+    }
   }
 }
 
@@ -61,7 +73,8 @@ std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const 
                                             std::span<const git::ObjectId> bases) {
   const std::vector<DatedCommit> commits = history.list_commits(tips, bases);
   std::map<size_t, PathSet> paths_by_commit_index;
-  for (const auto& [path, edit] : find_newest_edits(history, paths, commits)) {
+  const std::map<std::string, Edit> edits = find_newest_edits(history, paths, commits);
+  for (const auto& [path, edit] : edits) {
     if (bases.empty() ||
         find_file(history, git::peel_to_tree(history, bases.front()), path) != edit.version) {
       paths_by_commit_index[edit.commit_index].insert(path);
@@ -69,7 +82,7 @@ std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const 
   }
   std::vector<MissingEdit> missing_edits;
   for (auto& [index, edited_paths] : paths_by_commit_index) {
-    erase_superseded_paths(history, commits[index], bases, edited_paths);
+    erase_superseded_paths(history, commits[index], edits, bases, edited_paths);
     for (const std::string& path : edited_paths) {
       missing_edits.push_back({path, commits[index].id});
     }

@@ -2,7 +2,8 @@
 // edit would conflict with one that is already pushed, which is what the lock is meant to prevent.
 //
 // An edit that the workspace lacks counts, unless the workspace has the same version
-// of the file (a squash or a cherry-pick) or has a newer edit that is independent of it.
+// of the file (a squash or a cherry-pick) or has a newer edit that is independent of it, and is no
+// copy of an earlier version on that branch.
 
 #pragma once
 

@@ -79,8 +79,9 @@ class WorkspaceCheck {
       paths_by_branch.try_emplace(branch_, paths_);
     }
     for (const std::string& path : paths_) {
-      if (const auto name = find_edit_branch(*snapshot_.state, snapshot_.record.id, scope_, path)) {
-        paths_by_branch[*name].insert(path);
+      for (const std::string& name :
+           list_edit_branches(*snapshot_.state, snapshot_.record.id, scope_, path)) {
+        paths_by_branch[name].insert(path);
       }
     }
     return paths_by_branch;
