@@ -141,6 +141,73 @@ def test_pruning_does_not_rely_on_a_snapshot_with_a_damaged_file(
     assert git.list_remote_refs(project.cluster.get_url("copy")) == {MAIN: tip}
 
 
+def merge_small_segments(url, segment):
+    for index in range(20):
+        push_change(url, f"refs/heads/{index}", random.Random(10 + index).randbytes(2000))
+    wait_until(lambda: not segment.exists(), "the segment is merged")
+
+
+def test_pruning_keeps_the_last_copy_of_an_object_whose_segment_was_merged(source, tmp_path):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    url = source.get_url(source.create_repository())
+    push_change(url, MAIN, random.Random(1).randbytes(100_000))
+    flip_bit(find_largest_file(node.list_segment_files()), 50_000)
+    content = random.Random(2).randbytes(2000)
+    push_change(url, "refs/heads/art", content)
+
+    def find_copies(paths):
+        return [path for path in paths if content in path.read_bytes()]
+
+    [first_segment] = find_copies(node.list_segment_files())
+    assert "incomplete" in run_backup(node, "create", directory, check=False).stderr
+    merge_small_segments(url, first_segment)
+    node.kill()
+    for path in find_copies(node.list_segment_files()):
+        flip_bit(path, path.read_bytes().index(content) + 500)
+    node.start()
+
+    assert "incomplete" in run_backup(node, "create", directory, "--keep", "1", check=False).stderr
+    assert find_copies(directory.glob("files/*"))
+
+
+def test_pruning_keeps_replaced_segments_while_the_missing_ids_are_unknown(start_project, tmp_path):
+    project, directory = start_project(voters=1), tmp_path / "backup"
+    node = project.cluster.nodes[0]
+    project.offload_file("main")
+    project.clear_store_caches()
+    project.proxy.is_down = True
+    earlier_files = set(node.list_segment_files())
+    project.push_file("art", size=2000)
+    [segment] = set(node.list_segment_files()) - earlier_files
+    assert "incomplete" in run_backup(node, "create", directory, check=False).stderr
+    merge_small_segments(project.cluster.get_url(project.name), segment)
+
+    assert "incomplete" in run_backup(node, "create", directory, "--keep", "1", check=False).stderr
+    assert (directory / "files" / segment.name).exists()
+
+
+@needs_release
+def test_pruning_spares_the_snapshots_of_a_cluster_with_no_history_id(start_cluster, tmp_path):
+    with use_release():
+        clusters = [start_cluster(voters=1) for _ in range(2)]
+    for cluster in clusters:
+        create_backup(cluster.nodes[0], tmp_path, "--keep", "1")
+    assert len(list(tmp_path.glob("snapshots/*"))) == 2
+
+
+def test_a_segment_is_saved_from_the_restored_copy_of_a_damaged_repository(source, git, tmp_path):
+    node, url = source.nodes[0], source.get_url(source.create_repository("game"))
+    tip = push_change(url, MAIN, random.Random(1).randbytes(100_000))[0].id
+    segment = find_largest_file(node.list_segment_files())
+    create_backup(node, tmp_path / "first")
+    run_backup(node, "restore", tmp_path / "first", "--repo", "game", "--as", "copy")
+    flip_bit(segment, 50_000)
+
+    create_backup(node, tmp_path / "second")
+    run_backup(node, "restore", tmp_path / "second", "--repo", "copy", "--as", "third")
+    assert git.clone(source.get_url("third"), tmp_path / "clone").resolve_revision() == tip
+
+
 def test_a_copy_without_the_lock_file_is_continued(source, tmp_path):
     create_backup(source.nodes[0], tmp_path)
     (tmp_path / "backup.lock").unlink()

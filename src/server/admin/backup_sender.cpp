@@ -213,7 +213,9 @@ class BackupSender {
     const auto id = storage::SegmentId::from_bytes(segment.id);
     const std::string name = fmt::format("{}.segment", id);
     const auto [held, is_new] = held_files_.try_emplace(make_line(name, segment.size_bytes));
-    if (is_new) {
+    // A restored repository has its own copy of a segment, which may be intact.
+    if (is_new || !held->second.empty()) {
+      held->second.clear();
       SegmentSalvage salvage(repository, id);
       bool is_replaced = false;
       stream_.write_file(name, [&](Sink& output) {

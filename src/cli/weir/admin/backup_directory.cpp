@@ -37,9 +37,12 @@ nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
   return manifest;
 }
 
-// A cluster below format level 3 has the id zero, which release 0.2.0 does not write.
-std::string get_history(const nlohmann::json& manifest) {
-  return manifest.value("history", "0000000000000000");
+// A cluster below format level 3 has the id zero, which release 0.2.0 does not write. It does not
+// tell one such cluster from another.
+bool have_same_history(const nlohmann::json& left, const nlohmann::json& right) {
+  const std::string zero_id(16, '0');
+  const std::string id = left.value("history", zero_id);
+  return id != zero_id && id == right.value("history", zero_id);
 }
 
 // A copy of a backup may lack the lock file.
@@ -102,6 +105,46 @@ class CompletenessCheck {
 
   const Path files_directory_;
   std::map<std::string, Completeness> results_by_name_;
+};
+
+// What one repository lacks in the new snapshot. An older snapshot may have the last copy of that,
+// in a segment that compaction has since replaced.
+class MissingContent {
+ public:
+  MissingContent(Path files_directory, const nlohmann::json& repository)
+      : files_directory_(std::move(files_directory)) {
+    for (const nlohmann::json& segment : repository.at("segments")) {
+      if (!segment.contains("problem")) {
+        continue;
+      }
+      if (const Path path = get_path(segment); has_readable_table(path)) {
+        add_unreadable_ids(path, ids_);
+      } else {
+        has_unknown_ids_ = true;
+      }
+    }
+  }
+
+  // Whether a segment of `repository` that is not among `kept_names` may hold some of it.
+  bool is_in_other_file(const nlohmann::json& repository,
+                        const std::set<std::string>& kept_names) const {
+    return std::ranges::any_of(repository.at("segments"), [&](const nlohmann::json& segment) {
+      const Path path = get_path(segment);
+      return !kept_names.contains(path.filename()) && has_readable_table(path) &&
+             (has_unknown_ids_ || has_any_entry(path, ids_));
+    });
+  }
+
+ private:
+  Path get_path(const nlohmann::json& segment) const {
+    const std::string name = segment.at("file");
+    wire::check_backup_file_name(name);
+    return files_directory_ / name;
+  }
+
+  const Path files_directory_;
+  absl::flat_hash_set<git::ObjectId> ids_;
+  bool has_unknown_ids_ = false;  // A segment has no readable table.
 };
 
 }  // namespace
@@ -247,16 +290,19 @@ uint64_t BackupDirectory::add_snapshot(std::string_view manifest_text) const {
 std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const {
   const std::vector<uint64_t> snapshots = list_snapshots();
   const nlohmann::json new_manifest = read_manifest(snapshots.back());
-  const std::string history = get_history(new_manifest);
   CompletenessCheck check(files_directory_, new_manifest);
   std::map<std::string, Completeness> best_so_far;  // By the newest snapshot's repositories.
+  std::map<std::string, MissingContent> missing_content;
+  for (const nlohmann::json& repository : new_manifest.at("repositories")) {
+    missing_content.try_emplace(repository.at("name"), files_directory_, repository);
+  }
   std::set<std::string> needed_names;
   std::vector<uint64_t> foreign_snapshots;
   std::vector<uint64_t> removed_snapshots;
-  size_t age = 0;  // Among the snapshots of `history`.
+  size_t age = 0;  // Among the snapshots of the new one's history.
   for (const uint64_t snapshot : std::views::reverse(snapshots)) {
     const nlohmann::json manifest = read_manifest(snapshot);
-    if (get_history(manifest) != history) {
+    if (age > 0 && !have_same_history(manifest, new_manifest)) {
       foreign_snapshots.insert(foreign_snapshots.begin(), snapshot);
       needed_names.merge(list_snapshot_file_names(manifest));
       continue;
@@ -272,6 +318,7 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
         best_so_far[name] = completeness;
         is_kept = true;
       }
+      is_kept = is_kept || missing_content.at(name).is_in_other_file(repository, needed_names);
     }
     if (is_kept) {
       needed_names.merge(list_snapshot_file_names(manifest));

@@ -46,8 +46,9 @@ class BackupDirectory {
   // Returns the number of the new snapshot. It drops the "problem" of a file that is intact here.
   // Throws corruption if any other file of the manifest is absent.
   uint64_t add_snapshot(std::string_view manifest_text) const;
-  // Removes all but the newest `kept_count` snapshots and each repository's newest complete one and
-  // newest restorable one, and the files that none of those names. Only the newest snapshot's
+  // Removes all but the newest `kept_count` snapshots, and the files that no remaining one names.
+  // For each repository it also keeps the newest complete snapshot, the newest restorable one, and
+  // those after the former that may hold what the newest snapshot lacks. Only the newest snapshot's
   // repositories count, and that snapshot must have just been added. An older one counts as
   // complete or restorable only once its files have been read. Throws corruption, and removes
   // nothing, if a manifest is damaged.

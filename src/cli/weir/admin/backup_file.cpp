@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "storage/segment/entry_check.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -50,6 +53,30 @@ bool has_readable_table(const Path& path) {
   } catch (const Error&) {
     return false;
   }
+}
+
+void add_unreadable_ids(const Path& path, absl::flat_hash_set<git::ObjectId>& ids) {
+  const File file = File::open(path, O_RDONLY);
+  const EntryTable table = EntryTable::read(file, SegmentPart::whole);
+  std::vector<bool> is_unreadable(table.get_info().entry_count);
+  for (const storage::EntryIndex index : find_damaged_entries(file, table, SegmentPart::whole)) {
+    is_unreadable[index] = true;
+  }
+  for (storage::EntryIndex index = 0; index < is_unreadable.size(); ++index) {
+    const storage::Entry entry = table.get_entry(index);
+    if (is_unreadable[index] ||
+        (entry.kind == storage::EntryKind::delta && is_unreadable[entry.base_index])) {
+      is_unreadable[index] = true;
+      ids.insert(table.get_id(index));
+    }
+  }
+}
+
+bool has_any_entry(const Path& path, const absl::flat_hash_set<git::ObjectId>& ids) {
+  const EntryTable table = EntryTable::read(File::open(path, O_RDONLY), SegmentPart::whole);
+  return std::ranges::any_of(
+      std::views::iota(storage::EntryIndex{0}, table.get_info().history.end),
+      [&](storage::EntryIndex index) { return ids.contains(table.get_id(index)); });
 }
 
 bool try_merge_segment_files(const Path& new_path, const Path& old_path) {
