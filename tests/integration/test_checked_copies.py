@@ -5,9 +5,10 @@ import zlib
 
 import pytest
 from support import run_weir, wait_until
-from support.damage import find_largest_file, flip_bit
+from support.damage import find_largest_file, flip_bit, make_repair_commit
 from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, make_change
 from support.packs import push_change, send_push
+from support.users import User
 from support.voters import start_new_voter
 
 MEBIBYTE = 1 << 20
@@ -76,12 +77,57 @@ def test_pushing_a_lost_file_again_repairs_it(git, start_cluster, tmp_path, clie
         assert git.run("clone", url, tmp_path / "failed", check=False).returncode != 0
     assert project.count_missing_bytes() > 0
 
-    commit = project.workspace.get_output("commit-tree", "-m", "Repair", "main^{tree}")
-    project.push(client, f"{commit}:refs/heads/repair")
+    project.push(client, f"{make_repair_commit(project.workspace)}:refs/heads/repair")
     project.push(client, ":refs/heads/repair")
 
     project.check_every_node_serves_all_objects()
     wait_until(lambda: project.count_missing_bytes() == 0, "the status shows no damage")
+
+
+@pytest.mark.parametrize("voters", [1, 3])
+def test_repair_of_a_delta_base_makes_its_deltas_readable(git, start_cluster, tmp_path, voters):
+    cluster = start_cluster(voters=voters)
+    url, source = cluster.get_url(cluster.create_repository()), git.init(tmp_path / "source")
+    for index in range(4):
+        source.commit_files({"text": random.Random(1).randbytes(100_000 + 100 * index)})
+    source.run("push", "-q", url, "main")
+    User(git, url, tmp_path / "alice", "alice:unused").run_weir("lock", "text")
+
+    def count_missing_bytes():
+        return cluster.nodes[0].call_admin("GET", "status")["under_replicated_bytes"]
+
+    def try_clone():
+        return git.run("clone", url, tmp_path / "clone", check=False).returncode == 0
+
+    wait_until(lambda: count_missing_bytes() == 0, "every voter has the segment")
+    cluster.stop()
+    for node in cluster.voters:
+        segment = find_largest_file(node.list_segment_files())
+        assert segment.stat().st_size < 150_000, "the newest version is the only whole one"
+        flip_bit(segment, 50_000)
+    cluster.start()
+    assert not try_clone()
+
+    source.run("push", url, f"{make_repair_commit(source)}:refs/heads/repair")
+    wait_until(try_clone, "every version is readable")
+    git.open(tmp_path / "clone").run("fsck", "--full")
+    wait_until(lambda: count_missing_bytes() == 0, "the status shows no damage")
+
+
+def test_a_segment_is_rewritten_for_damage_in_a_deleted_entry(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1, retention="1s", settings=["storage.scrub_interval=1s"])
+    node, name = cluster.nodes[0], cluster.create_repository()
+    source, dead_content = git.init(tmp_path / "source"), random.Random(2).randbytes(2000)
+    source.commit_files({"live": random.Random(1).randbytes(2 * MEBIBYTE)})
+    source.commit_files({"dead": dead_content})
+    source.run("push", cluster.get_url(name), f"HEAD~:{MAIN}", "HEAD:refs/heads/dead")
+    source.run("push", cluster.get_url(name), ":dead")
+    wait_until(lambda: node.call_admin("GET", f"repositories/{name}")["deleted_bytes"], "a sweep")
+    segment = find_largest_file(node.list_segment_files())
+    flip_bit(segment, segment.read_bytes().index(dead_content) + 100)
+
+    wait_until(lambda: not segment.exists(), "the damaged segment is rewritten")
+    run_weir("admin", "--url", node.url, "backup", "create", tmp_path / "backup")
 
 
 def test_collection_keeps_the_duplicate_of_a_damaged_chunk(start_cluster):

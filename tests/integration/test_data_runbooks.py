@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from support import run_weir, wait_until
-from support.damage import find_largest_file, flip_bit
+from support.damage import find_largest_file, flip_bit, make_repair_commit
 from support.packs import ZERO_ID, push_change
 from support.programs import find_program, make_environment
 from support.traffic import Traffic, get_commit_id
@@ -141,7 +141,7 @@ def test_a_lost_object_is_repaired_from_a_restored_copy(start_site, git, tmp_pat
 
         site.run_admin("backup", "restore", directory, "--repo", "game", "--as", "copy")
         clone = git.clone(site.cluster.get_url("copy", -1), tmp_path / "clone", "--branch", "main")
-        commit = clone.get_output("commit-tree", "-m", "Repair", "main^{tree}")
+        commit = make_repair_commit(clone)
         clone.run("push", site.url, f"{commit}:refs/heads/repair")
         clone.run("push", site.url, ":refs/heads/repair")
 
@@ -167,7 +167,7 @@ def test_voters_are_added_after_a_damaged_restore_is_repaired(
 
     with site.traffic.run_in_background():
         site.run_admin("backup", "restore", directory, "--repo", "art", "--allow-damage")
-        commit = art.get_output("commit-tree", "-m", "Repair", "main^{tree}")
+        commit = make_repair_commit(art)
         art.run("push", url, f"{commit}:refs/heads/repair")
         art.run("push", url, ":refs/heads/repair")
         wait_until(lambda: site.get_status()["under_replicated_bytes"] == 0, "the status clears")

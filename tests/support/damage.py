@@ -1,8 +1,10 @@
-"""Damages files as a disk would."""
+"""Damages files as a disk would, and repairs lost objects as an operator would."""
 
 import os
 from pathlib import Path
 from typing import Iterable
+
+from support.git import GitRepository
 
 
 def flip_bit(path: Path, offset: int) -> None:
@@ -16,3 +18,10 @@ def flip_bit(path: Path, offset: int) -> None:
 
 def find_largest_file(paths: Iterable[Path]) -> Path:
     return max(paths, key=lambda path: path.stat().st_size)
+
+
+def make_repair_commit(repository: GitRepository) -> str:
+    """Follows "Repair a lost object" of docs/operators/backup.md."""
+    entry = f"040000 tree {repository.resolve_revision('main^{tree}')}\trepair\n"
+    tree = repository.get_output("mktree", stdin=entry)
+    return repository.get_output("commit-tree", "-m", "Repair", tree)

@@ -50,11 +50,11 @@ MergeTier make_large_merge_tier(uint64_t final_segment_bytes) {
 
 std::optional<proto::EntryDeletion> find_first_due_rewrite(Repository& repository) {
   std::optional<proto::EntryDeletion> first;
-  replication::visit_due_rewrites(*repository.get_replica().get_state(), repository.get_id(),
-                                  [&](const proto::EntryDeletion& deletion) {
-                                    first = deletion;
-                                    return false;
-                                  });
+  visit_needed_rewrites(repository, *repository.get_replica().get_state(),
+                        [&](const proto::EntryDeletion& deletion) {
+                          first = deletion;
+                          return false;
+                        });
   return first;
 }
 
@@ -181,7 +181,7 @@ void Maintainer::reclaim_if_due(Repository& repository) {
     return;
   }
   if (std::exchange(progress.first_due_index, first->index()) != first->index()) {
-    progress.first_due_time = Clock::now();
+    progress.first_due_time = progress.next_reclaim = Clock::now();
   }
   const Milliseconds delay = std::clamp<Milliseconds>(
       repository.get_replica().get_options().retention, 5 * kPollInterval, kTakeoverDelay);

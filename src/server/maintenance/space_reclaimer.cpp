@@ -1,6 +1,5 @@
 #include "server/maintenance/space_reclaimer.h"
 
-#include "replication/model/entry_deletions.h"
 #include "server/maintenance/segment_swap.h"
 
 namespace weir::server {
@@ -11,6 +10,21 @@ constexpr uint64_t kMaxSharedStepBytes = 64 * kMebibyte;
 constexpr size_t kMaxSourceCount = 256;
 
 }  // namespace
+
+void visit_needed_rewrites(Repository& repository, const replication::State& state,
+                           replication::EntryDeletionVisitor visitor) {
+  bool continues = true;
+  replication::visit_due_rewrites(state, repository.get_id(), [&](const auto& deletion) {
+    continues = visitor(deletion);
+    return continues;
+  });
+  if (continues && repository.may_have_damaged_segments()) {
+    replication::visit_entry_deletions(state, repository.get_id(), 0, [&](const auto& deletion) {
+      const auto id = storage::SegmentId::from_bytes(deletion.segment_id());
+      return deletion.is_rewrite_due() || !repository.is_segment_damaged(id) || visitor(deletion);
+    });
+  }
+}
 
 std::optional<ReclaimResult> SpaceReclaimer::run_step(const std::stop_token& stop_token) {
   const Snapshot snapshot = repository_.read_snapshot();
@@ -58,7 +72,7 @@ SpaceReclaimer::Step SpaceReclaimer::choose_step(const Snapshot& snapshot) const
     step.retained_bytes += deletion.retained_bytes();
     return !read_error_ && step.sources.size() < kMaxSourceCount;
   };
-  replication::visit_due_rewrites(*snapshot.state, snapshot.record.id, add_source);
+  visit_needed_rewrites(repository_, *snapshot.state, add_source);
   if (step.sources.empty() && scope_ == ReclaimScope::all) {
     replication::visit_entry_deletions(*snapshot.state, snapshot.record.id, 0, add_source);
   }

@@ -3,12 +3,13 @@
 #include <set>
 #include <stop_token>
 
+#include "replication/model/entry_deletions.h"
 #include "server/durability/segment_replicator.h"
 
 namespace weir::server {
 
 enum class ReclaimScope : uint8_t {
-  due,  // The segments whose rewrite frees enough (rewrite_policy.h).
+  due,  // Those of visit_needed_rewrites().
   all,  // Every segment that holds a deleted entry.
 };
 
@@ -17,6 +18,11 @@ struct ReclaimResult {
   uint64_t written_bytes = 0;
   uint64_t freed_bytes = 0;  // On each voter, once the replaced files are removed.
 };
+
+// Visits the deletions of the segments whose rewrite frees enough (rewrite_policy.h), and then of
+// those that are known to be damaged, since the damage may be in a deleted entry.
+void visit_needed_rewrites(Repository& repository, const replication::State& state,
+                           replication::EntryDeletionVisitor visitor);
 
 // Rewrites segments without their deleted entries, in steps that are committed one by one. A step
 // changes no object, so no push can get in its way, and any voter can take the next. The steps that

@@ -18,7 +18,8 @@ struct RecodedEntry {
 };
 
 // `planned` must hold whole groups. A stored entry that can keep its base is copied, not compressed
-// again. An object for which no delta halves the size is stored whole.
+// again. An object for which no delta halves the size is stored whole. A delta whose base is
+// damaged is read through the copy of that base that has replaced it.
 std::vector<RecodedEntry> recode_entries(const ObjectReader& reader,
                                          std::span<const PlannedEntry> planned);
 
