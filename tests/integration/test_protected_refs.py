@@ -26,6 +26,21 @@ def source(git, cluster, repository, tmp_path):
     return local
 
 
+def test_pushes_warn_until_a_repository_without_main_has_a_default_branch(
+    git, cluster, repository, run_admin, tmp_path
+):
+    url, local = cluster.get_url(repository), git.init(tmp_path / "source")
+    local.commit_files({"file": "1"})
+    assert "no default branch" in local.run("push", url, "HEAD:refs/heads/trunk").stderr
+    rows = run_weir("admin", "--url", cluster.nodes[0].url, "repo", "list").stdout.splitlines()
+    assert any(row.startswith(f"{repository} ") and "(not set)" in row for row in rows)
+
+    run_admin("repo", "set-default-branch", "trunk")
+    local.commit_files({"file": "2"})
+    assert "no default branch" not in local.run("push", url, "HEAD:trunk").stderr
+    assert "protected" in local.run("push", "--force", url, "HEAD~:trunk", check=False).stderr
+
+
 def test_default_branch_is_protected_until_an_administrator_changes_that(source, run_ref):
     forced = source.run("push", "--force", "origin", "main~:main", check=False)
     assert "protected against force-pushes" in forced.stderr

@@ -32,6 +32,7 @@ nlohmann::json describe_repository(RepositoryRegistry& registry, const replicati
           {"name", record.name},
           {"object_format", git::to_string(record.hash_algorithm)},
           {"default_branch", get_head_branch(state, record)},
+          {"is_default_branch_set", record.is_default_branch_final},
           {"ref_count", ref_count},
           {"segment_count", segments.count},
           {"size_bytes", segments.size_bytes},

@@ -104,6 +104,18 @@ Error explain_failure(const ReceivePackRequest& commands, const Error& error) {
           error.what()};
 }
 
+// HEAD then names the first branch for clones, which looks like a default branch.
+void warn_of_unset_default_branch(Repository& repository, PushReporter& reporter) {
+  const replication::StatePtr state = repository.get_replica().get_state();
+  const auto record = find_repository(*state, repository.get_id());
+  if (record && !record->is_default_branch_final &&
+      find_ref(*state, record->id, get_head_branch(*state, *record))) {
+    reporter.add_warning(
+        "the repository has no default branch, so the protection and rules for HEAD cover no "
+        "branch; push main or master, or run 'weir admin repo set-default-branch'");
+  }
+}
+
 void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<SubmitService>& submits,
                   net::Request& request, net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
@@ -140,6 +152,7 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
     reporter.report_failure(explain_failure(commands, error));
     return;
   }
+  warn_of_unset_default_branch(*repository, reporter);
   reporter.report_result(rejections);
 }
 

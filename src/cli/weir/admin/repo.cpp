@@ -86,8 +86,10 @@ std::string format_repositories(const nlohmann::json& repositories) {
   std::vector<TableRow> rows = {{"REPOSITORY", "FORMAT", "DEFAULT BRANCH", "REFS", "SEGMENTS",
                                  "SIZE", "DELETED", "GC EPOCH"}};
   for (const nlohmann::json& repository : repositories) {
+    const bool has_default_branch = repository.value("is_default_branch_set", true);
     rows.push_back(
-        {repository.at("name"), repository.at("object_format"), repository.at("default_branch"),
+        {repository.at("name"), repository.at("object_format"),
+         has_default_branch ? repository.at("default_branch") : "(not set)",
          repository.at("ref_count").dump(), repository.at("segment_count").dump(),
          format_byte_count(repository.at("size_bytes")),
          format_byte_count(repository.value("deleted_bytes", uint64_t{0})),
