@@ -232,6 +232,9 @@ INVALID_RECORDS = {
             make_fetch(49, EXPIRED),
         ],
         "expiry of a pinned value": [Event(Kind.PIN, 20, 21, root_id="a"), make_fetch(49, EXPIRED)],
+        "expiry of a value that is pushed outside the record": [
+            dataclasses.replace(make_fetch(50, EXPIRED), root_id="unrecorded")
+        ],
         "an unknown object, even in an outage": [OUTAGE, make_fetch(10, Outcome.NOT_FOUND)],
     },
     Guarantee.VERIFIED: {

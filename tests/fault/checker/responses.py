@@ -1,5 +1,6 @@
 """Checks each operation's outcome against the retention period and the faults in force."""
 
+import math
 from typing import Iterator
 
 from fault.checker.ref_history import RefHistory
@@ -21,7 +22,9 @@ def check_retention(record: Record, history: RefHistory) -> Iterator[Violation]:
         elif event.outcome == Outcome.EXPIRED and event.kind != Kind.WATCH:
             # An operation with no root reads a ref itself, after its start.
             served = history.get_last_current_time(event.root_id) if event.root_id else event.start
-            if event.end - served < record.retention_seconds:
+            if served == -math.inf:  # The ref of a fault's own repository, which never changes.
+                yield Violation(Guarantee.FETCHABLE, "an object of a fixed ref expired", [event])
+            elif event.end - served < record.retention_seconds:
                 message = f"an object expired {event.end - served:.1f} s after its ref was served"
                 yield Violation(Guarantee.FETCHABLE, message, [event])
 

@@ -7,6 +7,7 @@ from fault.injector.injector import Fault, FaultInjector
 from fault.injector.process_faults import boot_machine
 from fault.record import Outcome, Update
 from fault.workload.connection import RequestError
+from fault.workload.git_client import GitClient
 from fault.workload.light_client import LightClient
 from support.packs import GitObject
 
@@ -93,6 +94,12 @@ def hang_store(injector: FaultInjector) -> None:
             proxy.is_hung = False
     for fetch in fetches:
         fetch.result()
+    # The final audit covers only the workload's repository.
+    if not GitClient(private_client.context, client.name).clone_mirror(node.url):
+        raise AssertionError(f"{node.name} cannot serve the files after the store has hung")
+    # Other faults expect that the store holds only the workload's objects.
+    for verb in ("delete", "erase"):
+        cluster.run_admin("repo", verb, client.name, "--yes")
 
 
 def _create_unrecorded_ref(
