@@ -170,3 +170,74 @@ detects `keep-stalled-slots`. Nobody else has checked these two changes.
 | Changed test | Judgement |
 |---|---|
 | Pass 2's check of `store-hung` for fetches that fail at once | Stricter: it only adds an assertion. The single attempt now implies it |
+
+## Pass 4
+
+A fourth model that had not written the code read the operators' pages, the guarantees and the server, and no journal entry until it had
+run its checks. Fifteen faults were reproduced: 3 losses, 7 wrong answers, no leak, 3 outages and 2 others. So this pass was not clean, and
+nobody else has reviewed its fixes. Each fix in code has a test that failed on the build before it. None of the faults showed in a random run.
+
+| # | Harm | Reproduced | Test |
+|---|---|---|---|
+| 1 | Loss | Two snapshots both lack entries. `--keep` removes the older, which has the only intact copy of an object whose merged segment has since been damaged | `test_backup_directory.py` |
+| 2 | Loss | With a cluster below format level 3, `--keep` removes the snapshots of another such cluster | The same |
+| 3 | Loss | A lost object is pushed again, as the runbook says. The versions that are deltas against it stay unreadable, although the cluster has every byte | `test_checked_copies.py` |
+| 4 | Wrong answer | An unmerged edit loses its protection if the owner pushes a copy of the branch and deletes it, or pushes an older version elsewhere | `test_lock_routes.py` |
+| 5 | Wrong answer | Another user merges the trunk into the owner's branch, and replaces the latest version with an older, submitted one | The same |
+| 6 | Wrong answer | Another user merges the owner's branch into the trunk, and discards the edit | The same |
+| 7 | Wrong answer | The owner discards an edit in a merge of the trunk. Another user can still land it | The same |
+| 8 | Wrong answer | `-o unlock` releases the lock of a file that only a merged commit of the trunk edits | The same |
+| 9 | Wrong answer | With no `main` or `master`, the status names a default branch that is not protected, and to which no rule for `HEAD` applies | `test_protected_refs.py` |
+| 10 | Wrong answer | A backup leaves out intact bytes of a restored copy, and calls them lost, if the original has lost them in the same segment | `test_backup_directory.py` |
+| 11 | Outage | "Repair a lost object" is refused while another user holds any lock | `test_checked_copies.py` |
+| 12 | Outage | Damage in an entry that garbage collection has deleted fails every backup until `gc --erase` | The same |
+| 13 | Outage | After 256 further pushes by a lock's owner, others cannot merge the owner's latest version. Not fixed; locks.md states it | |
+| 14 | Other | `backup list` shows a repaired snapshot as incomplete. Not fixed; backup.md states it | |
+| 15 | Other | A restore replaces the rules of an empty repository. backup.md now says so | |
+
+Two more were only read. A submit of an older version has a later commit time, which let it supersede a newer unmerged edit; it was then
+reproduced, and fixed with 4. One lost manifest probably fails each cycle that marks chunks, until it is pushed again; that is not fixed.
+
+| # | Fix | Rejected, or cost |
+|---|---|---|
+| 1 | `--keep` lists the ids that the new snapshot cannot read, deltas included, and keeps the snapshots whose other segments have one | Keeping every snapshot since the last complete one: an object that is lost for good would make the backup grow without bound. That still happens while a whole segment is unreachable |
+| 2 | The id zero matches no history | `--keep` removes nothing below level 3 |
+| 3 | The rewrite of the damaged segment applies the deltas to the base's new copy | Doing that on every read: pack assembly copies stored deltas. So those versions return with the rewrite, not with the push |
+| 4 | From level 3 a path has up to 16 recorded branches. One is dropped when it is deleted, when its edit reaches the trunk, or when the owner pushes an independent edit | Never dropping one: commit times, and not the owner's last push, would choose between independent edits |
+| 5, 6 | A branch that has or gains the latest version, pushed under the current lock and unmerged, must end at it | A push reads the unmerged commits that it gains, in the directories with locks |
+| 7 | A later push that replaces the latest version without an edit makes its result the latest | |
+| 8 | Only commits that the branch gains and the trunk lacks release a lock | |
+| 9 | The status says that the default branch is not set, and each push warns. The first branch by name still serves clones and locks until then | Making the first pushed branch the default was built first. It failed 25 of 962 tests, which push a temporary branch before `main` as a stepwise import does: that branch became the protected default |
+| 10 | A segment with a problem is sent again from the next repository that has it | |
+| 11 | The runbook's commit has the files below a new directory | |
+| 12 | A segment that has deleted entries and known damage is rewritten | If a live entry is lost too, the attempt fails and is repeated with backoff |
+
+| Checked | Result |
+|---|---|
+| The fault checker on the reviewed build, seed 94101: 23 faults, 53,600 events | No violation by the cluster. The 24th fault failed because of the harness; see below |
+| The same seed with the fixes, and 5 voters with seed 94102: 45 and 19 faults, 107,000 events | No violation. The first had every default fault and every one of the store |
+| With the fixes, 1,080 random steps of an owner and a user who merges with every strategy | No merge without conflicts or options was refused as discarding, and none replaced the latest version |
+| Repair of a lost manifest and a lost tree; backup and restore through an edge; a wrong key prefix on every voter, then the right one; the store turned off while a voter is down or a repository is deleted; an erasure while a voter is down | Right |
+
+### The upgrade from release 0.2.0
+
+Three voters and two edges of 0.2.0 ran the fault checker's whole workload with clients of 0.2.0: the object store, mounts, host stores and
+transfer between hosts. They were upgraded by the changelog, one node at a time, with 16 faults while the cluster was at level 2: power losses
+of one node and all, empty, old, full and damaged disks, partitions, pauses, a failing store, and a backup with its restore. The clients
+followed, with `weir daemon stop` and `weir mount`, and then more faults and a recovery. SIGTERM and a start stood for `systemctl`, and steps 1
+and 2 had nothing to change.
+
+| Target | Faults | Events | Violations | Longest time until a healthy node served a push |
+|---|---|---|---|---|
+| The reviewed build | 22 | 34,076 | None | 1.0 s |
+| With the fixes | 22 | 37,647 | None | 1.4 s |
+
+The level stayed at 2 until the last edge restarted. A snapshot by the old `weir` and one by the new, in one directory, were verified and
+restored. The status shows the version 0.2.0 for old and new nodes alike until the release sets its number.
+
+### Changed fault tests
+
+| Change | Judgement |
+|---|---|
+| `store-hung` has its own repository | Stricter in its single attempt, and it still detects `keep-stalled-slots`. **Weaker** in two ways, now tightened: its push was no longer recorded, so `expired` for its blob passed the checker, and no audit read its files. Its objects also stayed in the store, so a later `cloned-cluster` timed out on a correct build. The fault now clones and erases the repository |
+| The workload repeats the removal of a workspace | As strict. No check changed, and a removal that never ends is a failed assertion |
