@@ -22,6 +22,7 @@ from support.packs import (
     push_change,
     send_push,
 )
+from support.workspaces import Origin
 
 MAIN = "refs/heads/main"
 
@@ -257,6 +258,43 @@ def test_checks_skip_the_commits_of_a_short_release_branch(cluster, url):
 
     with limit_checked_objects(cluster, 20):
         assert history.push(backport=history.add_edits([0])) == []
+
+
+@pytest.mark.parametrize("update", ["fast-forward", "merge"])
+def test_lock_check_skips_the_commits_that_a_topic_gains_from_main(cluster, url, update):
+    history = LinearHistory(url, directory_count=3)
+    fork = history.commits[0]
+    history.add_edits([0])
+    main = history.add_edits([1] * 300)
+    assert history.push(main=main, topic=fork) == []
+    send_lock_request(url, "artist", "", {"path": "000/file"})
+    tip = main if update == "fast-forward" else history.add_commit(fork, main)
+
+    with limit_checked_objects(cluster, 50):
+        assert history.push(topic=tip) == []
+
+
+def test_lock_skips_the_missing_commits_if_the_file_is_current(cluster, url):
+    history = LinearHistory(url, directory_count=2)
+    assert history.push(main=history.add_edits([1] * 300), topic=history.commits[0]) == []
+
+    with limit_checked_objects(cluster, 50):
+        send_lock_request(url, "artist", "", {"path": "000/file", "ref": {"name": "topic"}})
+
+
+def test_listing_of_a_directory_scans_only_its_locks_in_each_scope(git, cluster, tmp_path):
+    name = cluster.create_repository()
+    origin = Origin(git, tmp_path, cluster.get_url(name))
+    origin.commit({"art/texture": "1"})
+    run_weir("admin", "--url", cluster.nodes[0].url, "rule", "set", name, "lock-scope", "release*")
+    workspace = origin.clone()
+    other_paths = [f"other/{index}" for index in range(100)]
+    for branch in ("main", "release", "release2"):
+        workspace.run_weir("lock", "--new", "--branch", branch, "art/texture", *other_paths)
+    initial_count = cluster.nodes[0].get_metric("weir_scanned_locks_total")
+
+    assert len(workspace.get_json("locks", "art")["locks"]) == 3
+    assert cluster.nodes[0].get_metric("weir_scanned_locks_total") - initial_count == 3
 
 
 def test_status_and_unlock_read_no_unrelated_tracking_ref(origin):

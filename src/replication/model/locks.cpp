@@ -72,6 +72,20 @@ std::vector<LockRecord> list_locks_by_folded_path(const State& state, Repository
   return locks;
 }
 
+std::vector<std::string> list_lock_scopes(const State& state, RepositoryId repository_id) {
+  const std::string prefix(1, '\0');
+  std::vector<std::string> scopes = {""};
+  for (size_t index = 0; index < scopes.size(); ++index) {
+    state.scan(kLocks.make_key(repository_id, prefix),
+               kLocks.make_key(repository_id, prefix + scopes[index] + '\1'),
+               [&](ByteView /*key*/, LockRecord lock) {
+                 scopes.push_back(split_scope(std::move(lock)).scope);
+                 return false;
+               });
+  }
+  return scopes;
+}
+
 void visit_locks(const State& state, RepositoryId repository_id, std::string_view scope,
                  std::string_view prefix, LockVisitor visitor) {
   const std::string qualified_prefix = qualify_path(scope, prefix);

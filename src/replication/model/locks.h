@@ -32,6 +32,8 @@ std::vector<LockRecord> list_locks_by_folded_path(const State& state, Repository
                                                   std::string_view scope,
                                                   std::string_view folded_path);
 
+// The empty scope, and each other that has a lock. The cost follows the number of scopes.
+std::vector<std::string> list_lock_scopes(const State& state, RepositoryId repository_id);
 // Visits the locks of `scope` whose paths start with `prefix`, in bytewise order.
 void visit_locks(const State& state, RepositoryId repository_id, std::string_view scope,
                  std::string_view prefix, LockVisitor visitor);

@@ -1,10 +1,14 @@
 #include "server/checks/file_edits.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "git/commit.h"
 #include "git/tree_diff.h"
 #include "server/metrics/work_counters.h"
+#include "util/path_text.h"
 
 namespace weir::server {
 namespace {
@@ -74,6 +78,44 @@ bool StoredHistory::has_commit(const git::ObjectId& id) const {
 
 graph::CommitList StoredHistory::get_positions(std::span<const git::ObjectId> ids) const {
   return history_.find_positions(reader_, ids);
+}
+
+void StoredHistory::visit_added_blobs(std::span<const git::ObjectId> commits,
+                                      std::span<const git::ObjectId> blobs,
+                                      EditVisitor visit) const {
+  absl::flat_hash_set<storage::Ordinal> ordinals;
+  for (const std::optional<storage::Ordinal>& ordinal : reader_.find_all(blobs)) {
+    if (ordinal) {
+      ordinals.insert(*ordinal);
+    }
+  }
+  const graph::CommitGraph& graph = history_.get_graph();
+  const graph::PathTable& paths = history_.get_paths();
+  graph::ChangeReader change_reader = graph.open_change_reader();
+  for (const graph::CommitPosition position : get_positions(commits)) {
+    const auto changes = change_reader.read_or_skip(graph.get_record(position).changes);
+    absl::flat_hash_map<graph::PathId, std::set<std::string_view>> names_by_directory;
+    for (const graph::Change& change : changes) {
+      if (!change.is_tree && ordinals.contains(change.object)) {
+        const graph::PathTable::Entry& entry = paths.get_entry(change.path);
+        names_by_directory[entry.parent].insert(entry.name);
+      }
+    }
+    // A list has no modes, but it has the directory of each of its files.
+    for (const graph::Change& change : changes) {
+      const auto names = names_by_directory.find(graph::PathId{change.path});
+      if (names == names_by_directory.end()) {
+        continue;
+      }
+      const std::string directory = paths.get_text(change.path);
+      const Bytes content = read(reader_.get_id(change.object), git::ObjectType::tree);
+      for (const git::TreeEntry& entry : git::TreeView(get_algorithm(), content)) {
+        if (entry.is_blob() && names->second.contains(entry.name)) {
+          visit(join_path(directory, entry.name), to_version(&entry));
+        }
+      }
+    }
+  }
 }
 
 std::vector<StoredHistory::DatedCommit> StoredHistory::list_commits(

@@ -64,6 +64,13 @@ class StoredHistory final : public git::ObjectSource {
   std::vector<DatedCommit> list_commits(std::span<const git::ObjectId> included,
                                         std::span<const git::ObjectId> excluded) const;
 
+  // Visits the edits by `commits` that put one of `blobs` at a path where no parent has it. It
+  // scans the change lists, and reads only the directories of such edits. It misses changes of the
+  // mode alone, and the edits of a commit that has no list. It is fastest in the order of
+  // list_commits().
+  void visit_added_blobs(std::span<const git::ObjectId> commits,
+                         std::span<const git::ObjectId> blobs, EditVisitor visit) const;
+
   // The graph position of each of `ids` that is a stored commit, in the same order.
   graph::CommitList get_positions(std::span<const git::ObjectId> ids) const;
 

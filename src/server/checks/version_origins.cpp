@@ -124,21 +124,44 @@ VersionOrigins find_version_origins(const StoredHistory& history, const VersionM
   for (const auto& commit : history.list_commits(tips, {{old_value, scope_tip}})) {
     unmerged_ids.insert(commit.id);
   }
+  const auto commits = history.list_commits(tips, {{old_value}});
   VersionOrigins origins;
-  for (const auto& commit : history.list_commits(tips, {{old_value}})) {
-    if (origins.merged.size() == versions.size()) {
+  PathSet pending_paths;
+  std::vector<git::ObjectId> blobs;
+  for (const auto& [path, version] : versions) {
+    pending_paths.insert(pending_paths.end(), path);
+    if (version) {
+      blobs.push_back(version->id);
+    }
+  }
+  const auto add_origin = [&](bool is_merged, std::string_view path, const FileVersion& version) {
+    if (const auto match = versions.find(path);
+        match != versions.end() && match->second == version) {
+      (is_merged ? origins.merged : origins.unmerged).emplace(path);
+      if (is_merged) {
+        pending_paths.erase(match->first);
+      }
+    }
+  };
+
+  // The branch may gain days of the scope's commits. The index explains most versions without them.
+  std::vector<git::ObjectId> merged_ids;
+  for (const auto& commit : commits) {
+    if (!unmerged_ids.contains(commit.id)) {
+      merged_ids.push_back(commit.id);
+    }
+  }
+  history.visit_added_blobs(merged_ids, blobs, std::bind_front(add_origin, /*is_merged=*/true));
+  for (const auto& commit : commits) {
+    if (pending_paths.empty()) {
       break;
     }
     visit_commit_edits(
         history, commit.id,
         [&](std::string_view path, bool is_directory) {
-          return is_selected(versions, path, is_directory);
+          return is_selected(pending_paths, path, is_directory);
         },
-        [&](std::string_view path, const FileVersion& version) {
-          if (versions.find(path)->second == version) {
-            (unmerged_ids.contains(commit.id) ? origins.unmerged : origins.merged).emplace(path);
-          }
-        });
+        std::bind_front(add_origin, !unmerged_ids.contains(commit.id)));
   }
   return origins;
 }

@@ -66,12 +66,32 @@ void erase_superseded_paths(const StoredHistory& history, const DatedCommit& mis
   }
 }
 
+// Those of `paths` whose versions differ between two commits.
+PathSet list_differing_paths(const StoredHistory& history, const PathSet& paths,
+                             const git::ObjectId& tip, const git::ObjectId& base) {
+  PathSet differing_paths;
+  visit_edits(
+      history, git::peel_to_tree(history, tip), {{git::peel_to_tree(history, base)}},
+      [&](std::string_view path, bool is_directory) {
+        return is_selected(paths, path, is_directory);
+      },
+      [&](std::string_view path, const FileVersion& /*version*/) {
+        differing_paths.emplace(path);
+      });
+  return differing_paths;
+}
+
 }  // namespace
 
-std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const PathSet& paths,
-                                            std::span<const git::ObjectId> tips,
+std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const PathSet& all_paths,
+                                            const git::ObjectId& tip,
                                             std::span<const git::ObjectId> bases) {
-  const std::vector<DatedCommit> commits = history.list_commits(tips, bases);
+  const PathSet paths =
+      bases.empty() ? all_paths : list_differing_paths(history, all_paths, tip, bases.front());
+  if (paths.empty()) {
+    return {};
+  }
+  const std::vector<DatedCommit> commits = history.list_commits({{tip}}, bases);
   std::map<size_t, PathSet> paths_by_commit_index;
   const std::map<std::string, Edit> edits = find_newest_edits(history, paths, commits);
   for (const auto& [path, edit] : edits) {

@@ -16,10 +16,11 @@ struct MissingEdit {
   git::ObjectId commit;
 };
 
-// Looks at the commits that `tips` reach and `bases` do not, on all cores. `bases` are the stored
-// commits that the workspace has, the nearest first. The result is in path order.
-std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const PathSet& paths,
-                                            std::span<const git::ObjectId> tips,
+// Looks at the commits that `tip` reaches and `bases` do not, on all cores, unless the first base
+// has the versions of `tip`. `bases` are the stored commits that the workspace has, the nearest
+// first. The result is in path order.
+std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const PathSet& all_paths,
+                                            const git::ObjectId& tip,
                                             std::span<const git::ObjectId> bases);
 
 }  // namespace weir::server

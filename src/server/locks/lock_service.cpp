@@ -50,7 +50,7 @@ class WorkspaceCheck {
       if (!ref) {
         continue;
       }
-      for (const MissingEdit& edit : find_missing_edits(history_, paths, {{ref->value}}, bases_)) {
+      for (const MissingEdit& edit : find_missing_edits(history_, paths, ref->value, bases_)) {
         std::string& line = lines_by_path[edit.path];
         if (line.empty() || name == scope_branch_) {
           line = fmt::format("\n  {} in commit {:.12} on branch {}", quote_text(edit.path),

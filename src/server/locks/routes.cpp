@@ -3,6 +3,7 @@
 #include "server/auth/lock_rights.h"
 #include "server/http/native_pattern.h"
 #include "server/locks/lock_service.h"
+#include "server/metrics/work_counters.h"
 #include "wire/lock_requests.pb.h"
 #include "wire/locks.h"
 
@@ -47,12 +48,14 @@ std::vector<LockRecord> list_released_locks(const LockExchange& exchange,
   const RefSnapshot refs = exchange.repository.read_refs();
   std::vector<LockRecord> locks;
   if (query.releases_all()) {
-    visit_locks_after(*refs.state, refs.record.id, 0, [&](const LockRecord& lock) {
-      if (lock.owner == exchange.request.identity) {
-        locks.push_back(lock);
-      }
-      return true;
-    });
+    for (const std::string& scope : list_lock_scopes(*refs.state, refs.record.id)) {
+      visit_locks(*refs.state, refs.record.id, scope, "", [&](const LockRecord& lock) {
+        if (lock.owner == exchange.request.identity) {
+          locks.push_back(lock);
+        }
+        return true;
+      });
+    }
     return locks;
   }
   const std::string scope = get_lock_scope(refs, query.branch());
@@ -92,15 +95,6 @@ proto::LockResponse change_locks(const LockExchange& exchange, const proto::Lock
   return response;
 }
 
-// Whether `path`, one of its directories or the root is among `prefixes`.
-bool is_at_or_below(const PathSet& prefixes, std::string_view path) {
-  while (!prefixes.contains(path) && !path.empty()) {
-    const size_t slash = path.rfind('/');
-    path = path.substr(0, slash == std::string_view::npos ? 0 : slash);
-  }
-  return prefixes.contains(path);
-}
-
 proto::LockResponse query_locks(const LockExchange& exchange, const proto::LockQuery& query) {
   check_path_count(query.paths_size());
   const RefSnapshot refs = exchange.repository.read_refs();
@@ -108,15 +102,17 @@ proto::LockResponse query_locks(const LockExchange& exchange, const proto::LockQ
   const PathSet paths =
       query.paths().empty() ? PathSet{""} : PathSet(query.paths().begin(), query.paths().end());
   std::map<std::pair<std::string, std::string>, LockRecord> locks;  // By path and scope.
+  uint64_t scanned_count = 0;
   const auto add_lock = [&](const LockRecord& lock) {
-    if (is_at_or_below(paths, lock.path) &&
-        (!query.is_own_only() || lock.owner == exchange.request.identity)) {
+    ++scanned_count;
+    if (!query.is_own_only() || lock.owner == exchange.request.identity) {
       locks.try_emplace({lock.path, lock.scope}, lock);
     }
     return true;
   };
-  if (query.has_branch()) {
-    const std::string scope = get_lock_scope(refs, query.branch());
+  for (const std::string& scope : query.has_branch()
+                                      ? std::vector{get_lock_scope(refs, query.branch())}
+                                      : list_lock_scopes(*refs.state, refs.record.id)) {
     for (const std::string& path : paths) {
       if (const std::optional<LockRecord> lock =
               find_lock(*refs.state, refs.record.id, path, scope)) {
@@ -124,9 +120,8 @@ proto::LockResponse query_locks(const LockExchange& exchange, const proto::LockQ
       }
       visit_locks(*refs.state, refs.record.id, scope, path.empty() ? "" : path + '/', add_lock);
     }
-  } else {
-    visit_locks_after(*refs.state, refs.record.id, 0, add_lock);
   }
+  get_work_counters().scanned_lock_count += scanned_count;
   std::vector<LockRecord> sorted_locks;
   sorted_locks.reserve(locks.size());
   for (auto& [key, lock] : locks) {

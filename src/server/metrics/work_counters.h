@@ -11,6 +11,7 @@ namespace weir::server {
 struct WorkCounters {
   std::atomic<uint64_t> checked_object_count = 0;  // Objects that checks have read.
   std::atomic<uint64_t> scanned_ref_count = 0;     // Refs that were read to decide reachability.
+  std::atomic<uint64_t> scanned_lock_count = 0;    // Locks that queries by path have read.
   std::atomic<uint64_t> watcher_wakeup_count = 0;
 };
 

@@ -127,6 +127,8 @@ void observe_process(Metrics& metrics, const replication::Member& self) {
                           [&work] { return work.checked_object_count.load(); });
   metrics.observe_counter("weir_scanned_refs_total", "Refs that were read to decide reachability",
                           [&work] { return work.scanned_ref_count.load(); });
+  metrics.observe_counter("weir_scanned_locks_total", "Locks that queries by path have read",
+                          [&work] { return work.scanned_lock_count.load(); });
   metrics.observe_counter("weir_watcher_wakeups_total", "Wake-ups for ref changes and heartbeats",
                           [&work] { return work.watcher_wakeup_count.load(); });
   record_allocation_failures();
