@@ -43,9 +43,10 @@ def push_objects(url, updates, objects):
     assert report == ["unpack ok", *(f"ok {name}" for _, _, name in updates)]
 
 
-def test_push_wakes_only_the_watchers_of_its_ref(cluster, url):
+@pytest.mark.parametrize("ref_count", [1, 1100])
+def test_push_wakes_only_the_watchers_of_its_refs(cluster, url, ref_count):
     watcher_count = 200
-    push_change(url, MAIN, b"first")
+    tip = push_change(url, MAIN, b"first")[0].id
     # A WatchRequest with position 0 and one pattern.
     body = b"\x08\x00\x12" + bytes([len(MAIN)]) + MAIN.encode()
     start_time = time.monotonic()
@@ -53,7 +54,8 @@ def test_push_wakes_only_the_watchers_of_its_ref(cluster, url):
         for _ in range(watcher_count):
             responses.enter_context(urllib.request.urlopen(f"{url}/weir/v1/watch", body))
         for index in range(20):
-            push_change(url, f"refs/heads/topic/{index}", b"%d" % index)
+            names = [f"refs/heads/topic/{index}/{number}" for number in range(ref_count)]
+            push_objects(url, [(ZERO_ID, tip, name) for name in names], [])
             time.sleep(0.06)
         wakeup_count = cluster.nodes[0].get_metric("weir_watcher_wakeups_total")
     heartbeat_count = int(time.monotonic() - start_time)

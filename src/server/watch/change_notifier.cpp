@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
@@ -21,7 +22,8 @@ constexpr Milliseconds kBarrierTimeout{2'000};
 // use less than half of the cores (journal/request-cost.md).
 constexpr Milliseconds kWakeupPause{1};
 constexpr size_t kWakeupsPerCoreAndPause = 8;
-// Bounds the matching in one pass. With more changes, each watcher reads them itself.
+// Bounds the matching of one pattern in one pass. If more changed refs start with the pattern's
+// literal prefix, its watchers read the changes themselves.
 constexpr size_t kMaxMatchedChangeCount = 1'000;
 
 // The changes of one repository in `state` after `start_position`.
@@ -35,9 +37,9 @@ class RecentChanges {
                      get_last_expired_change_id(state, repository_id) <= start_position) {
     visit_ref_changes(state, repository_id, start_position, [&](const auto& change) {
       ref_names_.push_back(change.name);
-      is_complete_ = is_complete_ && ref_names_.size() <= kMaxMatchedChangeCount;
       return is_complete_;
     });
+    std::ranges::sort(ref_names_);
   }
 
   // `patterns` must outlive this object.
@@ -53,16 +55,28 @@ class RecentChanges {
   bool has_match(std::string_view pattern) {
     const auto [entry, is_new] = results_by_pattern_.try_emplace(pattern);
     if (is_new) {
-      entry->second = std::ranges::any_of(ref_names_, [&](const std::string& name) {
-        return match_ref_pattern(*repository_, pattern, name);
-      });
+      const std::span<const std::string> names = find_candidates(pattern);
+      entry->second = names.size() > kMaxMatchedChangeCount ||
+                      std::ranges::any_of(names, [&](const std::string& name) {
+                        return match_ref_pattern(*repository_, pattern, name);
+                      });
     }
     return entry->second;
   }
 
+  // The changed refs that start with the literal prefix of `pattern`.
+  std::span<const std::string> find_candidates(std::string_view pattern) const {
+    const std::string_view prefix = pattern == replication::kDefaultBranchPattern
+                                        ? repository_->default_branch
+                                        : pattern.substr(0, pattern.find_first_of("*?[\\"));
+    return std::ranges::equal_range(ref_names_, prefix, {}, [&](std::string_view name) {
+      return name.substr(0, prefix.size());
+    });
+  }
+
   const std::optional<replication::RepositoryRecord> repository_;
-  bool is_complete_;  // Whether `ref_names_` has every ref that differs.
-  std::vector<std::string> ref_names_;
+  bool is_complete_;                    // Whether `ref_names_` has every ref that differs.
+  std::vector<std::string> ref_names_;  // Sorted.
   absl::flat_hash_map<std::string_view, bool> results_by_pattern_;
 };
 
