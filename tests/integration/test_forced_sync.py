@@ -464,6 +464,26 @@ def test_a_replace_ref_cannot_change_the_files_of_a_forced_sync(origin):
         assert result.returncode == 3 and "git replace -d" in result.stderr
 
 
+@pytest.mark.parametrize("cause", ["directory_rename", "clock_set_back"])
+def test_line_endings_do_not_depend_on_file_times(origin, cause):
+    origin.commit({".gitattributes": "* text\nwindows/* eol=crlf", "src/file": "1\n"})
+    workspace = origin.clone()
+    path, expected = workspace.path / "src/file", b"1\n"
+    if cause == "clock_set_back":
+        path.write_bytes(b"1\r\n")
+    os.utime(path, (1, 1))
+    workspace.run("add", "src")
+    if cause == "clock_set_back":
+        os.utime(workspace.path / ".git/weir-exact", (2**32, 2**32))
+    else:
+        workspace.run_weir("sync", "--force")
+        workspace.run("mv", "src", "windows")
+        origin.commit({"src/file": None, "windows/file": "1\n"})
+        path, expected = workspace.path / "windows/file", b"1\r\n"
+    workspace.run_weir("sync", "--force")
+    assert path.read_bytes() == expected
+
+
 @pytest.mark.parametrize("keeps_blobs", ["true", "false"])
 @pytest.mark.parametrize("cause", ["git_add", "sync", "git_pull"])
 def test_line_endings_that_the_index_hides(origin, cause, keeps_blobs):

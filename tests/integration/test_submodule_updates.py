@@ -2,9 +2,11 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import pytest
-from support.workspaces import Workspace, make_submodule
+from support import run_weir
+from support.workspaces import Workspace, make_link, make_submodule
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -151,3 +153,39 @@ def test_submodules_follow_the_profile(origin, library, kind):
     assert (workspace.path / "art/lib/file").read_text() == "1"
     workspace.run_weir("sync", "--force", "--clean", *selection)
     assert not (workspace.path / "art").exists()
+
+
+@pytest.mark.parametrize("change", ["update", "removal"])
+def test_a_forced_sync_spares_a_mount_in_a_submodule(origin, library, workspace, change):
+    inner_path = workspace.path / "lib/jobs/game"
+    run_weir("clone", "--virtual", library.url, inner_path)
+    (inner_path / "file").write_text("edited")
+    gitlink = make_submodule(library.commit({"jobs/game/file": "theirs"}))
+    origin.commit({"lib": gitlink if change == "update" else None})
+    assert "is mounted at" in get_conflict_message(workspace, "sync", "--force")
+    assert (inner_path / "file").read_text() == "edited"
+    run_weir("unmount", inner_path)
+
+
+def test_a_file_that_git_cannot_write_fails_each_sync(origin, library, workspace):
+    """Git's checkout exits with 0 after such an error, as after one of a full disk."""
+    origin.commit({"lib": make_submodule(library.commit({"link": make_link("x" * 5000)}))})
+    assert workspace.run_weir("sync", check=False).returncode == 9
+    assert "link" in get_conflict_message(workspace, "sync")
+    origin.commit({"lib": make_submodule(library.commit({"link": None}))})
+    workspace.run_weir("sync", "--force")
+    workspace.run_weir("verify", "--clean")
+
+
+def test_a_sync_after_an_interrupted_update_hashes_the_files(workspace, submodule):
+    git_directory = Path(workspace.get_output("rev-parse", "--absolute-git-dir"))
+    path = submodule.path / "file"
+    path.write_bytes(b"\0")
+    (git_directory / "weir-submodules-unflushed").touch()
+    for _ in range(2):
+        assert "was interrupted" in get_conflict_message(workspace, "sync")
+    path.unlink()
+    submodule.run("reset", "--hard")
+    workspace.run_weir("sync")
+    path.write_text("edited")
+    workspace.run_weir("sync")

@@ -11,6 +11,8 @@ import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
+from types import SimpleNamespace
 
 import pytest
 from support import find_program, run_command, run_weir
@@ -189,6 +191,48 @@ def test_recovery_keeps_a_new_file_that_the_user_has_shortened(origin):
     path.write_bytes(shortened)
     assert "src/2/5 (local edit)" in scenario.workspace.run_weir("status").stderr
     assert path.read_bytes() == shortened
+
+
+def test_recovery_completes_a_partly_written_loose_blob(origin):
+    origin.commit({"README": ""})
+    workspace = origin.clone()
+    content = random.Random(1).randbytes(5 * 2**20)
+    workspace.commit_files({"large": content})
+    workspace.run("push", "origin", "main")
+    (workspace.path / "large").unlink()
+    scenario = SimpleNamespace(origin=origin, workspace=workspace, arguments=["sync", "-f"])
+    point = list_fault_points(scenario).index(("write", "large")) + 3
+    environment = inject_faults(WEIR_KILL_AT=point)
+    workspace.run_weir(*scenario.arguments, env=environment, check=False)
+    assert 0 < (workspace.path / "large").stat().st_size < len(content)
+    workspace.run_weir("sync")
+    assert (workspace.path / "large").read_bytes() == content
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+@pytest.mark.parametrize("arguments", [["sync", "--no-fetch", "main"], ["fetch"]])
+def test_a_commit_of_git_is_synced_once_before_a_ref_or_a_file_changes(
+    origin, daemon, options, arguments
+):
+    origin.commit({"file": "old"})
+    workspace = origin.clone(*options)
+    workspace.run("switch", "-c", "mine")
+    commit = workspace.commit_files({"file": "mine"})
+    blob = workspace.resolve_revision("HEAD:file")
+    origin.commit({"other": "new"})
+    suffixes = (f"{blob[:2]}/{blob[2:]}", f"{commit[:2]}/{commit[2:]}", "refs/heads/mine")
+
+    def count_synced_files():
+        calls = record_calls(arguments, workspace.path)
+        workspace.path.with_suffix(".log").unlink()
+        earlier_calls = takewhile(
+            lambda call: call[0] == "sync" or call[1].name not in ("file", "HEAD", "main"), calls
+        )
+        return sum(name == "sync" and str(path).endswith(suffixes) for name, path in earlier_calls)
+
+    assert count_synced_files() == len(suffixes)
+    count_synced_files()  # It repeats the files of the clock tick in which the first began.
+    assert count_synced_files() == 0
 
 
 def test_interrupted_checkout_is_abandoned_after_a_git_commit(origin):

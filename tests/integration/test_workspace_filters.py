@@ -42,6 +42,9 @@ def test_smudged_file_is_no_edit_but_an_edited_one_is(origin, workspace):
 
 
 def test_failed_driver_fails_the_sync_until_it_works(origin, workspace):
+    origin.commit(dict.fromkeys(NEW_FILES) | OLD_FILES | {"a.up": "long old\n" * 200})
+    workspace.run_weir("sync")
+    origin.commit(NEW_FILES)
     workspace.run("config", "filter.upper.smudge", "false")
     for _ in range(2):
         result = workspace.run_weir("sync", check=False)
@@ -49,7 +52,8 @@ def test_failed_driver_fails_the_sync_until_it_works(origin, workspace):
     for command in ("fetch", "status"):
         assert "The checkout is incomplete" in workspace.run_weir(command).stderr
     workspace.run("config", "filter.upper.smudge", CONFIG["smudge"])
-    (workspace.path / "a.up").write_text("")  # What a Git leaves that is killed in the undo.
+    # What a Git leaves that is killed in the undo. Only the driver's output has these bytes.
+    (workspace.path / "a.up").write_bytes((b"LONG OLD\r\n" * 200)[:1024])
     workspace.run_weir("sync")
     check_new_files(origin, workspace)
 

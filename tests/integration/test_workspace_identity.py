@@ -436,3 +436,32 @@ def test_git_that_starts_during_a_rename_of_the_parent_removes_nothing(workspace
     (moved.path / "untracked").write_text("log")
     moved.run("clean", "-qfd")
     check_unchanged(moved)
+
+
+def test_clean_refuses_a_mount_that_an_untracked_ignore_file_hides(origin):
+    origin.commit(FILES | {"jobs/README": ""})
+    outer = origin.clone(name="outer")
+    inner = origin.clone("--virtual", name="outer/jobs/game")
+    (inner.path / "edited").write_text("edit")
+    (outer.path / "jobs/.gitignore").write_text("game/\n")
+    assert "is mounted at" in get_weir_error(outer.path, "sync", "--force", "--clean")
+    check_unchanged(inner)
+
+
+@pytest.mark.parametrize(
+    ("options", "new_path"),
+    [([], "jobs"), ([], "jobs/game/edited"), ([], None), (["--virtual"], "jobs")],
+)
+def test_forced_sync_refuses_to_change_a_mount(origin, options, new_path):
+    first = origin.commit(FILES)
+    outer = origin.clone(*options, name="outer")
+    inner = origin.clone("--virtual", "--revision", first, name="outer/jobs/game")
+    (inner.path / "edited").write_text("edit")
+    outer.run_weir("sync", "--force")
+    if new_path:
+        origin.commit({new_path: "theirs"})
+    else:
+        outer.run("add", "jobs/game")
+    assert "is mounted at" in get_weir_error(outer.path, "sync", "--force")
+    check_unchanged(inner)
+    inner.run_weir("unmount")

@@ -4,6 +4,7 @@
 
 #include "client/commands/fetch_settings.h"
 #include "client/fetch/checked_fetch.h"
+#include "client/store/git_writes.h"
 #include "client/store/promise_ledger.h"
 #include "client/workspace/history/fetch_plan.h"
 #include "client/workspace/history/special_refs.h"
@@ -57,6 +58,7 @@ class FetchAttempt {
       updates.push_back(
           {change.name, change.new_id.value_or(zero_id), change.old_id.value_or(zero_id)});
     }
+    flush_git_writes(repository_.get_directory());
     try {
       refs_.update(updates, reflog_message);
       return true;

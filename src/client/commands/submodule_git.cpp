@@ -32,11 +32,17 @@ GitResult SubmoduleGit::try_run(const Path& path, std::vector<std::string> argum
       repository_,
       {.arguments = std::move(arguments),
        .added_environment = {fmt::format("{}={}", kSafeCheckoutVariable, kSafeCheckout),
-                             fmt::format("{}=checkout", kPlainCheckoutVariable)}});
+                             fmt::format("{}=checkout", kPlainCheckoutVariable), "LANGUAGE=C"}});
 }
 
 Bytes SubmoduleGit::run(const Path& path, std::vector<std::string> arguments) const {
   GitResult result = try_run(path, std::move(arguments));
+  // After it has failed to write a file, `git checkout` moves HEAD and exits with 0.
+  if (('\n' + result.error_output).find("\nerror: unable to ") != std::string::npos) {
+    throw Error(ErrorCode::io_failure,
+                "HEAD has moved, but Git cannot write the files of the submodules: {}",
+                result.describe_errors());
+  }
   if (result.exit_code != 0) {
     throw Error(ErrorCode::conflict, "HEAD has moved, but Git cannot update the submodules: {}",
                 result.describe_errors());

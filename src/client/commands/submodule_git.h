@@ -35,7 +35,8 @@ class SubmoduleGit {
   Path find_git_directory(const Path& path) const;
 
   GitResult try_run(const Path& path, std::vector<std::string> arguments) const;
-  // Returns the standard output. Throws conflict unless Git exits with 0.
+  // Returns the standard output. Throws io_failure if Git reports a failed file operation, and
+  // otherwise conflict unless it exits with 0.
   Bytes run(const Path& path, std::vector<std::string> arguments) const;
 
   bool has_modules_file(const Path& parent) const;

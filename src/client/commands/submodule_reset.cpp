@@ -8,6 +8,7 @@
 #include "client/workspace/checkout/dirty_records.h"
 #include "client/workspace/checkout/exact_stamp.h"
 #include "client/workspace/checkout/preconditions.h"
+#include "client/workspace/files/local_changes.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -59,7 +60,7 @@ bool remove_inexact_files(const Path& work_tree) {
       }
     }
     if (!has_removed_file) {
-      ExactStamp(submodule.get_directory(), tree, index).write();
+      write_exact_stamp(submodule.get_directory(), tree, index);
     }
   });
   return has_removed_file;
@@ -100,6 +101,23 @@ void finish_submodule_reset(const SubmoduleGit& git, const Path& path) {
                 "files; remove them, or pass --clean:{}",
                 quote_text(path.native()), format_list(paths));
   }
+}
+
+std::vector<std::string> list_changed_submodule_files(const SubmoduleGit& git, const Path& path,
+                                                      Progress& progress) {
+  std::vector<std::string> paths;
+  const auto hash_files = [&](LocalRepository& submodule, EncodedIndex& index) {
+    ObjectFetcher fetcher(submodule, progress);
+    const LocalChanges changes =
+        find_local_changes(submodule, fetcher, index, FileCheck::by_content);
+    paths = changes.list_paths();
+    std::ranges::copy(changes.damaged, std::back_inserter(paths));
+  };
+  if (try_with_index(git.get_work_tree(path), hash_files)) {
+    return paths;
+  }
+  return absl::StrSplit(git.run(path, {"diff", "--name-only", "-z", "--ignore-submodules", "HEAD"}),
+                        '\0', absl::SkipEmpty());
 }
 
 void clean_submodule(const SubmoduleGit& git, const Path& path, CleanMode clean_mode) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "client/commands/submodule_reset.h"
+#include "client/location/nested_mounts.h"
+#include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/directory.h"
@@ -12,22 +14,45 @@ namespace weir::client {
 namespace {
 
 constexpr char kMarkerName[] = "weir-submodules-unflushed";
+constexpr std::string_view kCheckedContent = "checked\n";
+
+// What the marker says of the earlier updates.
+enum class MarkerState : uint8_t {
+  absent,     // All have reached the disk.
+  unchecked,  // One was interrupted, or failed to write a file.
+  checked,    // An unforced update has compared the files since, but only through the page cache.
+};
+
+MarkerState read_marker(const Path& path) {
+  const std::optional<Bytes> content = read_file_if_exists(path);
+  if (!content) {
+    return MarkerState::absent;
+  }
+  return content == kCheckedContent ? MarkerState::checked : MarkerState::unchecked;
+}
+
+void write_marker(const Path& path, MarkerState state) {
+  if (state == MarkerState::absent) {
+    remove_file(path);
+  } else {
+    write_file_atomically(path, state == MarkerState::checked ? kCheckedContent : "");
+  }
+}
 
 // Each `parent` is the path of a submodule from the root of the workspace, or empty for the root.
 class SubmoduleUpdater {
  public:
   SubmoduleUpdater(const LocalRepository& repository, const SubmoduleUpdate& update,
-                   Progress& progress)
-      : repository_(repository), update_(update), progress_(progress) {}
+                   MarkerState state, Progress& progress)
+      : repository_(repository), update_(update), state_(state), progress_(progress) {}
 
-  // `trusts_indexes` is false if an earlier update may not have reached the disk.
-  void update_all(bool trusts_indexes) const {
+  void update_all() const {
     // The configuration is durable before the downloads, which may take long.
     if (update_.initializes) {
       git_.run("", {"submodule", "--quiet", "init"});
       sync_config(directory_);
     }
-    update_children("", trusts_indexes);
+    update_children("");
   }
 
   // Git neither lists nor removes the files in the directory of an unpopulated submodule. A fresh
@@ -81,6 +106,27 @@ class SubmoduleUpdater {
                   "your changes, delete that directory and the files of the submodule, then run "
                   "the command again",
                   quote_text((parent / submodule.path).native()), quote_text(other.native()));
+    }
+  }
+
+  // `git checkout --force` would delete or overwrite the files of a mount that is in its way.
+  void check_no_mount_inside(const Path& path) const {
+    const NestedMounts mounts(git_.get_work_tree(path));
+    for (const std::string& mount_path : mounts.get_paths()) {
+      mounts.check_none_at_or_below(mount_path);
+    }
+  }
+
+  // Git takes a file that an interrupted update has left empty or truncated for an edit, or for
+  // unchanged. Neither can be told from the user's edit, so only the user may discard it.
+  void check_files_intact(const Path& path) const {
+    const std::vector<std::string> paths = list_changed_submodule_files(git_, path, progress_);
+    if (!paths.empty()) {
+      throw Error(ErrorCode::conflict,
+                  "HEAD has moved, but an earlier update of the submodules was interrupted, and "
+                  "may have damaged these files of {0}:{1}\nCopy your edits elsewhere, remove the "
+                  "files, run 'git -C {0} reset --hard', then run the command again.",
+                  quote_text(path.native()), format_list(paths));
     }
   }
 
@@ -149,7 +195,7 @@ class SubmoduleUpdater {
   }
 
   // It takes one level at a time, since a nested submodule may have the name of an outer one.
-  void update_children(const Path& parent, bool trusts_indexes) const {
+  void update_children(const Path& parent) const {
     clean_unpopulated_children(parent);
     std::vector<std::string> options;
     std::vector<std::string> pathspecs;
@@ -164,7 +210,9 @@ class SubmoduleUpdater {
           select_checkout(kSafeCheckoutVariable);
         }
       } else if (submodule.is_populated && may_be_active(parent, submodule)) {
-        prepare_submodule_reset(git_, parent / submodule.path, update_.clean_mode, trusts_indexes);
+        check_no_mount_inside(parent / submodule.path);
+        prepare_submodule_reset(git_, parent / submodule.path, update_.clean_mode,
+                                /*trusts_index=*/state_ == MarkerState::absent);
         select_checkout(kPlainCheckoutVariable);
       }
     }
@@ -175,12 +223,12 @@ class SubmoduleUpdater {
     run_update(parent, std::move(options), pathspecs);
     for (const Submodule& submodule : git_.list_children(parent)) {
       if (submodule.is_populated) {
-        finish_update(parent, submodule, trusts_indexes);
+        finish_update(parent, submodule);
       }
     }
   }
 
-  void finish_update(const Path& parent, const Submodule& submodule, bool trusts_indexes) const {
+  void finish_update(const Path& parent, const Submodule& submodule) const {
     const Path path = parent / submodule.path;
     clean_submodule(git_, path, update_.clean_mode);
     if (!may_be_active(parent, submodule) ||
@@ -191,9 +239,12 @@ class SubmoduleUpdater {
       finish_submodule_reset(git_, path);
     } else {
       finish_unforced_update(path);
+      if (state_ == MarkerState::unchecked) {
+        check_files_intact(path);
+      }
     }
     if (git_.has_modules_file(path)) {
-      update_children(path, trusts_indexes);
+      update_children(path);
     }
   }
 
@@ -218,6 +269,7 @@ class SubmoduleUpdater {
   const LocalRepository& repository_;
   const GitDirectory& directory_ = repository_.get_directory();
   const SubmoduleUpdate& update_;
+  const MarkerState state_;
   Progress& progress_;
   const SubmoduleGit git_{repository_, update_.is_forced};
 };
@@ -230,36 +282,34 @@ void update_submodules(const LocalRepository& repository, const SubmoduleUpdate&
   if (!exists(directory.work_tree / ".gitmodules")) {
     return;
   }
-  const SubmoduleUpdater updater(repository, update, progress);
+  const Path marker = directory.git_dir / kMarkerName;
+  const MarkerState state = read_marker(marker);
+  const SubmoduleUpdater updater(repository, update, state, progress);
   if (!update.initializes && repository.get_config().list("submodule.").empty()) {
     updater.clean_unpopulated_children("");
     return;
   }
-  const Path marker = directory.git_dir / kMarkerName;
-  const bool was_interrupted = exists(marker);
   // They are open before the first write, so syncfs(2) reports every writeback error. A mount
   // stores its files in the Git directory.
   const Directory work_tree = Directory::open_root(directory.work_tree);
   const Directory git_directory = Directory::open_root(directory.git_dir);
-  write_file(marker, "");
-  sync_directory(directory.git_dir);
+  write_marker(marker, MarkerState::unchecked);
   const auto flush = [&] {
     work_tree.sync_file_system();
     git_directory.sync_file_system();
   };
   try {
-    updater.update_all(/*trusts_indexes=*/!was_interrupted);
-  } catch (const Error&) {
+    updater.update_all();
+  } catch (const Error& error) {
     flush();
-    if (!was_interrupted) {
-      remove_file(marker);
+    if (error.get_code() != ErrorCode::io_failure) {
+      write_marker(marker, state);
     }
     throw;
   }
   flush();
-  if (!was_interrupted || update.is_forced) {
-    remove_file(marker);
-  }
+  const bool is_exact = state == MarkerState::absent || update.is_forced;
+  write_marker(marker, is_exact ? MarkerState::absent : MarkerState::checked);
 }
 
 }  // namespace weir::client

@@ -3,7 +3,8 @@
 // Git flushes neither the files nor the configuration that it writes, so the file system is
 // flushed after it. A marker in the Git directory is durable meanwhile. After a power loss a
 // submodule's index may vouch for a file that the disk lacks, so a forced update that finds the
-// marker rewrites every file.
+// marker rewrites every file. An unforced one hashes them, and fails if any differs. The marker
+// also stays if Git could not write a file.
 
 #pragma once
 
@@ -20,8 +21,8 @@ struct SubmoduleUpdate {
   git::SparseProfile cone;  // No submodule outside it is populated.
 };
 
-// Throws conflict if Git fails, as when an unforced update would overwrite local work. The
-// caller holds the WorkspaceLock.
+// Throws io_failure if Git cannot write a file, and conflict if it fails otherwise, as when an
+// unforced update would overwrite local work. The caller holds the WorkspaceLock.
 void update_submodules(const LocalRepository& repository, const SubmoduleUpdate& update,
                        Progress& progress);
 

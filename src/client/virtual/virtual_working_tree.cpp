@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 
+#include "client/location/nested_mounts.h"
 #include "client/promises/local_work.h"
 #include "client/store/git_command.h"
+#include "client/store/git_writes.h"
 #include "client/store/lock_file.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
@@ -230,6 +232,7 @@ class TreeSwitch {
         intent_.is_forced
             ? FileComparator(directory_, converted_.get_attributes(), ContentMatch::exact)
             : FileComparator(directory_, present_attributes);
+    const NestedMounts mounts(repository_.get_directory().work_tree);
     std::vector<std::string> conflicts;
     for (const proto::LocalPath& local : response.undecided()) {
       const proto::PathChange& change = local.change();
@@ -241,6 +244,7 @@ class TreeSwitch {
       if (intent_.is_forced && is_expected && !local.has_blob_id()) {
         request_.add_kept_paths(path);
       } else if (intent_.is_forced) {
+        mounts.check_none_at_or_below(path);
         *request_.add_discarded() = local;
         converted_.add_path(path);
       } else if (is_expected || has_new_version(local)) {
@@ -381,6 +385,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     LockSet index_lock(directory);
     index_lock.acquire(repository_.get_index_path());
     check_state_unchanged(repository_, intent, sparse_settings);
+    flush_git_writes(directory);
     add_mounted_commit(repository_, *target.head.commit);
     response = tree_switch.run();
     if (options.is_forced) {

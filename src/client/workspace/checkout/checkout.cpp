@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <future>
 
+#include "client/location/nested_mounts.h"
+#include "client/store/git_writes.h"
 #include "client/store/lock_file.h"
 #include "client/store/pack_repair.h"
 #include "client/store/paths.h"
@@ -103,6 +105,7 @@ class Checkout {
           intent_.adopted_paths.emplace_back(change.get_path());
         }
       }
+      flush_git_writes(directory_);
       write_intent(directory_, intent_);
       apply(context);
     }
@@ -311,6 +314,13 @@ class Checkout {
     if (const std::string conflicts = find_conflicts(context); !conflicts.empty()) {
       refuse_to_overwrite(conflicts);
     }
+    const NestedMounts mounts(directory_.work_tree);
+    for (const FileChange& change : plan_.changes) {
+      mounts.check_none_above(change.get_path());
+      if (change.disk_state == DiskState::discarded) {
+        mounts.check_none_at_or_below(change.get_path());
+      }
+    }
     run_with_repair([this] { check_blobs(tree_, plan_.changes, is_streamed_); });
     progress_.finish_phase("inspect");
   }
@@ -375,7 +385,7 @@ class Checkout {
     index.configure_format(repository_.get_config());
     index.replace_file(directory_, repository_.get_index_path());
     if (!is_recovery_ && (intent_.is_forced || !intent_.old_head.commit)) {
-      ExactStamp(directory_, tree_, index).write();
+      write_exact_stamp(directory_, tree_, index);
     }
   }
 

@@ -2,7 +2,7 @@
 //
 // Safety argument. The steps are, each durable before the next starts:
 //   1. Fetch and verify every blob. Find conflicts. No visible state has changed.
-//   2. Write the intent log.
+//   2. Sync what Git has committed or staged (git_writes.h), then write the intent log.
 //   3. Remove and write files.
 //   4. Write the sparse patterns, then the index, then the branch and HEAD.
 //   5. Remove the intent log.

@@ -97,12 +97,13 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
-  const ExactStamp stamp(git_directory, tree, index);
+  const std::vector<bool> is_stamped = read_exact_stamp(git_directory, tree, index);
   const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
     if (!trusts_stat_data) {
       return has_version_on_disk(comparator, entry, record);
     }
-    const bool needs_content = record.matches(entry.status) && !stamp.covers_file(entry.status) &&
+    const bool needs_content = record.matches(entry.status) &&
+                               !is_stamped[&record - index.records.data()] &&
                                may_have_other_conversion(tree, attributes, entry, record);
     return needs_content ? comparator.has_version(entry, record)
                          : comparator.is_unmodified(entry, record);

@@ -1,17 +1,19 @@
 #include "client/workspace/checkout/exact_stamp.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
+#include <absl/container/flat_hash_set.h>
 
-#include <tuple>
-
+#include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "util/codec.h"
 #include "util/error.h"
 
 namespace weir::client {
 namespace {
 
-Bytes format_stamp(const WorkingDirectory& tree, const EncodedIndex& index) {
+constexpr char kStampName[] = "weir-exact";
+constexpr std::string_view kHeader = "weir exact 2\n";
+
+uint64_t compute_attribute_checksum(const WorkingDirectory& tree, const EncodedIndex& index) {
   uint64_t checksum = tree.attribute_settings.compute_checksum();
   for (const IndexRecord& record : index.records) {
     if (record.get_path().ends_with(kAttributeFileName)) {
@@ -19,30 +21,53 @@ Bytes format_stamp(const WorkingDirectory& tree, const EncodedIndex& index) {
       checksum = compute_checksum(record.get_id().get_bytes(), checksum);
     }
   }
-  return fmt::format("weir exact 1 {:016x}\n", checksum);
+  return checksum;
+}
+
+// Visits each run of consecutive records that share a directory.
+void visit_runs(const WorkingDirectory& tree, const EncodedIndex& index,
+                absl::FunctionRef<void(size_t record_count, uint64_t checksum)> visit) {
+  const uint64_t attribute_checksum = compute_attribute_checksum(tree, index);
+  for (auto record = index.records.begin(); record != index.records.end();) {
+    const auto first = record;
+    const std::string_view prefix = get_parent_prefix(first->get_path());
+    uint64_t checksum = attribute_checksum;
+    for (; record != index.records.end() && get_parent_prefix(record->get_path()) == prefix;
+         ++record) {
+      checksum = compute_checksum(record->get_bytes(), checksum);
+    }
+    visit(record - first, checksum);
+  }
 }
 
 }  // namespace
 
-ExactStamp::ExactStamp(const GitDirectory& directory, const WorkingDirectory& tree,
-                       const EncodedIndex& index)
-    : path_(directory.git_dir / "weir-exact"), content_(format_stamp(tree, index)) {
-  struct stat status{};
-  if (read_file_if_exists(path_) == content_ && ::stat(path_.c_str(), &status) == 0) {
-    time_ = status.st_mtim;
+std::vector<bool> read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
+                                   const EncodedIndex& index) {
+  const Bytes content = read_file_if_exists(directory.git_dir / kStampName).value_or("");
+  absl::flat_hash_set<uint64_t> checksums;
+  for (size_t offset = kHeader.size();
+       content.starts_with(kHeader) && offset + sizeof(uint64_t) <= content.size();
+       offset += sizeof(uint64_t)) {
+    checksums.insert(load_big_endian<uint64_t>(content.data() + offset));
   }
+  std::vector<bool> is_covered;
+  visit_runs(tree, index, [&](size_t record_count, uint64_t checksum) {
+    is_covered.insert(is_covered.end(), record_count, checksums.contains(checksum));
+  });
+  return is_covered;
 }
 
-bool ExactStamp::covers_file(const struct stat& status) const {
-  return std::tie(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) <
-         std::tie(time_.tv_sec, time_.tv_nsec);
-}
-
-void ExactStamp::write() const {
+void write_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
+                       const EncodedIndex& index) {
+  Bytes content(kHeader);
+  visit_runs(tree, index, [&](size_t /*record_count*/, uint64_t checksum) {
+    Encoder(content).write_fixed(checksum);
+  });
   try {
     // A copy by `cp -al` shares the file, and ext4 would flush one that is truncated.
-    remove_file(path_);
-    write_file(path_, content_);
+    remove_file(directory.git_dir / kStampName);
+    write_file(directory.git_dir / kStampName, content);
   } catch (const Error&) {
     return;  // The next forced checkout compares more files.
   }

@@ -1,11 +1,13 @@
 // The stamp of the last checkout that left every file with exactly the bytes of a fresh clone.
 //
 // Stat data in the index proves only that `git add` would store the file as its blob. The file may
-// have other line endings, or have been written under other attributes. A file that has not
-// changed since the stamp has neither fault, unless the attributes have changed.
+// have other line endings, or have been written under other attributes or at another path. It has
+// none of these faults if it matches a record that the stamped index had too, and the attributes
+// are the same.
 //
-// The stamp is `weir-exact` in the Git directory. Its mtime is the time, and its content is a
-// checksum of the attributes. It is a cache: an older or absent one only costs comparisons.
+// The stamp is `weir-exact` in the Git directory. It has a checksum of the attributes and of each
+// run of records that share a directory. It is a cache: an older, damaged or absent one only costs
+// comparisons.
 
 #pragma once
 
@@ -13,23 +15,12 @@
 
 namespace weir::client {
 
-// Thread-safe.
-class ExactStamp {
- public:
-  // Reads the stamp, if it was written for the attributes of `index`.
-  ExactStamp(const GitDirectory& directory, const WorkingDirectory& tree,
-             const EncodedIndex& index);
+// Returns whether the stamp covers each record of `index`.
+std::vector<bool> read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
+                                   const EncodedIndex& index);
 
-  // Whether the file that has `status` has not changed since the stamp.
-  bool covers_file(const struct stat& status) const;
-
-  // Replaces the stamp on disk by one of the present time. It ignores errors.
-  void write() const;
-
- private:
-  const Path path_;
-  const Bytes content_;
-  timespec time_{};
-};
+// Replaces the stamp by one for `index`. It ignores errors.
+void write_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
+                       const EncodedIndex& index);
 
 }  // namespace weir::client

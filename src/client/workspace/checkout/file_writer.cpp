@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "client/large_files/unnamed_file.h"
+#include "client/workspace/checkout/partial_write.h"
 #include "client/workspace/checkout/temporary_files.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
@@ -16,6 +17,8 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kPageBytes = 4 * kKibibyte;
+// The object store may deliver a larger blob in pieces of any size.
+constexpr uint64_t kMaxSingleWriteBytes = kMebibyte;
 
 // Returns the blob if it was kept in memory, whole or as a delta that still fits `old_content`. The
 // result is valid until this thread's next call.
@@ -266,6 +269,10 @@ bool FileWriter::try_create_file(const Directory& directory, const FileChange& c
                                     : Conversion();
   if (blob) {
     write_converted(*blob, id, conversion, *file);
+  } else if (change.new_size > kMaxSingleWriteBytes) {
+    write_whole_sectors(*file, [&](Sink& output) {
+      write_converted_blob(context_.tree.objects, id, conversion, output);
+    });
   } else {
     write_converted_blob(context_.tree.objects, id, conversion, *file);
   }

@@ -67,6 +67,20 @@ class SectorComparison final : public Sink {
 
 }  // namespace
 
+void write_whole_sectors(Sink& output, absl::FunctionRef<void(Sink&)> write_content) {
+  Bytes pending;
+  CallbackSink aligned_output([&](ByteView data) {
+    if (!pending.empty()) {
+      data = pending.append(data);
+    }
+    const size_t aligned_size = data.size() / kSectorBytes * kSectorBytes;
+    output.write(data.substr(0, aligned_size));
+    pending = Bytes(data.substr(aligned_size));
+  });
+  write_content(aligned_output);
+  output.write(pending);
+}
+
 bool is_partial_write(const File& file, ByteView old_content,
                       absl::FunctionRef<void(Sink&)> write_new) {
   FileWindow window(file);

@@ -8,6 +8,10 @@ namespace weir::client {
 
 inline constexpr size_t kSectorBytes = 512;
 
+// Passes what `write_content` produces to `output`, in writes that end at sector boundaries, apart
+// from the last.
+void write_whole_sectors(Sink& output, absl::FunctionRef<void(Sink&)> write_content);
+
 // Whether `file` can be what an interrupted write left. `write_new` produces the content that was
 // being written, over `old_content` if the file was rewritten in place, and otherwise that is
 // empty.

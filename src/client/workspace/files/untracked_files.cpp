@@ -7,6 +7,7 @@
 
 #include <mutex>
 
+#include "client/location/nested_mounts.h"
 #include "client/location/virtual_workspace.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
@@ -93,21 +94,15 @@ std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
 
 // Git would delete the files in the mount, with its edits, and then fail at its mount point.
 void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& scope) {
-  for (const VirtualWorkspace& workspace : VirtualWorkspace::list_mounted()) {
-    const Path path = workspace.work_tree.lexically_relative(directory.work_tree);
-    if (path == "." || *path.begin() == "..") {
-      continue;
-    }
+  const NestedMounts mounts(directory.work_tree);
+  for (const std::string& path : mounts.get_paths()) {
     const auto contains_mount = [&](const std::string& untracked_path) {
-      return untracked_path.ends_with('/') && (path.native() + '/').starts_with(untracked_path);
+      return untracked_path.ends_with('/') && (path + '/').starts_with(untracked_path);
     };
     if (std::ranges::any_of(list_untracked_paths(directory, scope), contains_mount) &&
         (scope.mode == CleanMode::ignored_too ||
-         !omit_ignored_paths(directory, {&path.native(), 1}).empty())) {
-      throw Error(ErrorCode::conflict,
-                  "cannot remove the untracked files, because another workspace is mounted at {}; "
-                  "run 'weir unmount' on it, then move or delete it",
-                  quote_text(workspace.work_tree.native()));
+         !omit_ignored_paths(directory, {&path, 1}).empty())) {
+      mounts.check_none_at_or_below(path);
     }
   }
 }
@@ -127,6 +122,7 @@ void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
     if (remaining.empty()) {
       return;
     }
+    check_no_mount_cleaned(directory, scope);
     for (const std::string& path : remaining) {
       make_directories_writable(directory.work_tree /
                                 path.substr(0, path.find_last_not_of('/') + 1));
