@@ -225,3 +225,43 @@ syncs with `--no-flush` showed nothing, in one scenario each. The pass had no po
 | The removals of `--clean` are not flushed | Other, by reading |
 | Repeating a clone that was killed in its submodules does not resume it. `weir sync --recurse-submodules` does | Other, by reading |
 | A save during the upload of `weir submit --unlock` gives no warning | Other, by reading |
+
+## Pass 5
+
+A fifth model that had not written the code read the client, and ran 34 scripted scenarios on what pass 4 had left out: power loss, a full disk, expiry,
+following, transfer between hosts, `--no-flush` and Git 2.56. 10 faults: 3 losses, 4 wrong answers, no leak, 1 outage and 2 others.
+**The pass was not clean.** It took 10 minutes, and did not read the journal first, so it found 6 and the outage again. Pass 4 had noted 8, which this pass missed.
+The reviewer also wrote the fixes, and no one else has reviewed them.
+
+| # | Fault | Fix | Test |
+|---|---|---|---|
+| 1 | Loss: a synced edit, `git commit`, a sync to another branch and a power loss left no copy of the edit. After a sync or a submit to one's own commit, its objects were empty files, and a mount could not start | Git's new loose objects and branches are synced before a checkout and before a fetch moves refs | `test_workspace_crashes.py` |
+| 2 | Loss: a forced checkout overwrote or deleted the edits and the Git directory of a workspace that was mounted inside | Both kinds of checkout and the forced update of a submodule refuse, through `nested_mounts.h` | `test_workspace_identity.py`, `test_submodule_updates.py` |
+| 3 | Loss: `--clean` removed an untracked `.gitignore`, and then emptied the mount that it had hidden | Each pass of `git clean` is checked | `test_workspace_identity.py` |
+| 4 | Wrong answer: on a full disk, a sync exited with 0 and left a truncated file in a submodule. `git checkout` of 2.39 and 2.56 prints the error and exits with 0 | That message fails the sync, and the marker stays | `test_submodule_updates.py` |
+| 5 | Wrong answer: after a power loss in the update of a submodule, the repeated sync exited with 0 and left empty files | It hashes the files, and refuses while any differs | The same |
+| 6 | Wrong answer: a forced sync kept old line endings after `git mv` of a directory | The stamp has checksums of index entries in place of a time | `test_forced_sync.py` |
+| 7 | Wrong answer: it also kept them if the clock had been set back | The same | The same |
+| 8 | Wrong answer, open since pass 4 and not counted here: a partly written loose blob was kept as an edit | Large files are written in whole sectors | `test_workspace_crashes.py` |
+
+The change of `partial_write_test.cpp` in pass 4 was judged as strict as before. That of `test_failed_driver_fails_the_sync_until_it_works` was not, and is one
+of the two others: an empty file is recognized without the driver's output. It now leaves two sectors of that output.
+
+For 1, `core.fsync=added` would need no code, but it slows every Git command and does not reach a workspace that has the key already. `syncfs` would wait
+for a build's outputs. Neither was timed. Four alternating runs with 40,000 files and a local server, on a 32-core machine with a load average near 35:
+
+| | Before, s | After, s | CPU before, s | CPU after, s |
+|---|---|---|---|---|
+| `sync --force` of unchanged files; means of 10 | 0.096-0.130 | 0.094-0.123 | 0.20-0.21 | 0.20-0.21 |
+| `sync` away from a new commit of 100 files | 0.058-0.066 | 0.070-0.082 | 0.059-0.064 | 0.087-0.102 |
+
+### What remains
+
+These showed nothing: a sync at 14 amounts of free space in real, virtual and `tree:0` workspaces; `--no-flush` with a full disk and a power loss; four kinds of damage
+to followed data and to pieces; syncs from an expired commit; the maintenance of Git 2.56 between evictions. Transfer between hosts had one scenario, without tokens.
+
+| Not fixed | Class |
+|---|---|
+| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented |
+| Repeating a clone that was killed in its submodules does not resume it | Outage, reproduced and now documented |
+| A forced sync does not flush the right files that Git has written. After a power loss, the next one repairs them | Other, reproduced |
