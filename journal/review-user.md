@@ -39,3 +39,44 @@ line of the ledger, so it counts only until its promise expires. For fault 4, Gi
 
 The merge recipe gave the tree of a full clone for three changes and reported the conflict of a fourth, with and without `tree:0`.
 No token appeared in a log, the host store or a command line.
+
+## A later pass, with the operator
+
+Another model that had not written the code used ea6ac86e from the README, docs/users and docs/operators. It set up a cluster with `init`, imported this
+project's history, and followed the runbooks for members, lost disks, backups, a new authority, erasure and a lost quorum, with ordinary mistakes.
+It also did an artist's, a programmer's and an agent's tasks. The pass took about ten minutes of commands, and left out the object store and the packages.
+
+18 faults, all reproduced: 2 losses, 7 wrong answers, 1 leak, 2 outages and 6 others. The pass was not clean. All but the others are fixed, each with
+a test that failed before. Of those 12, ten are in the operator's tasks alone.
+
+| Harm | Fault | Fix | Test |
+|---|---|---|---|
+| Loss | migration.md said to run the import again at the end, but never updated the mirror. It exited with 0, without the old server's last commits | The page fetches, and pushes with `--mirror` | `test_migration_runbook.py` |
+| Outage | With an updated mirror, that run failed for rebased branches and moved tags | The same | The same |
+| Loss | An edge whose `data_directory` had other files deleted those in `cache/` and `repositories/1/` | Without the file `lock`, content in a subdirectory that a node cleans stops the start | `test_server.py` |
+| Leak | Outside systemd, every local user could read a node's segments | `run` and `recover` set a umask of 077 | `test_server.py` |
+| Wrong answer | `ref protect`, `rule set` and `watch` accepted `release/`, regular expressions and `{a,b}`, which matched nothing | Such a pattern is refused. A rule or protection that matches no ref yet, such as `origin/main`, gets a warning | `test_protected_refs.py` |
+| Wrong answer | `ref log` printed an empty log for a tag's short name, `HEAD` or a pattern | It takes the patterns of the other commands | `test_protected_refs.py` |
+| Wrong answer | `--change ""`, `--snapshot ""` and `--from ""` counted as absent, so an unset variable rewound `main` | Both programs refuse every empty argument | `test_protected_refs.py` |
+| Wrong answer | A restore into an empty repository dropped its rules and protections | Refused | `test_backup.py` |
+| Wrong answer | A restore into one of another object format reported a damaged snapshot | Refused by name | `test_backup.py` |
+| Wrong answer | `member replace` with the URL of the old voter, or of an edge, only removed the voter | It needs a voter that is new, or that an interrupted run has added | `test_membership.py` |
+| Wrong answer | Voters that were started with their `etcd/` after a recovery showed the recovered one as `ready`, and two leaders | It is `not_ready`, with the cause | `test_recovery.py` |
+| Outage | `init` left `--alias` out of the certificates of later nodes | It keeps the aliases in its directory | `test_deployment.py` |
+
+The check of patterns is in the routes and not in the commands, which every release must apply alike. That also leaves old patterns removable.
+Changing the mode of an existing data directory was rejected, since it may be a mount point that other programs use.
+Refusing every data directory with any other file was rejected for the same reason.
+
+### Open after this pass
+
+| Fault | State |
+|---|---|
+| Old voters that are started against the runbook form a second cluster, whose pushes are later lost | `recover` warns of it, and the status now shows it. They cannot know of a recovery whose voter they cannot reach |
+| `group create g ada,bob` makes one member, and `@name` is accepted as an identity | Both grant nothing, and the output shows them |
+| `group delete` is silent about the rules that name the group | They then admit nobody, until a group has that name again |
+| `weir unlock` checks only the newest stash | Documented |
+| `init` accepts a later voter with the URL of an existing one | Not followed further |
+| `weir locks Art` prints "No locks" when `art` has some | Paths are case-sensitive |
+
+`variants` of a profile, a list for `weir lock --stdin` and a `node.toml` gave no misread.

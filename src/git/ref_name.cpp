@@ -59,6 +59,30 @@ std::optional<std::string> find_publishing_defect(std::string_view name) {
   return std::nullopt;
 }
 
+// Returns one text that `glob` matches, if any ref name does.
+std::string replace_wildcards(std::string_view glob) {
+  std::string text;
+  for (size_t index = 0; index < glob.size(); ++index) {
+    const char character = glob[index];
+    // A class has at least one character, which may be ']'.
+    const size_t class_end = character == '[' ? glob.find(']', index + 2) : glob.npos;
+    if (character == '\\' && index + 1 < glob.size()) {
+      text += glob[++index];
+    } else if (class_end != glob.npos) {
+      text += 'x';
+      index = class_end;
+    } else if (character == '{') {
+      throw Error(ErrorCode::invalid_input,
+                  "invalid pattern {}: '{{' is no wildcard, so pass one pattern for each "
+                  "alternative, or write '\\{{' for the character",
+                  quote_text(glob));
+    } else {
+      text += character == '*' || character == '?' ? 'x' : character;
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 bool is_valid_ref_name(std::string_view name) {
@@ -75,6 +99,13 @@ void check_published_ref_name(std::string_view name) {
   check_ref_name(name);
   if (const auto defect = find_publishing_defect(name)) {
     throw Error(ErrorCode::invalid_input, "invalid ref name {}: {}", quote_text(name), *defect);
+  }
+}
+
+void check_ref_glob(std::string_view glob) {
+  if (const auto defect = find_defect(replace_wildcards(glob) + "/x")) {
+    throw Error(ErrorCode::invalid_input, "pattern {} can match no ref: without its wildcards, {}",
+                quote_text(glob), *defect);
   }
 }
 

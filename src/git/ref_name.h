@@ -17,4 +17,8 @@ void check_ref_name(std::string_view name);
 // that occupy a whole namespace.
 void check_published_ref_name(std::string_view name);
 
+// Throws invalid_input if `glob`, a pattern of match_glob() over full names, can match neither a
+// valid ref name nor a parent of one. Also refuses an unescaped '{', which is no wildcard.
+void check_ref_glob(std::string_view glob);
+
 }  // namespace weir::git

@@ -242,3 +242,19 @@ def test_keep_spares_the_snapshots_of_another_cluster(source, start_cluster, git
     assert "has no repository" in run_backup(node, "restore", directory, check=False).stderr
     run_backup(node, "restore", directory, "--snapshot", "1")
     assert git.list_remote_refs(rebuilt.get_url("game")) == {MAIN: tip}
+
+
+def test_restore_refuses_an_empty_repository_with_settings_of_its_own(source, tmp_path):
+    node, name = source.nodes[0], source.create_repository()
+    push_change(source.get_url(name), MAIN, b"content")
+    create_backup(node, tmp_path / "backup")
+    source.create_repository("other-format", object_format="sha256")
+    for target in ("ruled", "protected"):
+        source.create_repository(target)
+    run_weir("admin", "--url", node.url, "rule", "set", "ruled", "push", "main", "ada")
+    run_weir("admin", "--url", node.url, "ref", "protect", "protected", "release/*")
+
+    for target in ("other-format", "ruled", "protected"):
+        arguments = ["restore", tmp_path / "backup", "--repo", name, "--as", target]
+        assert run_backup(node, *arguments, check=False).returncode == 3
+        assert node.call_admin("GET", f"repositories/{target}")["segment_count"] == 0

@@ -1,6 +1,7 @@
 """Installed programs run the main job on a cluster that `weir-server init` configured."""
 
 import re
+import ssl
 
 import pytest
 from support import Node, find_program, run_command
@@ -115,3 +116,11 @@ def test_init_refuses_bad_nodes_and_writes_nothing(arguments, message, tmp_path)
     command = [find_program("weir-server"), "init", "--dir", tmp_path / "cluster", *arguments]
     assert message in run_command(command, check=False).stderr
     assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
+
+
+def test_init_gives_later_nodes_the_aliases_of_earlier_runs(tmp_path):
+    command = [find_program("weir-server"), "init", "--dir", tmp_path]
+    run_command([*command, "--voter", "a=a.example.com", "--alias", "git.example.com"])
+    run_command([*command, "--edge", "b=b.example.com"])
+    certificate = ssl.PEM_cert_to_DER_cert((tmp_path / "b" / "node.pem").read_text())
+    assert b"git.example.com" in certificate

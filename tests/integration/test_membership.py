@@ -103,3 +103,18 @@ def test_dead_nodes_are_removed_but_never_at_the_cost_of_the_quorum(start_cluste
         b.name,
         "voter4",
     }
+
+
+def test_replacement_needs_a_new_voter_and_can_be_resumed(start_cluster):
+    cluster = start_cluster(edges=1)
+    a, b, c = cluster.voters
+    (edge,) = cluster.edges
+    for node in (c, b, edge):
+        arguments = ["admin", "--url", a.url, "member", "replace", c.name, node.url]
+        assert "is not a new voter" in run_weir(*arguments, check=False).stderr
+        assert c.name in run_member(a, "list")
+
+    successor = start_new_voter(cluster)
+    run_member(a, "add", successor.url)
+    names = run_member(a, "replace", c.name, successor.url)
+    assert names == {a.name, b.name, successor.name, edge.name}

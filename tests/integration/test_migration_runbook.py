@@ -57,9 +57,9 @@ def migration(git, start_cluster, tmp_path):
 
 
 def test_convert(migration, git, tmp_path):
-    migration.import_repository(migration.scripts[1])
+    migration.import_repository(migration.scripts[2])
     shutil.rmtree(tmp_path / "old")
-    migration.run_script(migration.scripts[2])
+    migration.run_script(migration.scripts[3])
 
     clone = git.clone(migration.url, tmp_path / "clone")
     assert (clone.path / "art.psd").read_bytes() == VERSIONS[1]
@@ -68,8 +68,21 @@ def test_convert(migration, git, tmp_path):
 
 
 def test_keep_the_lfs_server(migration, tmp_path):
-    migration.run_script(migration.scripts[3], "author")
+    migration.run_script(migration.scripts[4], "author")
     migration.import_repository("git config core.hooksPath /dev/null")
 
     run_weir("clone", migration.url, tmp_path / "workspace", env=migration.env)
     assert (tmp_path / "workspace" / "art.psd").read_bytes() == VERSIONS[1]
+
+
+def test_last_step_brings_what_the_old_server_got_during_the_import(migration, git, tmp_path):
+    author = git.open(tmp_path / "author")
+    for branch in ("rebased", "gone"):
+        author.run("push", "origin", f"main:refs/heads/{branch}", env=migration.env)
+    migration.import_repository("git config core.hooksPath /dev/null")
+    author.run("commit", "--allow-empty", "-m", "During the import", env=migration.env)
+    author.run("push", "origin", "main", "+main~2:rebased", ":gone", env=migration.env)
+
+    migration.run_script(migration.scripts[1])
+
+    assert git.list_remote_refs(migration.url) == git.list_remote_refs(migration.old_url)

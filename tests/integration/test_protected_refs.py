@@ -87,3 +87,46 @@ def test_restore_to_a_named_change_overrides_protection(source, run_ref):
     assert "no earlier value" in json.dumps(refused)
     restored = run_ref("restore", "main", "--change", str(update["id"]))
     assert restored["new_value"] == source.resolve_revision("main~")
+
+
+def test_pattern_that_can_match_no_ref_is_refused(cluster, repository, source):
+    url = cluster.nodes[0].url
+    patterns = ["release/", "/release/*", "^release/.*$", "release/* ", r"release\*", "v{1,2}"]
+    for pattern in patterns:
+        for arguments in (
+            ["admin", "--url", url, "ref", "protect", repository, pattern],
+            ["admin", "--url", url, "rule", "set", repository, "push", pattern, "ada"],
+            ["watch", "--url", cluster.get_url(repository), "--from=0", "-n1", "main", pattern],
+        ):
+            assert run_weir(*arguments, check=False).returncode == 2, arguments
+
+
+@pytest.mark.parametrize(
+    "pattern, is_matched",
+    [("release", True), ("release/[^a-z]", True), ("HEAD", True), ("origin/main", False)],
+)
+def test_pattern_that_matches_no_ref_yet_is_a_warning(
+    cluster, repository, source, pattern, is_matched
+):
+    for arguments in (["ref", "protect", repository], ["rule", "set", repository, "push"]):
+        result = run_weir("admin", "--url", cluster.nodes[0].url, *arguments, pattern)
+        assert ("matches no ref" not in result.stderr) == is_matched
+
+
+def test_log_takes_tags_and_patterns(source, run_ref):
+    source.run("push", "origin", "main:refs/tags/v1", "main:refs/tags/topic")
+
+    def list_changed_refs(*arguments):
+        return [change["ref"] for change in run_ref("log", *arguments)["changes"]]
+
+    assert list_changed_refs("v1") == ["refs/tags/v1"]
+    assert list_changed_refs("HEAD") == ["refs/heads/main"] * 2
+    assert list_changed_refs("release/*") == ["refs/heads/release/1"] * 2
+    assert list_changed_refs("topic", "-n2") == ["refs/heads/topic", "refs/tags/topic"]
+
+
+def test_empty_value_is_not_an_absent_option(source, run_ref):
+    refs = source.get_output("ls-remote", "origin")
+    error = run_ref("restore", "main", "--change", "", check=False)["error"]
+    assert error["message"].startswith("--change: the value is empty")
+    assert source.get_output("ls-remote", "origin") == refs

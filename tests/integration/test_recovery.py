@@ -156,3 +156,21 @@ def test_an_edge_serves_new_objects_after_an_undeclared_rollback(start_cluster, 
 
     assert read_ref(edge, name, MAIN) == second
     check_clone(git, cluster.get_url(name, 1), tmp_path / "after", second)
+
+
+def test_status_names_a_member_of_another_history(start_cluster):
+    """The other voters are started with their etcd data, against the runbook."""
+    cluster = start_cluster()
+    survivor, *others = cluster.voters
+    cluster.create_repository()
+    for node in cluster.voters:
+        node.stop()
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    survivor.start()
+    for node in others:
+        node.start(wait=False)
+    others[0].wait_until_ready()
+
+    nodes = {node["name"]: node for node in others[0].call_admin("GET", "status")["nodes"]}
+    assert nodes[survivor.name]["state"] == "not_ready"
+    assert "another history" in run_weir("admin", "--url", others[0].url, "status").stdout

@@ -4,12 +4,14 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 
 import pytest
 
 from support import find_program, run_command, run_weir, wait_until
+from support.cluster import is_process_group_running
 from support.packs import ZERO_ID, encode_pack, encode_push, make_change, push_change
 from support.programs import PROJECT_ROOT
 
@@ -154,3 +156,36 @@ def test_peak_resident_size_excludes_the_parent_process(start_cluster):
     parent_memory = b"x" * (512 << 20)
     node.start()
     assert 1 << 20 < node.get_metric("weir_peak_resident_bytes") < len(parent_memory)
+
+
+def test_node_refuses_a_data_directory_with_files_of_another_program(start_cluster):
+    (edge,) = start_cluster(voters=1, edges=1).edges
+    edge.stop()
+    shutil.rmtree(edge.data_dir)
+    foreign_file = edge.data_dir / "cache" / "notes.txt"
+    foreign_file.parent.mkdir(parents=True)
+    foreign_file.write_text("kept")
+
+    for _ in range(2):
+        edge.start(wait=False)
+        wait_until(lambda: edge.is_ready() or not is_process_group_running(edge.pid), "the start")
+        edge.kill()
+        assert foreign_file.exists()
+    assert "may be another program's" in edge.log.read_text()
+
+    foreign_file.rename(edge.data_dir / "notes.txt")
+    (edge.data_dir / "cache" / "lost+found").mkdir()
+    edge.start()
+
+
+def test_other_users_cannot_read_the_data_directory(start_cluster):
+    previous_umask = os.umask(0o022)
+    try:
+        cluster = start_cluster(voters=1, edges=1)
+    finally:
+        os.umask(previous_umask)
+    push_change(cluster.get_url(cluster.create_repository()), MAIN, b"private")
+
+    for node in cluster.nodes:
+        modes = {path.name: path.stat().st_mode & 0o077 for path in node.data_dir.iterdir()}
+        assert modes["state"] == 0 and not any(modes.values()), modes

@@ -1,5 +1,7 @@
 #include "cli/server/init_cluster.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "cli/server/setup/config_template.h"
@@ -17,6 +19,7 @@ constexpr uint16_t kDefaultPort = 7443;
 constexpr uint16_t kEtcdPeerPortOffset = 1;
 constexpr uint16_t kEtcdClientPortOffset = 2;
 constexpr const char* kConfigFileName = "node.toml";
+constexpr const char* kAliasFileName = "aliases";
 
 Member parse_node(std::string_view text, Role role) {
   const size_t separator = text.find('=');
@@ -86,6 +89,18 @@ std::vector<Member> parse_new_nodes(const InitOptions& options) {
   return nodes;
 }
 
+// Returns the aliases of earlier runs, which later nodes need too, and the new ones.
+std::set<std::string> list_aliases(const InitOptions& options) {
+  std::set<std::string> aliases(options.aliases.begin(), options.aliases.end());
+  const Bytes text = read_file_if_exists(Path(options.directory) / kAliasFileName).value_or("");
+  for (const std::string_view line : split_trimmed_lines(text)) {
+    if (!line.empty()) {
+      aliases.emplace(line);
+    }
+  }
+  return aliases;
+}
+
 }  // namespace
 
 void init_cluster(const InitOptions& options) {
@@ -105,11 +120,12 @@ void init_cluster(const InitOptions& options) {
     config_texts.push_back(make_config_text(node, voters, options));
   }
 
+  const std::set<std::string> aliases = list_aliases(options);
   const net::CertificateAuthority authority(directory);
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Path node_directory = directory / nodes[index].name;
     const std::string host = net::Url::parse(nodes[index].url).address.host;
-    std::vector<std::string> hosts = options.aliases;
+    std::vector<std::string> hosts(aliases.begin(), aliases.end());
     hosts.push_back(host);
     if (nodes[index].role == Role::edge) {
       authority.issue_edge_certificate(nodes[index].name, hosts, node_directory);
@@ -118,6 +134,10 @@ void init_cluster(const InitOptions& options) {
     }
     write_file_atomically(node_directory / kConfigFileName, config_texts[index]);
     fmt::print("Copy {}/* to /etc/weir on {}\n", node_directory.string(), host);
+  }
+  if (!options.aliases.empty()) {
+    write_file_atomically(directory / kAliasFileName,
+                          fmt::format("{}\n", fmt::join(aliases, "\n")));
   }
   fmt::print("Give {0}/ca.pem to clients. Keep {0}/ca-key.pem secret: it signs new nodes.\n",
              directory.string());

@@ -10,7 +10,7 @@ struct InitOptions {
   // Each is NAME=HOST[:PORT].
   std::vector<std::string> voters;
   std::vector<std::string> edges;
-  std::vector<std::string> aliases;  // Further host names in each new node's certificate.
+  std::vector<std::string> aliases;  // Further host names for these and all later nodes.
   std::string data_directory = "/var/lib/weir";
 };
 

@@ -1,8 +1,11 @@
+#include <sys/stat.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <csignal>
 
+#include "cli/empty_values.h"
 #include "cli/server/dev_cluster/dev_cluster.h"
 #include "cli/server/init_cluster.h"
 #include "cli/server/recover.h"
@@ -17,7 +20,13 @@ namespace {
 constexpr int kUsageExitCode = 2;
 constexpr Milliseconds kHistoryPollInterval{200};
 
+// The data directory has the content of every repository, which only token holders may read.
+void restrict_new_files_to_owner() {
+  ::umask(S_IRWXG | S_IRWXO);
+}
+
 void run_node(const Path& config_path) {
+  restrict_new_files_to_owner();
   const server::NodeConfig config = server::load_node_config(config_path);
   limit_allocator_retention();
   server::configure_logging(config.log, config.replica.self.name);
@@ -80,7 +89,8 @@ void add_init_command(CLI::App& app) {
       ->type_name("NAME=HOST[:PORT]");
   command->add_option("--edge", options->edges, "An edge")->type_name("NAME=HOST[:PORT]");
   command
-      ->add_option("--alias", options->aliases, "Another name under which clients reach every node")
+      ->add_option("--alias", options->aliases,
+                   "Another name of every node, also of those added later")
       ->type_name("HOST");
   command->add_option("--data-directory", options->data_directory, "On each node [/var/lib/weir]")
       ->type_name("DIRECTORY");
@@ -122,7 +132,10 @@ void add_recover_command(CLI::App& app) {
                     "Recover; without this, only say what would be kept and what may be lost");
   command->add_flag("--drop-absent-segments", options->drops_absent_segments,
                     "Roll a repository back to before the first segment that this voter lacks");
-  command->callback([options] { recover_cluster(*options); });
+  command->callback([options] {
+    restrict_new_files_to_owner();
+    recover_cluster(*options);
+  });
 }
 
 int run(int argument_count, char** arguments) {
@@ -135,6 +148,7 @@ int run(int argument_count, char** arguments) {
     add_init_command(app);
     add_token_command(app);
     app.require_subcommand(1);
+    refuse_empty_values(app);
     app.parse(argument_count, arguments);
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "cli/empty_values.h"
 #include "cli/weir/commands.h"
 #include "util/suggestion.h"
 #include "util/text.h"
@@ -60,6 +61,7 @@ void configure(CLI::App& app, Console& console) {
   // Subcommands inherit this, so the options above may also follow a subcommand.
   app.fallthrough();
   add_commands(app, console);
+  refuse_empty_values(app);
   app.require_subcommand(0, 1);
   app.footer("Run 'weir SUBCOMMAND --help' for options and examples.\n\n" + describe_exit_codes());
 }

@@ -1,5 +1,6 @@
 #include "client/commands/watch.h"
 
+#include "git/ref_name.h"
 #include "util/schema.h"
 #include "wire/watch.h"
 #include "wire/watch.pb.h"
@@ -83,6 +84,11 @@ void watch_refs(Remote& remote, Progress& progress, const std::vector<std::strin
     } else {
       request.add_patterns("refs/heads/" + pattern);
       request.add_patterns("refs/tags/" + pattern);
+    }
+  }
+  for (const std::string& pattern : request.patterns()) {
+    if (pattern != "HEAD") {
+      git::check_ref_glob(pattern);
     }
   }
   if (position) {

@@ -27,38 +27,44 @@ nlohmann::json describe_change(const RefChangeRecord& change) {
           {"unix_time", change.unix_time}};
 }
 
-void send_patterns(net::Response& response, const replication::State& state,
-                   replication::RepositoryId repository_id) {
-  send_json(response, {{"patterns", list_protection_patterns(state, repository_id)}});
+nlohmann::json describe_patterns(const replication::State& state,
+                                 replication::RepositoryId repository_id) {
+  return {{"patterns", list_protection_patterns(state, repository_id)}};
 }
 
 void list_protections(const RefRouteParts& parts, net::Request& request, net::Response& response) {
   const RefSnapshot refs = parts.repositories.get_repository(request)->read_refs();
-  send_patterns(response, *refs.state, refs.record.id);
+  send_json(response, describe_patterns(*refs.state, refs.record.id));
 }
 
 void set_protection(bool is_protected, const RefRouteParts& parts, net::Request& request,
                     net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
   const std::string pattern = get_string_field(read_json_object(request), "pattern");
+  const bool is_unmatched =
+      is_protected && !check_new_pattern(*parts.replica.get_state(), repository->get_id(), pattern);
   parts.replica.submit(replication::SetProtection{repository->get_id(), pattern, is_protected});
   spdlog::info("{} {} {} in repository {}", quote_text(request.identity),
                is_protected ? "protected" : "unprotected", quote_text(pattern),
                repository->get_name());
-  send_patterns(response, *parts.replica.get_state(), repository->get_id());
+  nlohmann::json result = describe_patterns(*parts.replica.get_state(), repository->get_id());
+  if (is_unmatched) {
+    result["matches_no_ref"] = true;
+  }
+  send_json(response, result);
 }
 
-// Lists the newest `limit` changes, oldest first; of one ref unless `ref` is empty.
+// Lists the newest `limit` changes, oldest first; those of the pattern `ref`, unless it is empty.
 void list_changes(const RefRouteParts& parts, net::Request& request, net::Response& response) {
   const RefSnapshot refs = parts.repositories.get_repository(request)->read_refs();
-  const std::string& name = request.parameters["ref"];
+  const std::string& pattern = request.parameters["ref"];
   const uint64_t limit = request.get_unsigned_parameter("limit");
   if (limit > kMaxListedChangeCount) {
     throw Error(ErrorCode::limit_exceeded, "limit {} exceeds {}", limit, kMaxListedChangeCount);
   }
   std::deque<RefChangeRecord> newest;
   visit_ref_changes(*refs.state, refs.record.id, 0, [&](const RefChangeRecord& change) {
-    if (name.empty() || change.name == name) {
+    if (pattern.empty() || match_ref_pattern(refs.record, pattern, change.name)) {
       newest.push_back(change);
     }
     if (newest.size() > limit) {

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "git/ref_name.h"
+#include "replication/model/protection.h"
+#include "replication/model/refs.h"
 #include "replication/model/rules.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -20,7 +23,7 @@ bool has_members(Rule::Kind kind) {
   return kind == Rule::PUSH || kind == Rule::SUBMIT;
 }
 
-void send_rules(net::Response& response, const proto::RuleSet& rules) {
+nlohmann::json describe_rules(const proto::RuleSet& rules) {
   nlohmann::json list = nlohmann::json::array();
   for (const Rule& rule : rules.rules()) {
     nlohmann::json item = {{"kind", replication::get_rule_kind_name(rule.kind())}};
@@ -35,7 +38,7 @@ void send_rules(net::Response& response, const proto::RuleSet& rules) {
     }
     list.push_back(std::move(item));
   }
-  send_json(response, {{"rules", list}});
+  return {{"rules", list}};
 }
 
 Rule parse_rule(const nlohmann::json& body, bool is_removal) {
@@ -56,7 +59,7 @@ Rule parse_rule(const nlohmann::json& body, bool is_removal) {
 
 void list_rules(Replica& replica, net::Request& request, net::Response& response) {
   const replication::RepositoryId id = get_repository_id(replica, request);
-  send_rules(response, get_rules(*replica.get_state(), id));
+  send_json(response, describe_rules(get_rules(*replica.get_state(), id)));
 }
 
 void change_rule(bool is_removal, Replica& replica, net::Request& request,
@@ -65,14 +68,38 @@ void change_rule(bool is_removal, Replica& replica, net::Request& request,
   *command.change.mutable_rule() = parse_rule(read_json_object(request), is_removal);
   command.change.set_repository_id(get_repository_id(replica, request));
   command.change.set_is_removal(is_removal);
+  const replication::RepositoryId id = command.change.repository_id();
+  const std::string& pattern = command.change.rule().pattern();
+  const bool is_unmatched =
+      !is_removal && !pattern.empty() && !check_new_pattern(*replica.get_state(), id, pattern);
   replica.submit(command);
   spdlog::info("{} {} rule {} of repository {}", quote_text(request.identity),
                is_removal ? "removed" : "set", replication::format_rule_name(command.change.rule()),
                request.get_parameter("repository"));
-  send_rules(response, get_rules(*replica.get_state(), command.change.repository_id()));
+  nlohmann::json result = describe_rules(get_rules(*replica.get_state(), id));
+  if (is_unmatched) {
+    result["matches_no_ref"] = true;
+  }
+  send_json(response, result);
 }
 
 }  // namespace
+
+bool check_new_pattern(const replication::State& state, replication::RepositoryId repository_id,
+                       const std::string& pattern) {
+  replication::check_ref_pattern(pattern);
+  if (pattern == replication::kDefaultBranchPattern) {
+    return true;
+  }
+  git::check_ref_glob(pattern);
+  const replication::RepositoryRecord repository = get_repository(state, repository_id);
+  const std::string literal_prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  bool has_match = false;
+  visit_refs(state, repository_id, literal_prefix, [&](std::string_view name, const auto& /*ref*/) {
+    has_match = has_match || match_ref_pattern(repository, pattern, name);
+  });
+  return has_match;
+}
 
 void register_rule_routes(Router& router, Replica& replica) {
   const std::string path = "/admin/v1/repositories/{repository}/rules";

@@ -2,6 +2,7 @@
 
 #include "replication/model/backups.h"
 #include "replication/model/format_level.h"
+#include "replication/model/history.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/admin/repository_routes.h"
 #include "server/auth/expiring_tokens.h"
@@ -35,6 +36,7 @@ nlohmann::json describe_self(const StatusRouteParts& parts) {
           {"problem", problem.value_or("")},
           {"version", WEIR_VERSION},
           {"supported_format_level", replication::kSupportedFormatLevel},
+          {"history_id", get_history_id(*parts.replica.get_state()).value},
           {"is_leader", status.is_leader},
           {"applied_sequence", status.applied_sequence},
           {"missing_segment_count", missing.count},
@@ -61,6 +63,18 @@ nlohmann::json describe_member(const StatusRouteParts& parts, const Peer& member
   nlohmann::json node = member.name == parts.peers.get_self().name
                             ? describe_self(parts)
                             : fetch_description(parts, member);
+  // An id is zero until the node has one. Positions of two histories cannot be compared.
+  const uint64_t own_history_id = get_history_id(*parts.replica.get_state()).value;
+  const uint64_t history_id = node.value("history_id", uint64_t{0});
+  node.erase("history_id");
+  if (own_history_id != 0 && history_id != 0 && history_id != own_history_id) {
+    node = {
+        {"state", "not_ready"},
+        {"problem", fmt::format("it is in another history than {}. If 'recover' has run on one "
+                                "voter, stop the others now and add them as its output says: what "
+                                "they accept until then is lost",
+                                parts.peers.get_self().name)}};
+  }
   node.update({{"name", member.name},
                {"role", to_string(member.role)},
                {"phase", to_string(member.phase)},

@@ -36,8 +36,30 @@ constexpr Milliseconds kLockPollInterval{50};
 constexpr std::chrono::seconds kCleanupInterval{1};
 constexpr std::chrono::seconds kRepairInterval{2};
 
+// A node removes the files that it does not recognize from these subdirectories. It creates `lock`
+// before them, so without that file their content is another program's.
+void check_directory_ownership(const Path& directory) {
+  if (std::filesystem::is_regular_file(directory / "lock")) {
+    return;
+  }
+  for (const char* name : {"cache", "object-store-cache", "repositories"}) {
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::directory_iterator(directory / name, ignored)) {
+      if (entry.path().filename() != "lost+found") {
+        throw Error(
+            ErrorCode::conflict,
+            "data directory {} has no file 'lock', so {} may be another program's, and this "
+            "node could delete it. Choose an empty directory, or create 'lock' if the data is this "
+            "node's",
+            quote_text(directory.string()), quote_text(entry.path().string()));
+      }
+    }
+  }
+}
+
 File lock_data_directory(const Path& directory) {
   create_directories_durably(directory);
+  check_directory_ownership(directory);
   File lock = File::open(directory / "lock", O_RDWR | O_CREAT);
   if (!poll_until([&] { return lock.try_lock(); }, kLockTimeout, kLockPollInterval)) {
     throw Error(ErrorCode::conflict, "another process is using data directory {}",

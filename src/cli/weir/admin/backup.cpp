@@ -215,6 +215,16 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
   console.print_result({{"snapshots", snapshots}}, format_table(rows));
 }
 
+// Whether the repository has a rule or a protection that a new one lacks.
+bool has_own_restrictions(AdminClient& client, const std::string& name) {
+  const std::string path = make_repository_path(name);
+  const nlohmann::json rules = client.call("GET", path + "/rules").at("rules");
+  const nlohmann::json patterns = client.call("GET", path + "/protections").at("patterns");
+  return std::ranges::any_of(
+             rules, [](const auto& rule) { return rule.at("kind") != "portable-paths"; }) ||
+         std::ranges::any_of(patterns, [](const auto& pattern) { return pattern != "HEAD"; });
+}
+
 // A repository that exists is used if it is empty, which lets an interrupted restore run again.
 void prepare_repository(AdminClient& client, const std::string& name,
                         const nlohmann::json& object_format) {
@@ -230,6 +240,17 @@ void prepare_repository(AdminClient& client, const std::string& name,
   if (existing.at("segment_count") != 0) {
     throw Error(ErrorCode::conflict,
                 "repository {} exists and is not empty; choose others with --repo, or use --as",
+                quote_text(name));
+  }
+  if (existing.at("object_format") != object_format) {
+    throw Error(ErrorCode::conflict,
+                "repository {} has object format {}, and the backup {}; delete it, or use --as",
+                quote_text(name), existing.at("object_format").dump(), object_format.dump());
+  }
+  if (has_own_restrictions(client, name)) {
+    throw Error(ErrorCode::conflict,
+                "repository {} has rules or protected refs that the snapshot's would replace; "
+                "remove them and set them after the restore, or use --as",
                 quote_text(name));
   }
 }

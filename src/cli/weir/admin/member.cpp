@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <map>
 
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
+#include "net/address.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -39,13 +41,38 @@ nlohmann::json remove_member(AdminClient& client, const MemberOptions& options) 
   return client.call("DELETE", path);
 }
 
+// Maps the name of each voter in `result` to its URL.
+std::map<std::string, std::string> get_voter_urls(const nlohmann::json& result) {
+  std::map<std::string, std::string> urls;
+  for (const nlohmann::json& member : result.at("members")) {
+    if (member.at("role") == "voter") {
+      urls.emplace(member.at("name"), member.at("url"));
+    }
+  }
+  return urls;
+}
+
 nlohmann::json replace_member(AdminClient& client, const MemberOptions& options) {
-  const nlohmann::json members = list_members(client, options).at("members");
-  if (std::ranges::none_of(members,
+  const nlohmann::json listing = list_members(client, options);
+  if (std::ranges::none_of(listing.at("members"),
                            [&](const auto& member) { return member.at("name") == options.name; })) {
     throw Error(ErrorCode::not_found, "the cluster has no member {}", quote_text(options.name));
   }
-  add_member(client, options);
+  const auto old_urls = get_voter_urls(listing);
+  const auto new_urls = get_voter_urls(add_member(client, options));
+  // An interrupted replacement has added its voter already, and left an even number of them.
+  const bool may_be_resumed = old_urls.size() % 2 == 0;
+  const std::string origin = net::Url::parse(options.node_url).get_origin();
+  const auto is_successor = [&](const auto& voter) {
+    const auto& [name, url] = voter;
+    return name != options.name && (!old_urls.contains(name) || (may_be_resumed && url == origin));
+  };
+  if (old_urls.contains(options.name) && std::ranges::none_of(new_urls, is_successor)) {
+    throw Error(ErrorCode::conflict,
+                "voter {} stays, since {} is not a new voter. A new machine with the same name and "
+                "URL needs no command; 'member remove' reduces the number of voters",
+                quote_text(options.name), quote_text(origin));
+  }
   return remove_member(client, options);
 }
 

@@ -19,8 +19,7 @@ struct RefOptions {
 
   // A short name is a branch.
   std::string get_full_name() const {
-    return name.empty() || name == "HEAD" || name.starts_with("refs/") ? name
-                                                                       : "refs/heads/" + name;
+    return name == "HEAD" || name.starts_with("refs/") ? name : "refs/heads/" + name;
   }
 };
 
@@ -30,9 +29,9 @@ void call_protections(const std::string& method, AdminClient& client, Console& c
   const auto send = [&](const std::string& pattern) {
     return client.call(method, path, {{"pattern", pattern}});
   };
-  const nlohmann::json result = method == "GET"
-                                    ? client.call(method, path)
-                                    : send_ref_patterns(options.name, /*includes_tags=*/true, send);
+  const nlohmann::json result =
+      method == "GET" ? client.call(method, path)
+                      : send_ref_patterns(console, options.name, /*includes_tags=*/true, send);
   std::vector<TableRow> rows = {{"PROTECTED REFS"}};
   for (const nlohmann::json& pattern : result.at("patterns")) {
     rows.push_back({pattern});
@@ -40,10 +39,31 @@ void call_protections(const std::string& method, AdminClient& client, Console& c
   console.print_result(result, format_table(rows));
 }
 
+// Returns the newest `options.limit` changes of the refs that `options.name` matches, oldest first.
+std::vector<nlohmann::json> fetch_changes(AdminClient& client, Console& console,
+                                          const RefOptions& options) {
+  std::vector<nlohmann::json> changes;
+  const auto fetch = [&](const std::string& pattern) {
+    nlohmann::json result = client.call(
+        "GET", options.make_path(fmt::format("ref-changes?limit={}&ref={}", options.limit,
+                                             net::encode_url_component(pattern))));
+    std::ranges::copy(result.at("changes"), std::back_inserter(changes));
+    return result;
+  };
+  if (options.name.empty()) {
+    fetch("");
+  } else {
+    send_ref_patterns(console, options.name, /*includes_tags=*/true, fetch);
+  }
+  std::ranges::sort(changes, {},
+                    [](const nlohmann::json& change) { return change.at("id").get<uint64_t>(); });
+  changes.erase(changes.begin(), changes.end() - static_cast<ptrdiff_t>(std::min<uint64_t>(
+                                                     changes.size(), options.limit)));
+  return changes;
+}
+
 void list_changes(AdminClient& client, Console& console, const RefOptions& options) {
-  const nlohmann::json result = client.call(
-      "GET", options.make_path(fmt::format("ref-changes?limit={}&ref={}", options.limit,
-                                           net::encode_url_component(options.get_full_name()))));
+  const nlohmann::json result = {{"changes", fetch_changes(client, console, options)}};
   std::vector<TableRow> rows = {{"CHANGE", "TIME", "IDENTITY", "REF", "OLD", "NEW"}};
   constexpr size_t kShortIdLength = 12;
   for (const nlohmann::json& change : result.at("changes")) {
@@ -92,11 +112,12 @@ void add_ref_subcommand(CLI::App& admin, const AdminClientPointer& client, Conso
              std::bind_front(call_protections, "GET"));
 
   CLI::App* log = add_action("log", "List ref updates of the retention period", list_changes);
-  log->add_option("REF", options->name, "Only this branch or ref");
+  log->add_option("REF", options->name, kPatternHelp);
   log->add_option("-n,--limit", options->limit, "The number of newest updates [50]");
 
   CLI::App* restore = add_action("restore", "Undo a force-push or a deletion", restore_ref);
-  restore->add_option("REF", options->name, "The branch or ref")->required();
+  restore->add_option("REF", options->name, "A branch, or a full name such as refs/tags/v1")
+      ->required();
   restore->add_option("--change", options->change_id,
                       "Go back to the value before this change of 'ref log' [the newest]");
 }

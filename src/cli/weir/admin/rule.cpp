@@ -60,7 +60,7 @@ void change_rule(bool is_removal, AdminClient& client, Console& console,
     return;
   }
   body["members"] = std::vector(options.values.begin() + 1, options.values.end());
-  print_rules(console, send_ref_patterns(options.values.front(), options.kind == "push",
+  print_rules(console, send_ref_patterns(console, options.values.front(), options.kind == "push",
                                          [&](const std::string& pattern) {
                                            body["pattern"] = pattern;
                                            return client.call(method, options.make_path(), body);
