@@ -4,6 +4,7 @@ import pytest
 from support.workspaces import Origin, count_lazy_fetches
 
 ENCODED_COUNT = "weir_native_trees_encoded_total"
+PLAN_COUNT = "weir_native_tree_plans_total"
 AREA_COUNT = 6
 MODULE_COUNT = 60
 TREE_COUNT = AREA_COUNT * MODULE_COUNT * 2
@@ -213,3 +214,17 @@ def test_an_empty_subtree_and_a_zero_padded_mode_arrive_unchanged(wide):
     assert workspace.get_output("ls-tree", "-rt", "HEAD") == wide.source.get_output(
         "ls-tree", "-rt", target
     )
+
+
+def test_equal_shallow_clones_and_syncs_share_one_plan(wide, lone_cluster):
+    workspaces = [wide.clone("--depth", "1", "--profile", "small", name=name) for name in "abc"]
+    assert lone_cluster.nodes[0].get_metric(PLAN_COUNT) == 1
+
+    target = commit_after_gap(wide, make_edits(1))
+    sync(workspaces[0], target)
+    plan_count = lone_cluster.nodes[0].get_metric(PLAN_COUNT)
+    for workspace in workspaces[1:]:
+        sync(workspace, target)
+        wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
+        check_all_trees(workspace)
+    assert lone_cluster.nodes[0].get_metric(PLAN_COUNT) == plan_count

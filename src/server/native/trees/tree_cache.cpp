@@ -14,6 +14,8 @@ namespace {
 // each base commit would then add more bytes to the cache.
 constexpr size_t kMaxSubtreeTreeCount = 128;
 constexpr uint64_t kMaxSubtreeContentBytes = kMebibyte;
+// A plan has 4 bytes for each tree, and so is under a hundredth of the size of its subtrees.
+constexpr uint64_t kPlanShareDivisor = 16;
 
 // A delta of a tree is mostly object ids, which do not compress.
 Bytes encode_pack_entry(const storage::ObjectReader& reader, TreeOrdinals trees,
@@ -44,10 +46,13 @@ storage::Ordinal get_tree_ordinal(const storage::ObjectReader& reader, const git
 }
 
 TreeCache::TreeCache(uint64_t capacity_bytes, Metrics& metrics)
-    : trees(capacity_bytes / 2),
+    : trees(capacity_bytes / 2 - capacity_bytes / kPlanShareDivisor),
       subtrees(capacity_bytes / 2),
+      plans(capacity_bytes / kPlanShareDivisor, /*shard_count=*/1),
       encoded_count(metrics.add_counter("weir_native_trees_encoded_total",
-                                        "Trees that were read and encoded for tree slices.")) {}
+                                        "Trees that were read and encoded for tree slices.")),
+      plan_count(metrics.add_counter("weir_native_tree_plans_total",
+                                     "Plans of all directories that were not in the cache.")) {}
 
 git::ObjectId TreeEncoder::get_id(storage::Ordinal tree) const {
   return tree == kNoTree ? git::ObjectId(reader_.get_algorithm()) : reader_.get_id(tree);
@@ -91,6 +96,23 @@ std::shared_ptr<const EncodedSubtree> TreeEncoder::get_subtree(TreeOrdinals tree
   };
   std::shared_ptr<const EncodedSubtree> cached = find_subtree(trees);
   return cached ? cached : cache_.subtree_builds.run(make_key(trees), build_subtree);
+}
+
+std::shared_ptr<const TreeSlicePlan> TreeEncoder::get_plan(
+    TreeOrdinals roots, absl::FunctionRef<TreeSlicePlan()> create_plan) const {
+  return cache_.plan_builds.run(make_key(roots), [&] {
+    std::shared_ptr<const TreeSlicePlan> plan = cache_.plans.find(make_key(roots));
+    if (!plan) {
+      plan = std::make_shared<const TreeSlicePlan>(create_plan());
+      cache_.plan_count.Increment();
+      uint64_t cost_bytes = plan->trees.capacity() * sizeof(storage::Ordinal);
+      for (const wire::HistorySlice& slice : plan->slices) {
+        cost_bytes += sizeof(slice) + slice.key.size();
+      }
+      cache_.plans.insert(make_key(roots), plan, cost_bytes);
+    }
+    return plan;
+  });
 }
 
 Bytes TreeEncoder::encode_header() const {

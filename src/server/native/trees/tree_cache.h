@@ -13,6 +13,7 @@
 #include "storage/object_reader.h"
 #include "util/lru_cache.h"
 #include "util/single_flight.h"
+#include "wire/history.h"
 #include "wire/tree_edits.h"
 
 namespace weir::server {
@@ -56,6 +57,13 @@ struct EncodedSubtree {
   bool is_split() const { return trees.empty(); }
 };
 
+struct TreeSlicePlan {
+  // Thin if there is a base, and otherwise of kind history.
+  std::vector<wire::HistorySlice> slices;
+  // What the slices hold. No tree repeats, or is the base of another.
+  std::vector<storage::Ordinal> trees;
+};
+
 // Shared by all requests, which use it through a TreeEncoder.
 struct TreeCache {
   using Key = std::tuple<replication::RepositoryId, bool, storage::Ordinal, storage::Ordinal>;
@@ -65,7 +73,10 @@ struct TreeCache {
   LruCache<Key, EncodedTree> trees;
   LruCache<Key, EncodedSubtree> subtrees;
   SingleFlight<Key, std::shared_ptr<const EncodedSubtree>> subtree_builds;
+  LruCache<Key, TreeSlicePlan> plans;
+  SingleFlight<Key, std::shared_ptr<const TreeSlicePlan>> plan_builds;
   prometheus::Counter& encoded_count;
+  prometheus::Counter& plan_count;
 };
 
 // Encodes trees as edits or as Git pack entries. A cached value proves nothing about its trees, so
@@ -89,6 +100,10 @@ class TreeEncoder {
   std::shared_ptr<const EncodedSubtree> get_subtree(TreeOrdinals trees) const;
   // Returns null on a miss.
   std::shared_ptr<const EncodedSubtree> find_subtree(TreeOrdinals trees) const;
+  // Returns the cached plan of all directories below `roots`, or caches that of `create_plan`.
+  // Concurrent misses share one computation, so the caller must not be a oneTBB task.
+  std::shared_ptr<const TreeSlicePlan> get_plan(
+      TreeOrdinals roots, absl::FunctionRef<TreeSlicePlan()> create_plan) const;
 
   // The bytes at the start of a slice.
   Bytes encode_header() const;

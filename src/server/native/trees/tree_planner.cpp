@@ -247,13 +247,15 @@ TreeSlicePlan plan_tree_slices(const TreeEncoder& encoder, TreeOrdinals roots,
     return {};
   }
   // A client stores a slice of kind history as it arrives, so a clone's trees stay compressed.
-  if (roots.base == kNoTree) {
-    return TreeSlicePlanner(encoder.without_edits(), wire::SliceKind::history, profile)
-        .create_plan(roots);
-  }
-  const wire::SliceKind kind =
+  const bool is_clone = roots.base == kNoTree;
+  const TreeEncoder used_encoder = is_clone ? encoder.without_edits() : encoder;
+  const wire::SliceKind thin_kind =
       encoder.uses_edits() ? wire::SliceKind::tree_edits : wire::SliceKind::tree_deltas;
-  return TreeSlicePlanner(encoder, kind, profile).create_plan(roots);
+  const auto create_plan = [&] {
+    return TreeSlicePlanner(used_encoder, is_clone ? wire::SliceKind::history : thin_kind, profile)
+        .create_plan(roots);
+  };
+  return profile.is_full() ? *used_encoder.get_plan(roots, create_plan) : create_plan();
 }
 
 }  // namespace weir::server

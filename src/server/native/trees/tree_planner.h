@@ -1,20 +1,12 @@
 // Cuts the trees that differ between two root trees into slices. With a warm cache a plan takes one
-// lookup for each EncodedSubtree, and reads no object.
+// lookup for each EncodedSubtree, and reads no object. A plan of all directories is itself cached.
 
 #pragma once
 
 #include "git/sparse_profile.h"
 #include "server/native/trees/tree_cache.h"
-#include "wire/history.h"
 
 namespace weir::server {
-
-struct TreeSlicePlan {
-  // Thin if there is a base, and otherwise of kind history.
-  std::vector<wire::HistorySlice> slices;
-  // What the slices hold. No tree repeats, or is the base of another.
-  std::vector<storage::Ordinal> trees;
-};
 
 // Covers the trees of `roots.target` that a sparse index of `profile` reads or names, for a client
 // that has those of `roots.base`. Unless `profile` is full, it may omit the subtrees of a directory
