@@ -15,6 +15,11 @@ constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
+// Parallel requests of thousands of clients overflow the nodes' queues and connection limits, and
+// the nodes then spend their time on refusals and handshakes (journal/studio-storm.md). One refusal
+// may only mean that a voter is behind.
+constexpr int kMinOverloadRefusalCount = 2;
+constexpr Milliseconds kOverloadPeriod = std::chrono::seconds(30);
 constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
 constexpr Milliseconds kRecentContactPeriod = std::chrono::minutes(1);
 // A near node's kernel answers at once, so the first one of several gets little time.
@@ -70,10 +75,14 @@ Remote Remote::with_stop_token(std::stop_token stop_token) const {
 Remote Remote::for_transfer(bool is_small) const {
   const Milliseconds max_time =
       state_->nodes.has_busy_node() ? kMaxBusyNearRoundTripTime : kMaxNearRoundTripTime;
-  const bool is_serial = is_small && get_round_trip_time() <= max_time && !state_->options.pieces;
+  const bool is_serial = is_small && get_round_trip_time() <= max_time;
   Remote copy = *this;
-  copy.connection_mutex_ = is_serial ? std::make_shared<std::mutex>() : nullptr;
+  copy.transfer_ = state_->options.pieces ? nullptr : std::make_shared<Transfer>(is_serial);
   return copy;
+}
+
+bool Remote::uses_one_connection() const {
+  return transfer_ && transfer_->is_always_serial;
 }
 
 void Remote::check_not_cancelled() const {
@@ -105,17 +114,18 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
   if (request.prefers_current_node && state_->nodes.get_count() > 1) {
     first_request.emplace(request).headers.set(wire::kIfCurrentHeader, "1");
   }
-  auto lock =
-      connection_mutex_ ? std::unique_lock(*connection_mutex_) : std::unique_lock<std::mutex>();
-  run_with_retries(request, [&](Attempt& attempt) {
+  std::unique_lock<std::mutex> turn;
+  const auto receive = [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
-    receive_hedged(conditional ? *conditional : request, attempt, buffer);
+    receive_hedged(conditional ? *conditional : request, attempt,
+                   /*is_spread=*/request.affinity && !turn, buffer);
     if (request.affinity) {
       state_->hedge_policy.record_slice(Clock::now() - attempt.get_start_time());
     }
-    lock = {};
+    turn = {};
     accept(buffer);
-  });
+  };
+  run_with_retries(request, receive, transfer_ ? &turn : nullptr);
 }
 
 std::unique_ptr<Prefetch> Remote::prefetch(std::vector<RemoteRequest> requests) {
@@ -198,19 +208,31 @@ void Remote::avoid_preferred_node() {
   state_->nodes.mark_unhealthy(node, kFailurePenalty);
 }
 
-void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run) {
-  RetryPolicy policy(state_->options.retry_timeout,
-                     state_->last_response_time.load() > Clock::now() - kRecentContactPeriod);
+void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
+                              std::unique_lock<std::mutex>* turn) {
+  const auto create_policy = [&] {
+    return RetryPolicy(state_->options.retry_timeout,
+                       state_->last_response_time.load() > Clock::now() - kRecentContactPeriod);
+  };
+  RetryPolicy policy = create_policy();
+  int refusal_count = 0;
   int redirect_count = 0;
   bool has_other_choice = state_->nodes.get_count() > 1 && !request.is_for_tracker;
+  bool is_serial = false;
   while (true) {
+    if (turn != nullptr && !*turn && transfer_->is_serial()) {
+      *turn = std::unique_lock(transfer_->mutex);
+      if (!std::exchange(is_serial, true)) {
+        policy = create_policy();  // The wait for the first turn does not count as retrying.
+      }
+    }
     check_not_cancelled();
     std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
     std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
     const std::optional<NodeIndex> node =
         request.is_for_tracker
             ? state_->nodes.acquire_owner(*request.affinity, excluded)
-            : state_->nodes.acquire(connection_mutex_ ? std::nullopt : request.affinity, excluded);
+            : state_->nodes.acquire(is_serial ? std::nullopt : request.affinity, excluded);
     if (!node) {
       sleep_unless_stopped(stop_token_, std::min<Clock::duration>(policy.finish_round(),
                                                                   request.deadline - Clock::now()));
@@ -236,6 +258,10 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
         throw;
       }
       state_->mark_failed(*node, error.get_code());
+      if (turn != nullptr && error.get_code() == ErrorCode::overloaded &&
+          (++refusal_count >= kMinOverloadRefusalCount || transfer_->is_serial())) {
+        transfer_->overload_end_time = get_deadline_after(kOverloadPeriod);
+      }
       if (is_first_choice && kind == FailureKind::silent) {
         continue;  // It gets the full time after the other nodes.
       }
@@ -254,8 +280,9 @@ void Remote::follow_redirect(const Attempt& attempt) {
   }
 }
 
-void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer) {
-  Hedge hedge(*state_, request, primary, /*is_spread=*/request.affinity && !connection_mutex_);
+void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, bool is_spread,
+                            Bytes& buffer) {
+  Hedge hedge(*state_, request, primary, is_spread);
   try {
     primary.open(request, kDownloadStallTimeout);
     primary.read_body(buffer);

@@ -85,8 +85,10 @@ class Remote {
 
   // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they
   // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
+  // Those of any transfer take turns while the nodes refuse them as overloaded.
   Remote for_transfer(bool is_small) const;
-  bool uses_one_connection() const { return connection_mutex_ != nullptr; }
+  // Whether they always take turns.
+  bool uses_one_connection() const;
 
   // Returns values that were current at some moment during the call.
   wire::RefList list_refs(const wire::RefsRequest& request);
@@ -138,19 +140,23 @@ class Remote {
 
  private:
   struct State;
+  struct Transfer;
   class Attempt;
   class Hedge;
 
   void check_not_cancelled() const;
   // Routes requests away from the node that answers those without an affinity.
   void avoid_preferred_node();
-  void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
+  // If `turn` is set, it holds the transfer's mutex in each attempt that has to take its turn.
+  void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
+                        std::unique_lock<std::mutex>* turn = nullptr);
   void follow_redirect(const Attempt& attempt);
-  void receive_hedged(const RemoteRequest& request, Attempt& primary, Bytes& buffer);
+  void receive_hedged(const RemoteRequest& request, Attempt& primary, bool is_spread,
+                      Bytes& buffer);
 
   std::shared_ptr<State> state_;
   std::stop_token stop_token_;
-  std::shared_ptr<std::mutex> connection_mutex_;  // If set, a download holds it while it receives.
+  std::shared_ptr<Transfer> transfer_;  // Null if downloads never take turns.
 };
 
 }  // namespace weir::client

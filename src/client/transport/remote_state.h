@@ -37,4 +37,13 @@ struct Remote::State {
   std::atomic<uint64_t> received_bytes = 0;
 };
 
+// What the downloads of one transfer share. Thread-safe.
+struct Remote::Transfer {
+  bool is_serial() const { return is_always_serial || Clock::now() < overload_end_time.load(); }
+
+  const bool is_always_serial;
+  std::atomic<Clock::time_point> overload_end_time = Clock::time_point::min();
+  std::mutex mutex;  // A serial download holds it while it receives.
+};
+
 }  // namespace weir::client

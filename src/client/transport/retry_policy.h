@@ -43,8 +43,8 @@ class RetryPolicy {
   Milliseconds finish_round();
 
  private:
-  const Milliseconds timeout_;
-  const bool has_recent_contact_;
+  Milliseconds timeout_;
+  bool has_recent_contact_;
   std::optional<Deadline> deadline_;  // Counts from the first failure.
   Backoff backoff_{Milliseconds(100), Milliseconds(2000)};
   std::optional<Error> error_;  // From a reachable node, if there was one in this round.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <atomic>
 #include <thread>
 
 #include "client/transfer/fake_node.h"
@@ -131,6 +133,30 @@ TEST(RemoteTest, ASmallTransferUsesOneConnectionToOneNode) {
   });
   EXPECT_EQ(entry.get_connection_count(), 1);
   EXPECT_EQ(other.get_request_count(), 0);
+}
+
+TEST(RemoteTest, TheDownloadsOfALargeTransferTakeTurnsAfterRefusals) {
+  constexpr size_t kThreadCount = 8;
+  // Each download is refused twice, and so is serial by the time at which it is answered.
+  std::array<std::atomic<int>, kThreadCount> attempt_counts{};
+  std::atomic<int> running_count = 0;
+  std::atomic<int> overlap_count = 0;
+  const FakeNode node([&](std::string_view, ByteView body, net::Response&) {
+    if (++attempt_counts.at(body.size() - 1) <= 2) {
+      throw Error(ErrorCode::overloaded, "refused by the test");
+    }
+    overlap_count += running_count++;
+    std::this_thread::sleep_for(Milliseconds(100));
+    --running_count;
+    return Bytes();
+  });
+  Remote transfer = Remote(node.get_url(), make_direct_options()).for_transfer(/*is_small=*/false);
+  run_on_threads(kThreadCount, kThreadCount, [&](size_t index) {
+    const Bytes body(index + 1, 'x');
+    Bytes buffer;
+    transfer.download({.endpoint = "slice", .body = body}, buffer, [](ByteView) {});
+  });
+  EXPECT_EQ(overlap_count, 0);
 }
 
 TEST(RemoteTest, CommandsWithRememberedDistancesSpreadOverTheNearNodes) {
