@@ -5,6 +5,7 @@ then `storm` or `clone`, with its own --machine number: the servers come first, 
 and the rest are agents. The machines talk to each other only through the repository. `report`
 reads their outputs.
 `advance` leads from one storm to the next, with another merge and without new clones.
+`watch` simulates the developers, on one more machine.
 `local` does all of that on this machine.
 """
 
@@ -16,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from commands.fleet.agents import AgentMachine
+from commands.fleet.developers import DeveloperMachine
 from commands.fleet.faults import FAULTS
 from commands.fleet.observer import ObserverMachine
 from commands.fleet.plan import Plan, Scenario, create_plan
@@ -32,6 +34,7 @@ def run_step(context: Context, step: str, machine_index: int, side: str, label: 
     directory = (options.work_dir / f"machine-{machine_index}").resolve()
     machine_types = [*[ServerMachine] * len(plan.servers), ObserverMachine, AgentMachine]
     machine_type = machine_types[min(machine_index, len(machine_types) - 1)]
+    machine_type = DeveloperMachine if step == "watch" else machine_type
     machine = machine_type(plan, scenario, machine_index, directory, context.programs.git)
     record = getattr(machine, f"run_{step}")()
     if record:
@@ -57,7 +60,8 @@ def run_locally(context: Context) -> None:
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    steps = ["plan", "prepare", "storm", "advance", "clone", "stop", "serve", "report", "local"]
+    steps = ["plan", "prepare", "storm", "advance", "clone", "watch", "stop", "serve"]
+    steps += ["report", "local"]
     parser.add_argument("step", choices=steps)
     parser.add_argument("--plan", type=Path, help="the directory that `plan` creates")
     parser.add_argument("--output", type=Path, default=Path("."), help="the machines' records")
@@ -90,6 +94,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--force", action="store_true", help="sync as a build agent's script does")
     group.add_argument("--base-step", type=int, default=1, help="commits between the used bases")
     group.add_argument("--timeout", type=float, help="seconds until an agent is stopped")
+    group.add_argument("--watchers", type=int, default=9000, help="of the step `watch`")
     group.add_argument("--config", action="append", default=[], metavar="KEY=VALUE")
     group.add_argument("--server-config", action="append", default=[], metavar="TOML_LINE")
     group.add_argument("--load-seconds", type=float, default=15, help="of pushes after the merge")

@@ -3,17 +3,17 @@
 import contextlib
 import hashlib
 import json
+import multiprocessing
 import os
 import random
-import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, Optional
 
 from commands.fleet.faults import pause_processes, start_daemon
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS, Machine, Record
-from commands.fleet.machine import read_usage, read_usage_since
+from commands.fleet.machine import TIMEOUT_SECONDS, read_usage, read_usage_since
 from commands.fleet.plan import BRANCH, ExpectedFile, list_cone_files
 from harness.programs import BenchmarkError, check_equal
 
@@ -21,6 +21,8 @@ SYMLINK_MODE = "120000"
 GITLINK_MODE = "160000"
 JOB_THREAD_COUNT = 8
 CLONES_PER_CORE = 2
+VERIFYING_PROCESS_COUNT = 8  # Most of their time is the wait for files that have left the cache.
+START_INTERVAL_SECONDS = 0.2  # The clones of all machines start within it.
 FOLLOWED_PATTERNS = ("HEAD", "topic/*")
 # What a tuned agent adds to harness.programs.GIT_SETTINGS.
 GIT_AGENT_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
@@ -72,7 +74,8 @@ class Agent:
         self.job_files: list[ExpectedFile] = []
         self.read_list: Optional[Path] = None
 
-    def clone(self, revision: str) -> None:
+    def clone(self, revision: str, seed: Optional[Path] = None) -> None:
+        """A shallow Git agent starts from a copy of `seed`, which is from create_seed()."""
         self.home.mkdir(mode=0o700, parents=True)
         options = [f"--depth={self.scenario.depth}"] if self.scenario.depth else []
         if not self.uses_git:
@@ -88,9 +91,10 @@ class Agent:
         is_filtered = self.profile or not (self.scenario.depth or revision == BRANCH)
         options += ["--filter=blob:none"] if is_filtered else []
         if self.scenario.depth and revision != BRANCH:
-            self.programs.run_git(self.home, "init", "--template=", self.workspace)
-            command = ["remote", "add", "--no-tags", "-t", BRANCH, "origin", self.url]
-            self.programs.run_git(self.workspace, *command)
+            if seed:
+                self.programs.run("cp", "-a", seed, self.workspace)
+            else:
+                self.create_empty_repository()
             self.fetch_commit(revision, options)
         else:
             options += ["--no-checkout", "--single-branch", "--no-tags", "--template="]
@@ -99,6 +103,21 @@ class Agent:
             command = ["sparse-checkout", "set", "--cone", "--sparse-index", "--skip-checks", "--"]
             self.programs.run_git(self.workspace, *command, *self.plan.profiles[self.profile])
         self.programs.run_git(self.workspace, "checkout", revision)
+
+    def create_empty_repository(self) -> None:
+        self.programs.run(self.programs.git, "init", "--template=", self.workspace)
+        command = ["remote", "add", "--no-tags", "-t", BRANCH, "origin", self.url]
+        self.programs.run_git(self.workspace, *command)
+
+    def create_seed(self) -> Optional[Path]:
+        """Returns a repository with the trees of the oldest base, for a shallow Git agent. A
+        machine then downloads them once, and each agent only what its base has changed."""
+        if not (self.uses_git and self.scenario.depth):
+            return None
+        self.create_empty_repository()
+        options = [f"--depth={self.scenario.depth}", "--filter=blob:none"]
+        self.fetch_commit(self.plan.bases[-1], options)
+        return self.workspace
 
     def sync(self, revision: str) -> None:
         if self.scenario.force:
@@ -179,8 +198,12 @@ class Agent:
             self.job_files += [file for file in files if self.generator.random() < read_fraction]
 
     def verify_file(self, file: ExpectedFile) -> None:
-        path = self.workspace / file.path
-        content = os.readlink(bytes(path)) if file.mode == SYMLINK_MODE else path.read_bytes()
+        path = f"{self.workspace}/{file.path}"
+        if file.mode == SYMLINK_MODE:
+            content = os.readlink(os.fsencode(path))
+        else:
+            with open(path, "rb", buffering=0) as stream:
+                content = stream.readall()
         object_id = hashlib.sha1(b"blob %d\0" % len(content) + content).hexdigest()
         if object_id != file.object_id and file.mode != SYMLINK_MODE:
             # .gitattributes may convert the file in a checkout.
@@ -225,19 +248,29 @@ class Agent:
         for file in [] if self.is_virtual else files:
             self.verify_file(file)
 
+    def find_failure(self) -> Optional[str]:
+        try:
+            self.verify()
+        except (BenchmarkError, OSError) as error:
+            return str(error)
+        return None
+
 
 class AgentMachine(Machine):
     def create_agents(self) -> list[Agent]:
         return [Agent(self, index) for index in range(self.scenario.agents)]
 
     def run_stop(self) -> None:
-        for home in self.directory.glob("agents/*"):
+        def remove_home(home: Path) -> None:
             programs = self.make_programs({}, **make_home_variables(home))
             # Real workspaces have no mount, and may have no daemon.
             for arguments in (["unmount", "workspace"], ["daemon", "stop"]):
                 with contextlib.suppress(BenchmarkError):
                     programs.run_weir(home, *arguments)
-            shutil.rmtree(home)
+            programs.run("rm", "-rf", home)
+
+        with ThreadPoolExecutor(CLONES_PER_CORE * len(os.sched_getaffinity(0))) as pool:
+            list(pool.map(remove_home, list(self.directory.glob("agents/*"))))
 
     def run_prepare(self) -> None:
         self.run_stop()
@@ -247,7 +280,8 @@ class AgentMachine(Machine):
         self.wait_for_branch(self.index, self.plan.bases[0], RETRY_INTERVAL_SECONDS)
         with ThreadPoolExecutor(CLONES_PER_CORE * len(os.sched_getaffinity(0))) as pool:
             agents = self.create_agents()
-            list(pool.map(lambda agent: agent.clone(agent.base), agents))
+            seed = Agent(self, len(agents)).create_seed()
+            list(pool.map(lambda agent: agent.clone(agent.base, seed), agents))
             list(pool.map(Agent.run_earlier_job, agents if self.scenario.earlier_job else []))
         os.sync()
 
@@ -290,6 +324,7 @@ class AgentMachine(Machine):
         return record | {"ahead_usage": ahead_usage, "follower_usages": follower_usages}
 
     def run_clone(self) -> Record:
+        self.create_token()
         self.run_stop()
         agents = self.create_agents()
         for index, (agent, earlier_agent) in enumerate(zip(agents, self.create_agents())):
@@ -300,8 +335,11 @@ class AgentMachine(Machine):
         os.sync()
         for agent in agents if self.scenario.read_percent else []:
             agent.plan_job()
-        # The machines need different times to get here, so they start at a round time.
-        time.sleep(-time.time() % self.scenario.load_seconds)
+        # The machines need different times to get here. Without a count they start at a round time.
+        period_seconds = self.scenario.load_seconds
+        timeout = TIMEOUT_SECONDS if self.scenario.agent_machines else -time.time() % period_seconds
+        self.announce_stage("empty")
+        self.wait_for_stage("empty", time.time() + timeout, START_INTERVAL_SECONDS)
         revision = self.plan.target if self.scenario.force else BRANCH
         return self.measure_agents(agents, lambda agent: agent.clone(revision))
 
@@ -331,10 +369,14 @@ class AgentMachine(Machine):
         # Verification would take the cores from peers that this machine still serves.
         self.announce_stage(stage)
         self.wait_for_stage(stage, start_time + self.scenario.load_seconds)
-        for agent, record in zip(agents, records):
-            try:
-                if "failure" not in record:
-                    agent.verify()
-            except (BenchmarkError, OSError) as error:
-                record["failure"] = str(error)
+        context = multiprocessing.get_context("spawn")
+        with ProcessPoolExecutor(VERIFYING_PROCESS_COUNT, context) as processes:
+            futures = [
+                (record, processes.submit(agent.find_failure))
+                for agent, record in zip(agents, records)
+                if "failure" not in record
+            ]
+        for record, future in futures:
+            if failure := future.result():
+                record["failure"] = failure
         return {"start_time": start_time, "agents": records, "agent_usage": usage}

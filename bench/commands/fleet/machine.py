@@ -137,7 +137,9 @@ class Machine:
         if self.scenario.agent_machines:
             self.retry_on_servers(self.get_stage_server(), RETRY_INTERVAL_SECONDS, create_ref)
 
-    def wait_for_stage(self, stage: str, deadline: float) -> None:
+    def wait_for_stage(
+        self, stage: str, deadline: float, interval_seconds: float = RETRY_INTERVAL_SECONDS
+    ) -> None:
         """Returns when all agent machines have announced `stage`, or at Unix time `deadline`."""
 
         def is_reached(connection: Connection) -> bool:
@@ -145,7 +147,7 @@ class Machine:
             return count >= self.scenario.agent_machines or time.time() >= deadline
 
         if self.scenario.agent_machines:
-            self.retry_on_servers(self.get_stage_server(), RETRY_INTERVAL_SECONDS, is_reached)
+            self.retry_on_servers(self.get_stage_server(), interval_seconds, is_reached)
         else:
             time.sleep(max(0, deadline - time.time()))
 

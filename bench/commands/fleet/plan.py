@@ -53,6 +53,7 @@ class Scenario:
     force: bool = False
     base_step: int = 1
     timeout: Optional[float] = None
+    watchers: int = 0
 
 
 def parse_files(listing: bytes) -> list[ExpectedFile]:

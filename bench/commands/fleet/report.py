@@ -71,6 +71,9 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
             if values := select_durations(samples, start_time, end_time):
                 metrics[f"{name}_p50_seconds"] = compute_percentile(values, 50)
                 metrics[f"{name}_p99_seconds"] = compute_percentile(values, 99)
+    for record in (record for record in records if "disconnection_times" in record):
+        times = record["disconnection_times"]
+        metrics["watcher_disconnections"] = sum(start_time <= time < end_time for time in times)
     for name in ("cpu_seconds", "written_bytes", "received_bytes", "accepted_connections"):
         metrics[f"agent_{name}"] = sum(host["agent_usage"][name] for host in machines) / len(agents)
     for name in ("cpu_seconds", "sent_bytes", "accepted_connections") if servers else ():
@@ -83,11 +86,14 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
 
 
 def add_run_results(directory: Path, results: Results) -> None:
-    runs = defaultdict(list)
+    runs, developer_records = defaultdict(list), []
     for path in directory.rglob("*-*-*.json"):
         record = json.loads(path.read_text())
-        runs[record["label"], record["step"], record["side"]].append(record)
+        if record["step"] == "watch":  # It spans several runs.
+            developer_records.append(record)
+        else:
+            runs[record["label"], record["step"], record["side"]].append(record)
     for (label, step, side), records in sorted(runs.items()):
         # Runs whose labels differ only in their last digits are of one case.
         case = f"{step} {label.rstrip('0123456789')}".rstrip(" -")
-        results.add_sample(case, side, summarize_run(records))
+        results.add_sample(case, side, summarize_run(records + developer_records))

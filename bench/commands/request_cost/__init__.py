@@ -14,11 +14,11 @@ from typing import Iterator
 
 from commands.request_cost.operations import OPERATIONS
 from commands.request_cost.scene import Scene, Shape
-from commands.request_cost.watchers import run_watchers
 from harness.context import Context, parse_count
 from harness.programs import read_children_cpu_seconds
 from harness.results import Metrics, compute_medians, compute_percentile
 from harness.servers import REPOSITORY_NAME
+from harness.watchers import run_watchers
 
 FACTOR = 10
 DIMENSIONS = [field.name for field in dataclasses.fields(Shape)]

@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterator, Union
 
-from commands.request_cost.watchers import run_watchers
 from harness.programs import Programs, check_equal
 from harness.servers import REPOSITORY_NAME, WeirCluster
+from harness.watchers import run_watchers
 from support.packs import ZERO_ID, GitObject, encode_entry, frame_pack, make_commit, send_push
 
 FILES_PER_DIRECTORY = 20

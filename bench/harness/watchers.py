@@ -6,9 +6,11 @@ import os
 import resource
 import select
 import socket
+import ssl
 import time
+from dataclasses import dataclass, field
 from multiprocessing.synchronize import Event
-from typing import Iterator
+from typing import Iterator, Optional
 from urllib.parse import urlsplit
 
 from harness.programs import BenchmarkError
@@ -21,51 +23,72 @@ LAST_CHUNK = b"0\r\n\r\n"
 POSITION_OFFSET = 5  # After a frame's length and the tag of WatchFrame.position.
 
 
-def read_position(url: str) -> bytes:
-    """Returns the current position as a varint."""
-    return send_request("POST", f"{url}/weir/v1/watch", b"").body[POSITION_OFFSET:]
+@dataclass(frozen=True)
+class Credentials:
+    tls: Optional[ssl.SSLContext] = None
+    headers: dict[str, str] = field(default_factory=dict)
+
+
+def get_watched_ref(index: int) -> str:
+    return "refs/heads/main" if index % 4 == 0 else f"refs/heads/topic/{index}"
 
 
 class WatcherGroup:
     """Watchers of one node. Each asks again, from a recent position, when its response ends."""
 
-    def __init__(self, url: str, indexes: range) -> None:
-        self.url, self.parts = url, urlsplit(url)
+    def __init__(self, url: str, indexes: range, credentials: Credentials) -> None:
+        self.url, self.parts, self.credentials = url, urlsplit(url), credentials
+        self.disconnection_count = multiprocessing.RawValue("q")  # The parent process reads it.
         self.position = b""
         self.disconnected = list(indexes)
         self.connections: dict[int, tuple[socket.socket, int]] = {}
 
+    def read_position(self) -> bytes:
+        """Returns the current position as a varint."""
+        url = f"{self.url}/weir/v1/watch"
+        headers, tls = self.credentials.headers, self.credentials.tls
+        return send_request("POST", url, b"", headers, tls_context=tls).body[POSITION_OFFSET:]
+
     def send_watch_request(self, connection: socket.socket, index: int) -> None:
-        ref = b"refs/heads/main" if index % 4 == 0 else b"refs/heads/topic/%d" % index
+        ref = get_watched_ref(index).encode()
         body = b"\x08" + self.position + b"\x12" + encode_varint(len(ref)) + ref
         head = f"POST {self.parts.path}/weir/v1/watch HTTP/1.1\r\nHost: {self.parts.netloc}\r\n"
+        head += "".join(f"{name}: {value}\r\n" for name, value in self.credentials.headers.items())
         connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
 
     def connect_watchers(self, poller: select.epoll) -> None:
-        self.position = read_position(self.url)
+        self.position = self.read_position()
         while self.disconnected:
             connection = socket.create_connection((self.parts.hostname, self.parts.port or 80))
+            if tls := self.credentials.tls:
+                connection = tls.wrap_socket(connection, server_hostname=self.parts.hostname)
+            connection.setblocking(False)
             self.send_watch_request(connection, self.disconnected[-1])
             self.connections[connection.fileno()] = connection, self.disconnected.pop()
             poller.register(connection, select.EPOLLIN)
 
     def read_response(self, descriptor: int) -> None:
         connection, index = self.connections[descriptor]
-        with contextlib.suppress(OSError):
+        try:
             data = connection.recv(1 << 16)
             if data and (not data.startswith(b"HTTP/") or data.startswith(b"HTTP/1.1 200")):
                 if data.endswith(LAST_CHUNK):
                     self.send_watch_request(connection, index)
                 return
+        except ssl.SSLWantReadError:  # A session ticket, or a part of a record.
+            return
+        except OSError:
+            pass
+        self.disconnection_count.value += 1
         self.connections.pop(descriptor)[0].close()
         self.disconnected.append(index)
 
 
-def serve_group(url: str, indexes: range, is_connected: Event) -> None:
+def serve_group(group: WatcherGroup, is_connected: Event) -> None:
     os.nice(19)  # Real watchers are on other machines.
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    group, poller = WatcherGroup(url, indexes), select.epoll()
+    poller = select.epoll()
     while True:
         with contextlib.suppress(OSError):  # The node is restarting.
             group.connect_watchers(poller)
@@ -77,17 +100,19 @@ def serve_group(url: str, indexes: range, is_connected: Event) -> None:
 
 
 @contextlib.contextmanager
-def run_watchers(urls: list[str], count: int) -> Iterator[None]:
+def run_watchers(
+    urls: list[str], count: int, credentials: Credentials = Credentials()
+) -> Iterator[list[WatcherGroup]]:
     """Spreads `count` watchers evenly over `urls`."""
-    context = multiprocessing.get_context("fork")
+    context, groups = multiprocessing.get_context("fork"), []
     with contextlib.ExitStack() as stack:
         for number, url in enumerate(urls if count > 0 else []):
             is_connected = context.Event()
-            arguments = (url, range(number, count, len(urls)), is_connected)
-            process = context.Process(target=serve_group, args=arguments)
+            groups.append(WatcherGroup(url, range(number, count, len(urls)), credentials))
+            process = context.Process(target=serve_group, args=(groups[-1], is_connected))
             process.start()
             stack.callback(process.join)
             stack.callback(process.kill)
             if not is_connected.wait(START_TIMEOUT_SECONDS):
                 raise BenchmarkError(f"the watchers of {url} have not connected")
-        yield
+        yield groups
