@@ -57,6 +57,7 @@ later one supersedes says so at its top.
 - [One connection for a small sync](one-connection.md)
 - [Who is served first in a storm](storm-order.md)
 - [The storm of 3,000 agents, against its targets](storm-3000.md)
+- [The studio's storm and 3,000 fresh clones](studio-storm.md)
 - [Trees as edits](tree-edits.md)
 - [Short deltas in groups](delta-groups.md)
 - [Tree slices](tree-slices.md)
