@@ -124,6 +124,8 @@ class Scene(contextlib.ExitStack):
         self.agent, self.developer, self.author = (
             directory / name for name in ("agent", "developer", "author")
         )
+        # A workspace records the locks that it takes, so no timed one takes the scene's.
+        self.lock_holder = directory / "lock-holder"
         self.sparse_file = directory / "sparse-file"
         self.release_commits: list[str] = []
         self.day_old_commit = ""  # RECENT_COMMIT_COUNT commits below the tip.
@@ -173,15 +175,16 @@ class Scene(contextlib.ExitStack):
     @contextlib.contextmanager
     def _act_as(self, user: str) -> Iterator[None]:
         url = self.server.get_url()
-        arguments = (self.agent, "config", "remote.origin.url")
+        arguments = (self.lock_holder, "config", "remote.origin.url")
         self.programs.run_git(*arguments, url.replace("//", f"//{user}:unused@"))
         yield
         self.programs.run_git(*arguments, url)
 
     def _lock_files(self) -> None:
+        self.clone_workspace(self.lock_holder, "--depth=1")
         end = FILES_PER_TEAM + self.shape.locks
         for owner in range(self.shape.owners):
             paths = map(get_path, range(FILES_PER_TEAM + owner, end, self.shape.owners))
             with self._act_as(f"artist-{owner}"):
                 text = "\n".join(paths).encode()
-                self.programs.run_weir(self.agent, "lock", "--new", "--stdin", stdin=text)
+                self.programs.run_weir(self.lock_holder, "lock", "--new", "--stdin", stdin=text)
