@@ -46,3 +46,15 @@ extension, a `git gc` can still write wrong filters, as it does in any repositor
 
 Low priority was blamed for a test that took 55 s, and the process got the niceness of the other maintenance. The cause was a
 quadratic concatenation in the test's own helper.
+
+## The preset `studio` at 2 million commits
+On a shared machine with a load of about 30, in a workspace on a tmpfs, with Git 2.39 and 2.56. Both gave the same commits.
+
+| `git log -- PATH` | Seconds |
+|---|---|
+| Three files and their directories, 3 to 105 commits each | 3.95 to 4.73 |
+| The first file without filters, with the same result | 16.8 |
+| `atlas/grid`, 20,564 commits; Git 2.56, one run | 6.9 |
+
+For a file Git takes 1.2 to 1.4 GB, and under 2% of its samples are in zlib: the time is the walk of 2 million commits, which no filter shortens.
+**The estimate of 25 minutes was wrong.** One batch of all commits took 47 minutes, 1.4 s for each 1,000, and the graph has 301 MB.

@@ -136,3 +136,11 @@ switches in one binary, and the variants in turn:
 
 In the second row a median of 1.5 agents chose `fsync` for each file: they reached their checkouts late, and took the others' files for a foreign writer. So a sync now also
 reads the dirty bytes before it fetches its history.
+
+With that, the two releases alternated in `bench/run fleet --agents 32 --profiles team-` on an idle machine. The ranges overlap, so it is as fast as 0.1.0 and not measurably faster.
+The host kept the machine's processors waiting in the third and fourth pairs. Six more runs of this build on another idle machine took 1.11 to 1.51 s.
+
+| | Slowest agent, s | The machine's CPU-seconds for each agent |
+|---|---|---|
+| 0.1.0 | 1.57, 1.32, 2.03, 1.57 | 0.57, 0.49, 0.59, 0.56 |
+| This build | 1.47, 1.73, 1.67, 1.37 | 0.47, 0.47, 0.46, 0.43 |

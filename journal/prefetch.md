@@ -82,3 +82,6 @@ That is Git 2.56 on loopback, with a load of about 40 on 32 cores. Git 2.39 took
 200 KiB. The third row fetched art ahead too, and failed the test that it does not. `git grep REV` of an old release takes 0.36 s against 0.25.
 
 A run of commits that only delete files is still not predicted, since nothing says which commit deleted a blob. It gets the warning that names `weir hydrate`.
+
+Repeated later with Git 2.56 and a load of 93 to 142, three fresh workspaces took 23.5, 20.4 and 17.6 s, and the full clone in turn 9.6, 8.3 and 8.2 s: 2.1 to 2.5 times as long,
+with equal output. The command was `git log -Sthe_hash_algo v2.31.0..v2.56.0`.

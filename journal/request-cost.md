@@ -39,6 +39,30 @@ falls back to the tips only if one adds a refusable path. The whole load then to
 
 The first base had 1,200 watchers. Their heartbeats hid each operation's CPU time on the servers, so it now has none.
 
+## The whole benchmark on an idle machine
+32 cores, Git 2.56, and the median of 7 repetitions that alternate with the base. Of the 90 pairs of an operation and a count, 84 take at most 1.5 times as long.
+
+| Count times ten | Operation | ms | Ratio | Cause |
+|---|---|---|---|---|
+| Refs | `git fetch`, `git push` | 915, 1,254 | **7.0, 6.8** | Git reads every local ref; see below |
+| | `git blame` | 799 | **4.6** | The same, in each lazy fetch |
+| | `weir push`, `weir submit` | 364, 414 | **3.3, 3.1** | The same: they run `git push` |
+| Watchers, from none to 12,000 | The first sync after a restart of all voters | 132 | **2.5** | The client's CPU time is unchanged. The watchers reconnect at that moment, which is the likely cause; not profiled |
+| Files | A shallow clone | 457 | 1.46; 2.6 in the client's CPU time | It gets every tree |
+| Watchers | A new branch on a release branch | 9 | 1.49 | |
+| Any | The other 82 | | At most 1.25 | |
+
+The servers' CPU time includes their idle work, so it follows the wall time of the rows above, and the heartbeats of watchers. It also exceeds 1.5 for a shallow clone with more commits (1.51), and for
+`weir status` (1.54) and `git blame` (1.64) with more files.
+
+Ten times the locks first made an agent's sync 1.8 times as slow, and 1.9 after a restart. The benchmark had taken all 100,000 locks in the timed workspace, which records its own locks and reads them in
+each checkout. With another workspace as the holder, the ratios are 0.89 and 1.07.
+
+| 500 pushes, three alternating runs | p50, ms | p99, ms | The servers' busy cores |
+|---|---|---|---|
+| No watchers | 10.3, 10.2, 9.2 | 12.8, 14.2, 12.3 | 0.6 |
+| 12,000 watchers | 9.9, 10.4, 10.1 | 15.4, 17.4, 15.9 | 2.5 |
+
 ## What still follows a count
 - **Git reads every local ref.** In `weir push`, 86% of the samples are in `git push`, and in a lazy fetch 93% are in `git fetch`. A plain `git push`
   also needs the server's whole listing, since Git does not tell a helper which refs it will push. Only fewer remote-tracking refs help.
