@@ -102,18 +102,26 @@ def push_two_versions(owner):
         owner.push()
 
 
+def push_unrelated_commits(user, commit_count):
+    for index in range(commit_count):
+        user.clone.commit_files({"src/main.c": str(index)})
+    user.push()
+
+
 def move_trunk(user):
     user.clone.commit_files({"src/main.c": "v2"})
     user.push("HEAD:main")
 
 
 @pytest.mark.parametrize("deleted, remaining", [("copy", "art"), ("art", "copy")])
-@pytest.mark.parametrize("kind", ["copy", "descendant", "rebased"])
+@pytest.mark.parametrize("kind", ["copy", "long copy", "descendant", "rebased"])
 def test_unmerged_edit_stays_protected_while_one_of_its_branches_exists(
     alice, bob, kind, deleted, remaining
 ):
     push_two_versions(alice)
-    if kind == "descendant":
+    if kind == "long copy":
+        push_unrelated_commits(alice, 20)
+    elif kind == "descendant":
         alice.clone.commit_files({HERO: "v4"})
     elif kind == "rebased":
         move_trunk(bob)
@@ -178,7 +186,7 @@ def test_merge_of_the_trunk_does_not_replace_a_newer_version_of_the_owner(alice,
     bob.push("art")
 
 
-@pytest.mark.parametrize("ref", ["heads/main", "submit/main"])
+@pytest.mark.parametrize("ref", ["heads/main", "submit/main", "heads/new"])
 def test_merge_by_another_user_does_not_discard_the_owners_latest_version(alice, bob, ref):
     push_two_versions(alice)
     bob.switch("main")
@@ -187,7 +195,99 @@ def test_merge_by_another_user_does_not_discard_the_owners_latest_version(alice,
 
     alice.run_weir("unlock", HERO)
     alice.run_weir("lock", HERO)
-    bob.push(f"HEAD:refs/{ref}")  # The version is not from the current lock.
+    assert "would discard the owner's latest version" in bob.get_push_error(f"HEAD:refs/{ref}")
+
+    bob.push("origin/art:refs/heads/review")
+    alice.push(":art")
+    bob.push(f"HEAD:refs/{ref}")  # It is on no branch of the owner, and not from the current lock.
+
+
+@pytest.mark.parametrize(
+    "later_pushes",
+    [
+        [[f"origin/main:refs/heads/topic{index}" for index in range(260)]],
+        [["art:scratch"], ["+origin/main:scratch"]],
+        [["art~:refs/submit/main"]],
+        [["art~:refs/heads/backup"]],
+        [[":art"]],
+    ],
+    ids=["many", "reused scratch branch", "older submitted", "older copied", "deletion"],
+)
+def test_later_pushes_of_the_owner_do_not_let_a_merge_discard_the_edit(alice, bob, later_pushes):
+    push_two_versions(alice)
+    bob.switch("review", "origin/art")
+    bob.push()
+    for refspecs in later_pushes:
+        alice.push(*refspecs)
+    bob.switch("main")
+    bob.clone.run("merge", "-q", "-s", "ours", "-m", "Merge", "review")
+    assert "would discard the owner's latest version" in bob.get_push_error("main")
+
+
+def test_others_can_merge_a_branch_that_continues_another_of_the_owner(alice, bob):
+    push_two_versions(alice)
+    alice.clone.commit_files({HERO: "v4"})
+    alice.push("HEAD:refs/heads/polish")
+    move_trunk(bob)
+    bob.switch("art", "origin/art")
+    bob.clone.commit_files({"src/art.c": "v1"})
+    bob.push()
+    bob.switch("topic")
+    bob.clone.run("merge", "-q", "-m", "Merge", "origin/polish")
+    bob.push("topic", "topic:main")
+
+
+def test_edit_stays_protected_when_its_owner_keeps_it_in_a_merge(alice, bob):
+    push_locked_versions(alice, "kept", "discarded")
+    alice.switch("kept", "origin/kept")
+    alice.clone.run("merge", "-q", "-X", "ours", "-m", "Merge", "origin/discarded")
+    alice.push("kept", ":discarded")
+    alice.run_weir("unlock", HERO)
+    bob.switch("main")
+    assert "on branch kept" in bob.get_weir_error("lock", HERO)
+
+
+@pytest.mark.parametrize("version", ["v1", "side"])
+def test_lock_needs_the_version_that_a_merge_has_chosen(alice, bob, version):
+    (alice.clone.path / HERO).write_text("side")
+    alice.clone.run("commit", "-qam", "Side", env={"GIT_COMMITTER_DATE": "2020-01-01T00:00"})
+    alice.clone.run("branch", "side")
+    if version == "v1":
+        alice.switch("side")
+        alice.clone.commit_files({"src/main.c": "v2"})
+    bob.clone.commit_files({HERO: "discarded"})
+    bob.push()
+    alice.switch("main")
+    alice.clone.run("merge", "-q", "--no-commit", "-s", "ours", "side")
+    alice.clone.commit_files({HERO: version})
+    alice.push()
+
+    assert "lacks the latest edit" in bob.get_weir_error("lock", HERO)
+    bob.switch("main")
+    bob.run_weir("lock", HERO)
+
+
+def test_lock_compares_the_trunk_with_each_side_of_an_unpushed_merge(alice, bob):
+    bob.switch("topic")
+    bob.clone.commit_files({"src/topic.c": "v1"})
+    alice.clone.commit_files({HERO: "v2"})
+    alice.push()
+    bob.push()
+    bob.clone.run("pull", "-q", "--no-rebase", "--no-edit", "origin", "main")
+    move_trunk(alice)
+    bob.run_weir("lock", HERO)
+
+    bob.run_weir("unlock", "--force", HERO)
+    alice.clone.commit_files({HERO: "v1"})
+    alice.push()
+    assert "lacks the latest edit" in bob.get_weir_error("lock", HERO)
+
+
+def test_push_with_unlock_releases_the_locks_of_a_long_published_branch(alice):
+    push_two_versions(alice)
+    push_unrelated_commits(alice, 20)
+    alice.push("-o", "unlock", "art:review")
+    assert alice.list_locks() == {}
 
 
 def test_latest_version_is_the_trunks_once_the_owners_merge_has_taken_that(alice, bob):

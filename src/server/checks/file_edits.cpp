@@ -58,6 +58,20 @@ void visit_commit_edits(const git::ObjectSource& objects, const git::ObjectId& c
   visit_edits(objects, parsed.tree, parent_trees, select, visit);
 }
 
+PathSet list_differing_paths(const git::ObjectSource& objects, const PathSet& paths,
+                             const git::ObjectId& commit, const git::ObjectId& other_commit) {
+  PathSet differing_paths;
+  visit_edits(
+      objects, git::peel_to_tree(objects, commit), {{git::peel_to_tree(objects, other_commit)}},
+      [&](std::string_view path, bool is_directory) {
+        return is_selected(paths, path, is_directory);
+      },
+      [&](std::string_view path, const FileVersion& /*version*/) {
+        differing_paths.emplace(path);
+      });
+  return differing_paths;
+}
+
 std::optional<git::ObjectType> StoredHistory::find_type(const git::ObjectId& id) const {
   const std::optional<storage::Ordinal> ordinal = reader_.find(id);
   return ordinal ? std::optional(reader_.get_type(*ordinal)) : std::nullopt;
@@ -78,6 +92,24 @@ bool StoredHistory::has_commit(const git::ObjectId& id) const {
 
 graph::CommitList StoredHistory::get_positions(std::span<const git::ObjectId> ids) const {
   return history_.find_positions(reader_, ids);
+}
+
+std::vector<git::ObjectId> StoredHistory::list_independent_commits(
+    std::span<const git::ObjectId> commits) const {
+  const graph::CommitGraph& graph = history_.get_graph();
+  graph::CommitList positions = get_positions(commits);
+  std::ranges::sort(positions, std::greater());  // Descendants first.
+  graph::CommitList independent_positions;
+  std::vector<git::ObjectId> ids;
+  for (const graph::CommitPosition position : positions) {
+    if (std::ranges::none_of(independent_positions, [&](graph::CommitPosition other) {
+          return graph::is_ancestor(graph, position, other);
+        })) {
+      independent_positions.push_back(position);
+      ids.push_back(reader_.get_id(graph.get_record(position).commit));
+    }
+  }
+  return ids;
 }
 
 void StoredHistory::visit_added_blobs(std::span<const git::ObjectId> commits,

@@ -41,6 +41,10 @@ void visit_edits(const git::ObjectSource& objects, const git::ObjectId& tree,
 void visit_commit_edits(const git::ObjectSource& objects, const git::ObjectId& commit,
                         PathSelector select, EditVisitor visit);
 
+// Those of `paths` whose versions differ between two commits.
+PathSet list_differing_paths(const git::ObjectSource& objects, const PathSet& paths,
+                             const git::ObjectId& commit, const git::ObjectId& other_commit);
+
 // The stored commits of a repository, by id. The arguments must outlive it. Thread-safe.
 class StoredHistory final : public git::ObjectSource {
  public:
@@ -63,6 +67,9 @@ class StoredHistory final : public git::ObjectSource {
   // not stored commits are ignored.
   std::vector<DatedCommit> list_commits(std::span<const git::ObjectId> included,
                                         std::span<const git::ObjectId> excluded) const;
+
+  // Those of the stored `commits` that are no ancestor of another of them.
+  std::vector<git::ObjectId> list_independent_commits(std::span<const git::ObjectId> commits) const;
 
   // Visits the edits by `commits` that put one of `blobs` at a path where no parent has it. It
   // scans the change lists, and reads only the directories of such edits. It misses changes of the

@@ -16,16 +16,26 @@ using replication::LockRecord;
 // Past this the fence covers the whole tree, which keeps the log entry small.
 constexpr size_t kMaxFenceHashCount = 50'000;
 
-// Deleting a scope's branch and creating it again is an update like any other.
-git::ObjectId find_previous_value(const PushContext& context, const replication::RefUpdate& update,
-                                  bool is_scope_branch) {
-  if (update.old_value.is_zero() && is_scope_branch) {
+// Deleting a scope's branch and creating it again is an update like any other. Any other new branch
+// counts as an update from the nearest published commit that it reaches.
+git::ObjectId find_previous_value(const PushContext& context, const CheckedUpdate& checked,
+                                  bool is_scope_branch, NewCommits& new_commits) {
+  const replication::RefUpdate& update = checked.update;
+  if (!update.old_value.is_zero()) {
+    return update.old_value;
+  }
+  if (is_scope_branch) {
     if (const auto deletion =
             find_latest_ref_change(context.state, context.repository.id, update.name)) {
       return deletion->old_value;
     }
   }
-  return update.old_value;
+  const git::ObjectId& tip = checked.get_tip();
+  if (new_commits.list_boundary(tip) != new_commits.list_stored_tips(tip)) {
+    new_commits.erase_published();
+  }
+  const std::vector<git::ObjectId> boundary = new_commits.list_boundary(tip);
+  return boundary.empty() ? update.old_value : boundary.front();
 }
 
 }  // namespace
@@ -74,7 +84,7 @@ void LockCheck::check_scope(const std::string& scope, const UpdateList& updates,
     if (checked->refusal.empty()) {
       checked->refusal = check_net_change(*checked, new_commits);
     }
-    if (checked->refusal.empty() && !own_edited_paths_.empty()) {
+    if (checked->refusal.empty()) {
       record_locked_edits(*checked, new_commits);
     }
   }
@@ -92,11 +102,11 @@ std::string LockCheck::check_commit(const git::ObjectId& commit) {
   return refusal;
 }
 
-std::string LockCheck::check_net_change(const CheckedUpdate& checked,
-                                        const NewCommits& new_commits) {
+std::string LockCheck::check_net_change(const CheckedUpdate& checked, NewCommits& new_commits) {
   const std::string scope_branch = get_scope_branch(context_.state, context_.repository, scope_);
   const bool is_scope_branch = checked.update.name == scope_branch;
-  const git::ObjectId old_value = find_previous_value(context_, checked.update, is_scope_branch);
+  const git::ObjectId old_value =
+      find_previous_value(context_, checked, is_scope_branch, new_commits);
   // The log refuses an old value that is not stored.
   if (!context_.stored.has_commit(old_value)) {
     return "";
@@ -136,36 +146,63 @@ std::string LockCheck::check_net_change(const CheckedUpdate& checked,
         match == latest.end() || match->second.version != version) {
       return describe_violation(*record_edit(path));
     }
-    candidates.erase(path);
   }
   for (const std::string& path :
        find_version_origins(context_.stored, replaced_versions, {{old_value}}, scope_tip, scope_tip)
            .unmerged) {
-    candidates[path].push_back(replaced_versions.at(path));
+    candidates[path].push_back({old_value, replaced_versions.at(path)});
   }
   return check_discarded_versions(checked, candidates);
 }
 
 std::string LockCheck::check_discarded_versions(const CheckedUpdate& checked,
                                                 const VersionLists& candidates) {
-  const auto find_new_version = [&](const std::string& path) {
-    return find_file(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
-                     path);
+  const auto describe_discard = [&](const std::string& path) {
+    return describe_violation(*record_edit(path)) +
+           "; the push would discard the owner's latest version";
   };
   PathsByOwner paths;
   for (const auto& [path, versions] : candidates) {
-    if (std::cmp_less(std::ranges::count(versions, find_new_version(path)), versions.size())) {
-      paths[record_edit(path)->owner].insert(path);
+    const FileVersion new_version = find_version(checked.get_tip(), path);
+    if (std::cmp_equal(std::ranges::count(versions, new_version, &UnmergedVersion::version),
+                       versions.size())) {
+      continue;
     }
+    if (discards_recorded_edit(path, versions, new_version)) {
+      return describe_discard(path);
+    }
+    paths[record_edit(path)->owner].insert(path);
   }
+  // The branch of the latest version may have been deleted.
   for (const auto& [path, latest] : find_latest_versions(context_, scope_, paths)) {
-    const LockRecord lock = record_edit(path).value();
-    if (latest.change_id > lock.id && latest.version != find_new_version(path) &&
-        std::ranges::count(candidates.at(path), latest.version) > 0) {
-      return describe_violation(lock) + "; the push would discard the owner's latest version";
+    if (latest.change_id > record_edit(path)->id &&
+        latest.version != find_version(checked.get_tip(), path) &&
+        std::ranges::count(candidates.at(path), latest.version, &UnmergedVersion::version) > 0) {
+      return describe_discard(path);
     }
   }
   return "";
+}
+
+bool LockCheck::discards_recorded_edit(std::string_view path,
+                                       std::span<const UnmergedVersion> versions,
+                                       const FileVersion& new_version) const {
+  const auto is_discarded = [&](const std::string& branch) {
+    const git::ObjectId tip = context_.find_tip(branch);
+    if (tip.is_zero()) {
+      return false;
+    }
+    const auto is_successor = [&](const UnmergedVersion& other) {
+      return other.version == new_version &&
+             !context_.stored.list_commits({{other.commit}}, {{tip}}).empty();
+    };
+    const FileVersion version = find_version(tip, path);
+    return version != new_version &&
+           std::ranges::count(versions, version, &UnmergedVersion::version) > 0 &&
+           std::ranges::none_of(versions, is_successor);
+  };
+  return std::ranges::any_of(
+      list_edit_branches(context_.state, context_.repository.id, scope_, path), is_discarded);
 }
 
 LockCheck::VersionLists LockCheck::list_foreign_versions(
@@ -175,7 +212,7 @@ LockCheck::VersionLists LockCheck::list_foreign_versions(
     visit_commit_edits(context_.objects, commit.id, std::bind_front(&LockCheck::select_path, this),
                        [&](std::string_view path, const FileVersion& version) {
                          if (record_edit(path)) {
-                           versions[std::string(path)].push_back(version);
+                           versions[std::string(path)].push_back({commit.id, version});
                          }
                        });
   }
@@ -188,30 +225,40 @@ void LockCheck::record_locked_edits(const CheckedUpdate& checked, const NewCommi
   const git::ObjectId scope_tip = context_.find_tip(scope_branch);
   const git::ObjectId base =
       checked.update.old_value.is_zero() ? scope_tip : checked.update.old_value;
+  // A new branch may copy commits that are published, and that no check has read.
+  if (checked.update.old_value.is_zero() && context_.stored.has_commit(scope_tip) &&
+      !context_.stored.list_commits(new_commits.list_stored_tips(checked.get_tip()), {{scope_tip}})
+           .empty()) {
+    visit_edits(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
+                {{git::peel_to_tree(context_.objects, scope_tip)}},
+                std::bind_front(&LockCheck::select_path, this),
+                [&](std::string_view path, const FileVersion& /*version*/) { record_edit(path); });
+  }
+  if (own_edited_paths_.empty()) {
+    return;
+  }
   // A branch that only merges the scope's branch, or is behind it, has no edit of its own.
   const PathSet paths =
       list_own_edits(list_commits(checked.get_tip(), {{base, scope_tip}}, new_commits));
   mark_edited_locks(paths);
-  if (!context_.stored.has_commit(base)) {
-    return;
+  // A merge that keeps the branch's own version changes nothing from `base`.
+  PathSet changed_paths;
+  for (const git::ObjectId& other : {base, scope_tip}) {
+    if (context_.stored.has_commit(other)) {
+      changed_paths.merge(list_differing_paths(context_.objects, paths, checked.get_tip(), other));
+    }
   }
   const size_t first_index = locked_edits_.size();
-  visit_edits(
-      context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
-      {{git::peel_to_tree(context_.objects, base)}},
-      [&](std::string_view path, bool is_directory) {
-        return is_selected(paths, path, is_directory);
-      },
-      [&](std::string_view path, const FileVersion& /*version*/) {
-        if (!is_scope_branch ||
-            !list_edit_branches(context_.state, context_.repository.id, scope_, path).empty()) {
-          proto::LockedEdit& edit = locked_edits_.emplace_back();
-          edit.set_scope(scope_);
-          edit.set_path(std::string(path));
-          edit.set_branch(checked.update.name);
-          edit.set_is_scope_branch(is_scope_branch);
-        }
-      });
+  for (const std::string& path : changed_paths) {
+    if (!is_scope_branch ||
+        !list_edit_branches(context_.state, context_.repository.id, scope_, path).empty()) {
+      proto::LockedEdit& edit = locked_edits_.emplace_back();
+      edit.set_scope(scope_);
+      edit.set_path(path);
+      edit.set_branch(checked.update.name);
+      edit.set_is_scope_branch(is_scope_branch);
+    }
+  }
   add_obsolete_branches(checked, new_commits, std::span(locked_edits_).subspan(first_index));
 }
 
@@ -230,9 +277,6 @@ void LockCheck::add_obsolete_branches(const CheckedUpdate& checked, const NewCom
   const git::ObjectId& tip = checked.get_tip();
   const git::ObjectId scope_tip =
       context_.find_tip(get_scope_branch(context_.state, context_.repository, scope_));
-  const auto find_version = [&](const git::ObjectId& commit, std::string_view path) {
-    return find_file(context_.objects, git::peel_to_tree(context_.objects, commit), path);
-  };
   for (const auto& [branch, branch_edits] : edits_by_branch) {
     const git::ObjectId other_tip = context_.find_tip(branch);
     std::vector<git::ObjectId> reached = new_commits.list_stored_tips(tip);
@@ -273,6 +317,10 @@ std::vector<git::ObjectId> LockCheck::list_commits(const git::ObjectId& tip,
     commits.push_back(commit.id);
   }
   return commits;
+}
+
+FileVersion LockCheck::find_version(const git::ObjectId& commit, std::string_view path) const {
+  return find_file(context_.objects, git::peel_to_tree(context_.objects, commit), path);
 }
 
 void LockCheck::mark_edited_locks(const PathSet& paths) {

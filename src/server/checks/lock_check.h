@@ -5,8 +5,12 @@
 //   2. A branch may change to another version only if one of the commits that it gains made that
 //      version, and either the scope's branch has that commit, or the version is the owner's
 //      latest. So others can merge the trunk or the owner's work, but cannot replace that work.
-//   3. A branch that has or gains the latest version, pushed under the current lock and unmerged,
-//      must end at that version. So no merge by others discards the owner's work.
+//   3. A branch that has or gains an unmerged version that is protected must end at that version.
+//      Protected is the latest one, if it was pushed under the current lock. So is the one at the
+//      tip of each recorded edit branch, unless the update ends at a gained edit that this tip
+//      lacks. So no merge by others discards the owner's work.
+//
+// For 2 and 3, a new branch starts at the nearest published commit that it reaches.
 //
 // It reads only the changed directories that have a lock below them, so its cost follows the size
 // of the push and not the number of locks.
@@ -38,14 +42,20 @@ class LockCheck {
   std::vector<uint64_t> list_released_locks(const ParsedPushOptions& options) const;
 
  private:
-  using VersionLists = std::map<std::string, std::vector<FileVersion>>;  // By path.
+  struct UnmergedVersion {
+    git::ObjectId commit;  // It has made the version, or is the branch's old value.
+    FileVersion version;
+  };
+  using VersionLists = std::map<std::string, std::vector<UnmergedVersion>>;  // By path.
 
   void check_scope(const std::string& scope, const UpdateList& updates, bool are_branches);
   // These return the refusal, or an empty string.
   std::string check_commit(const git::ObjectId& commit);
-  std::string check_net_change(const CheckedUpdate& checked, const NewCommits& new_commits);
+  std::string check_net_change(const CheckedUpdate& checked, NewCommits& new_commits);
   std::string check_discarded_versions(const CheckedUpdate& checked,
                                        const VersionLists& candidates);
+  bool discards_recorded_edit(std::string_view path, std::span<const UnmergedVersion> versions,
+                              const FileVersion& new_version) const;
   // The versions of others' locked files that `commits` have made.
   VersionLists list_foreign_versions(std::span<const StoredHistory::DatedCommit> commits);
 
@@ -59,6 +69,7 @@ class LockCheck {
   std::vector<git::ObjectId> list_commits(const git::ObjectId& tip,
                                           std::span<const git::ObjectId> excluded,
                                           const NewCommits& new_commits) const;
+  FileVersion find_version(const git::ObjectId& commit, std::string_view path) const;
   void mark_edited_locks(const PathSet& paths);
 
   // A PathSelector that also records `path` for the fence.

@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <mutex>
 
@@ -12,20 +13,16 @@ namespace {
 using DatedCommit = StoredHistory::DatedCommit;
 
 struct Edit {
-  size_t commit_index = 0;
+  DatedCommit commit;
   FileVersion version;
-  std::vector<FileVersion> all_versions;  // Of every edit of the path, this one included.
 };
 
-// Returns the newest edit of each of `paths` in `commits`, which lists children before parents.
-std::map<std::string, Edit> find_newest_edits(const StoredHistory& history, const PathSet& paths,
-                                              const std::vector<DatedCommit>& commits) {
-  const auto is_newer = [&](size_t left, size_t right) {
-    return std::pair(commits[left].commit_time, right) >
-           std::pair(commits[right].commit_time, left);
-  };
+using EditLists = std::map<std::string, std::vector<Edit>>;  // By path, in no order.
+
+EditLists list_edits(const StoredHistory& history, const PathSet& paths,
+                     const std::vector<DatedCommit>& commits) {
   std::mutex mutex;
-  std::map<std::string, Edit> edits;
+  EditLists edits;
   tbb::parallel_for(size_t{0}, commits.size(), [&](size_t index) {
     visit_commit_edits(
         history, commits[index].id,
@@ -34,51 +31,55 @@ std::map<std::string, Edit> find_newest_edits(const StoredHistory& history, cons
         },
         [&](std::string_view path, const FileVersion& version) {
           const std::scoped_lock lock(mutex);
-          const auto [edit, is_first] = edits.try_emplace(std::string(path));
-          if (is_first || is_newer(index, edit->second.commit_index)) {
-            edit->second.commit_index = index;
-            edit->second.version = version;
-          }
-          edit->second.all_versions.push_back(version);
+          edits[std::string(path)].push_back({commits[index], version});
         });
   });
   return edits;
 }
 
-// Removes the paths that `bases` have edited after, and independently of, `missing_commit`. A copy
-// of a version that precedes that commit among `missing_edits`, such as a submit makes, does not
-// count.
-void erase_superseded_paths(const StoredHistory& history, const DatedCommit& missing_commit,
-                            const std::map<std::string, Edit>& missing_edits,
-                            std::span<const git::ObjectId> bases, PathSet& paths) {
-  std::vector<DatedCommit> commits = history.list_commits(bases, {{missing_commit.id}});
-  std::erase_if(commits, [&](const DatedCommit& commit) {
-    return commit.commit_time <= missing_commit.commit_time;
-  });
-  for (const auto& [path, edit] : find_newest_edits(history, paths, commits)) {
-    const Edit& missing = missing_edits.at(path);
-    if (std::ranges::any_of(edit.all_versions, [&](const FileVersion& version) {
-          return version == missing.version ||
-                 std::ranges::count(missing.all_versions, version) == 0;
-        })) {
-      paths.erase(path);
+// The newest of `edits` that made `version`. If there is none, a merge has restored a version of
+// the common history, or only the workspace has changed the file. The result is then `tip`, with a
+// time before that of any edit.
+Edit find_origin(const std::vector<Edit>& edits, const FileVersion& version,
+                 const git::ObjectId& tip) {
+  Edit origin{{tip, std::numeric_limits<int64_t>::min()}, version};
+  for (const Edit& edit : edits) {
+    if (edit.version == version && std::tie(edit.commit.commit_time, edit.commit.id) >
+                                       std::tie(origin.commit.commit_time, origin.commit.id)) {
+      origin = edit;
     }
   }
+  return origin;
 }
 
-// Those of `paths` whose versions differ between two commits.
-PathSet list_differing_paths(const StoredHistory& history, const PathSet& paths,
-                             const git::ObjectId& tip, const git::ObjectId& base) {
-  PathSet differing_paths;
-  visit_edits(
-      history, git::peel_to_tree(history, tip), {{git::peel_to_tree(history, base)}},
-      [&](std::string_view path, bool is_directory) {
-        return is_selected(paths, path, is_directory);
-      },
-      [&](std::string_view path, const FileVersion& /*version*/) {
-        differing_paths.emplace(path);
-      });
-  return differing_paths;
+// The paths whose versions at a tip differ from those of the workspace's nearest stored commits. An
+// unpushed merge has several of these.
+struct Differences {
+  PathSet from_any;
+  PathSet from_all;
+};
+
+Differences compare_versions(const StoredHistory& history, const PathSet& paths,
+                             const git::ObjectId& tip, std::span<const git::ObjectId> bases) {
+  if (bases.empty()) {
+    return {.from_any = paths};
+  }
+  Differences differences{.from_all = paths};
+  for (const git::ObjectId& base : history.list_independent_commits(bases)) {
+    PathSet differing_paths = list_differing_paths(history, paths, tip, base);
+    std::erase_if(differences.from_all,
+                  [&](const std::string& path) { return !differing_paths.contains(path); });
+    differences.from_any.merge(differing_paths);
+  }
+  return differences;
+}
+
+// A copy of another version among `branch_edits`, such as a submit makes, supersedes nothing.
+bool is_superseding(const Edit& own_edit, const Edit& origin,
+                    const std::vector<Edit>& branch_edits) {
+  return own_edit.commit.commit_time > origin.commit.commit_time &&
+         (own_edit.version == origin.version ||
+          std::ranges::count(branch_edits, own_edit.version, &Edit::version) == 0);
 }
 
 }  // namespace
@@ -86,28 +87,38 @@ PathSet list_differing_paths(const StoredHistory& history, const PathSet& paths,
 std::vector<MissingEdit> find_missing_edits(const StoredHistory& history, const PathSet& all_paths,
                                             const git::ObjectId& tip,
                                             std::span<const git::ObjectId> bases) {
-  const PathSet paths =
-      bases.empty() ? all_paths : list_differing_paths(history, all_paths, tip, bases.front());
-  if (paths.empty()) {
+  const Differences differences = compare_versions(history, all_paths, tip, bases);
+  const PathSet& paths = differences.from_any;
+  const std::vector<DatedCommit> commits =
+      paths.empty() ? std::vector<DatedCommit>() : history.list_commits({{tip}}, bases);
+  if (commits.empty()) {
     return {};
   }
-  const std::vector<DatedCommit> commits = history.list_commits({{tip}}, bases);
-  std::map<size_t, PathSet> paths_by_commit_index;
-  const std::map<std::string, Edit> edits = find_newest_edits(history, paths, commits);
-  for (const auto& [path, edit] : edits) {
-    if (bases.empty() ||
-        find_file(history, git::peel_to_tree(history, bases.front()), path) != edit.version) {
-      paths_by_commit_index[edit.commit_index].insert(path);
+  EditLists branch_edits = list_edits(history, paths, commits);
+  const git::ObjectId tree = git::peel_to_tree(history, tip);
+  std::map<std::string, Edit> origins;
+  int64_t min_time = std::numeric_limits<int64_t>::max();
+  for (const std::string& path : paths) {
+    if (branch_edits.contains(path) || differences.from_all.contains(path)) {
+      origins[path] = find_origin(branch_edits[path], find_file(history, tree, path), tip);
+      min_time = std::min(min_time, origins[path].commit.commit_time);
     }
   }
+  if (origins.empty()) {
+    return {};
+  }
+  std::vector<DatedCommit> own_commits = history.list_commits(bases, {{tip}});
+  std::erase_if(own_commits,
+                [&](const DatedCommit& commit) { return commit.commit_time <= min_time; });
+  EditLists own_edits = list_edits(history, paths, own_commits);
   std::vector<MissingEdit> missing_edits;
-  for (auto& [index, edited_paths] : paths_by_commit_index) {
-    erase_superseded_paths(history, commits[index], edits, bases, edited_paths);
-    for (const std::string& path : edited_paths) {
-      missing_edits.push_back({path, commits[index].id});
+  for (const auto& [path, origin] : origins) {
+    if (std::ranges::none_of(own_edits[path], [&](const Edit& own_edit) {
+          return is_superseding(own_edit, origin, branch_edits[path]);
+        })) {
+      missing_edits.push_back({path, origin.commit.id});
     }
   }
-  std::ranges::sort(missing_edits, {}, &MissingEdit::path);
   return missing_edits;
 }
 
