@@ -1,5 +1,6 @@
 """Good bytes are dropped only for bytes that were checked, and a push repairs a loss."""
 
+import os
 import random
 import zlib
 
@@ -107,6 +108,9 @@ def test_repair_of_a_delta_base_makes_its_deltas_readable(git, start_cluster, tm
         flip_bit(segment, 50_000)
     cluster.start()
     assert not try_clone()
+    backup = ["admin", "--url", cluster.nodes[0].url, "backup", "create", tmp_path / "backup"]
+    report = run_weir(*backup, check=False).stderr
+    assert all(source.resolve_revision(f"main~{age}:text") in report for age in range(4))
 
     source.run("push", url, f"{make_repair_commit(source)}:refs/heads/repair")
     wait_until(try_clone, "every version is readable")
@@ -165,6 +169,29 @@ def test_collection_keeps_the_duplicate_of_a_damaged_chunk(start_cluster):
 
     wait_until(is_dead_blob_erased, "a cycle has deleted the unreached chunks")
     assert is_stored(intact_bytes)
+
+
+def test_a_lost_manifest_stops_only_the_collection_of_chunks(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1, retention="1s")
+    node, name = cluster.nodes[0], cluster.create_repository()
+    url, content = cluster.get_url(name), random.Random(1).randbytes(6 * MEBIBYTE)
+    push_change(url, MAIN, content)
+    manifest_segment, chunk_segment = sorted(node.list_segment_files(), key=os.path.getsize)
+    flip_bit(manifest_segment, 20)
+    node.restart()
+    # Only the death of a large blob makes a cycle look at chunks.
+    commit = push_change(url, "refs/heads/dead", random.Random(2).randbytes(5 * MEBIBYTE))[0]
+    send_push(url, [(commit.id, ZERO_ID, "refs/heads/dead")], b"")
+
+    wait_until(lambda: node.get_metric("weir_gc_deleted_objects_total") == 3, "a sweep")
+    collection = ["admin", "--url", node.url, "gc", name, "--erase"]
+    assert "no chunk of a large file was deleted" in run_weir(*collection, check=False).stderr
+    assert chunk_segment.exists()
+
+    push_change(url, "refs/heads/repair", content)
+    run_weir(*collection)
+    assert node.get_metric("weir_gc_deleted_objects_total") > 3
+    git.clone(url, tmp_path / "clone").run("fsck", "--full")
 
 
 def test_a_damaged_segment_does_not_stop_the_merges_of_others(git, start_cluster, tmp_path):

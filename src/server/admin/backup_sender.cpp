@@ -101,12 +101,18 @@ class SegmentSalvage {
 
   // Returns nullopt if the whole segment was written.
   std::optional<Error> find_problem() const {
-    if (!error_ || lost_entry_count_ == 0) {
+    if (!error_ || lost_indexes_.isEmpty()) {
       return error_;
     }
-    return Error(error_->get_code(), "{} entries have no intact copy ({}{}): {}", lost_entry_count_,
-                 fmt::join(lost_entry_names_, ", "),
-                 lost_entry_count_ > lost_entry_names_.size() ? ", ..." : "", error_->what());
+    const Roaring indexes = list_unreadable_indexes();
+    std::vector<std::string> names;
+    for (auto index = indexes.begin(); index != indexes.end() && names.size() < kMaxNamedEntryCount;
+         ++index) {
+      names.push_back(describe_entry(*index));
+    }
+    return Error(error_->get_code(), "{} entries have no intact copy ({}{}): {}",
+                 indexes.cardinality(), fmt::join(names, ", "),
+                 indexes.cardinality() > names.size() ? ", ..." : "", error_->what());
   }
 
  private:
@@ -153,22 +159,36 @@ class SegmentSalvage {
   }
 
   void add_lost_entry(storage::EntryIndex index, const Error& error) {
-    const storage::EntryTable& table = segment_->get_table();
     error_ = error;
-    if (++lost_entry_count_ <= kMaxNamedEntryCount) {
-      const bool is_chunk = table.get_kind(index) == storage::EntryKind::chunk;
-      lost_entry_names_.push_back(
-          fmt::format("{} {}", is_chunk ? "chunk" : git::to_string(table.get_type(index)),
-                      table.get_id(index)));
+    lost_indexes_.add(index);
+  }
+
+  // The lost entries, and the deltas that need one. A base precedes its deltas.
+  Roaring list_unreadable_indexes() const {
+    const storage::EntryTable& table = segment_->get_table();
+    Roaring indexes = lost_indexes_;
+    for (storage::EntryIndex index = indexes.minimum(); index < table.get_info().history.end;
+         ++index) {
+      const storage::Entry entry = table.get_entry(index);
+      if (entry.kind == storage::EntryKind::delta && indexes.contains(entry.base_index)) {
+        indexes.add(index);
+      }
     }
+    return indexes;
+  }
+
+  std::string describe_entry(storage::EntryIndex index) const {
+    const storage::EntryTable& table = segment_->get_table();
+    const bool is_chunk = table.get_kind(index) == storage::EntryKind::chunk;
+    return fmt::format("{} {}", is_chunk ? "chunk" : git::to_string(table.get_type(index)),
+                       table.get_id(index));
   }
 
   Repository& repository_;
   const storage::SegmentId id_;
   storage::SegmentPointer segment_;
   std::optional<Error> error_;  // The latest.
-  size_t lost_entry_count_ = 0;
-  std::vector<std::string> lost_entry_names_;
+  Roaring lost_indexes_;
 };
 
 class BackupSender {

@@ -123,6 +123,7 @@ class Collector {
   }
 
   bool has_marked_chunks() const { return has_marked_chunks_; }
+  const std::optional<Error>& get_chunk_mark_error() const { return chunk_mark_error_; }
   CollectionCheckpoint take_checkpoint() { return std::move(checkpoint_); }
 
  private:
@@ -168,7 +169,12 @@ class Collector {
             objects |= list_objects(snapshot, segment.id);
           }
         }
-        referenced_chunks = list_referenced_chunks(snapshot.objects, objects);
+        try {
+          referenced_chunks = list_referenced_chunks(snapshot.objects, objects);
+        } catch (const Error&) {
+          checkpoint_.may_have_dead_chunks = true;  // The mark of all chunks reports the error.
+          return true;
+        }
         has_read_chunks_ = true;
       }
       return !chunks.isSubset(*referenced_chunks);
@@ -205,7 +211,14 @@ class Collector {
 
   // A chunk's ordinal may change in a merge, so the mark covers only the segments of `snapshot`.
   void find_unreached_chunks(const Snapshot& snapshot) {
-    live_.mark_chunks(snapshot.objects);
+    try {
+      live_.mark_chunks(snapshot.objects);
+    } catch (const Error& error) {
+      // Any chunk may belong to the unreadable manifest, so all stay.
+      chunk_mark_error_ =
+          Error(error.get_code(), "no chunk of a large file was deleted: {}", error.what());
+      return;
+    }
     ObjectSet kept = live_.get_chunks();
     for (CollectionCheckpoint::Upload& upload : checkpoint_.recent_uploads) {
       const ObjectSet chunks = list_chunks(snapshot, upload.segment.id);
@@ -302,6 +315,7 @@ class Collector {
   uint64_t marked_segment_index_ = 0;  // Of the ChunkMark that replaces a missing checkpoint.
   bool has_marked_chunks_ = false;
   bool has_read_chunks_ = false;
+  std::optional<Error> chunk_mark_error_;
   std::map<Bytes, SegmentGarbage> unreached_;  // By segment id.
 };
 
@@ -316,7 +330,8 @@ CollectionResult collect_garbage(Repository& repository, CollectionCheckpoint& c
   const uint64_t deleted_count = collector.mark(stop_token) ? collector.sweep(before_sweep) : 0;
   collector.record_chunk_mark();
   checkpoint = collector.take_checkpoint();
-  return {checkpoint.live_objects.cardinality(), deleted_count, collector.has_marked_chunks()};
+  return {checkpoint.live_objects.cardinality(), deleted_count, collector.has_marked_chunks(),
+          collector.get_chunk_mark_error()};
 }
 
 }  // namespace weir::server

@@ -13,6 +13,7 @@
 #include <stop_token>
 
 #include "server/repository/repository.h"
+#include "util/error.h"
 
 namespace weir::server {
 
@@ -20,6 +21,8 @@ struct CollectionResult {
   uint64_t live_object_count = 0;
   uint64_t deleted_object_count = 0;  // With chunks.
   bool has_marked_chunks = false;     // Whether it read the manifest of every large blob.
+  // Why it could not mark chunks, such as a lost manifest. It has then deleted only objects.
+  std::optional<Error> chunk_mark_error;
 };
 
 // What one cycle lets the next skip. It is valid while the repository stays in `epoch`.

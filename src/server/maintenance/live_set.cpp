@@ -30,8 +30,8 @@ void LiveSet::add_roots(const storage::ObjectReader& reader, const storage::Obje
 }
 
 void LiveSet::mark_chunks(const storage::ObjectReader& reader) {
-  marks_chunks_ = true;
   chunks_ |= list_referenced_chunks(reader, objects_);
+  marks_chunks_ = true;
 }
 
 void LiveSet::add_closure(const storage::ObjectReader& reader, const std::vector<Ordinal>& roots) {

@@ -15,7 +15,8 @@ class LiveSet {
   // `roots` are present objects. The time is proportional to what was not live before.
   void add_roots(const storage::ObjectReader& reader, const storage::ObjectSet& roots);
 
-  // Marks the chunks of the live blobs, now and in each later add_roots().
+  // Marks the chunks of the live blobs, now and in each later add_roots(). If it throws, it has
+  // no effect.
   void mark_chunks(const storage::ObjectReader& reader);
 
   const storage::ObjectSet& get_objects() const { return objects_; }

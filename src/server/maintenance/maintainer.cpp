@@ -58,6 +58,12 @@ std::optional<proto::EntryDeletion> find_first_due_rewrite(Repository& repositor
   return first;
 }
 
+void check_chunk_mark(const CollectionResult& result) {
+  if (result.chunk_mark_error) {
+    throw Error(*result.chunk_mark_error);
+  }
+}
+
 }  // namespace
 
 Maintainer::Maintainer(RepositoryRegistry& repositories, const SegmentReplicator& replicator,
@@ -105,7 +111,9 @@ MaintenanceResult Maintainer::collect_now(Repository& repository, ReclaimScope s
   const std::scoped_lock lock(collection_mutex_);
   const CollectionResult collection =
       retry_step(stop_source_.get_token(), [&] { return run_cycle(repository); });
-  return {collection, reclaim_space(repository, scope)};
+  const ReclaimResult reclaim = reclaim_space(repository, scope);
+  check_chunk_mark(collection);
+  return {collection, reclaim};
 }
 
 bool Maintainer::is_leader() const {
@@ -169,7 +177,7 @@ void Maintainer::collect_if_due(Repository& repository) {
   Progress& progress = get_progress(repository);
   if (Clock::now() >= progress.next_cycle && is_leader()) {
     progress.next_cycle = get_deadline_after(std::min(collection_interval_, kMaxRetryDelay));
-    run_cycle(repository);
+    check_chunk_mark(run_cycle(repository));
     progress.next_cycle = get_deadline_after(collection_interval_);
   }
 }

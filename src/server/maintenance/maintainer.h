@@ -29,6 +29,7 @@ class Maintainer {
 
   // Runs one cycle on this node, after any other collection here, and then the rewrites of `scope`.
   // Throws conflict, unavailable, or io_failure if the disk has no space for the next rewrite.
+  // If the cycle could not mark chunks, it throws that error after the rewrites.
   MaintenanceResult collect_now(Repository& repository, ReclaimScope scope);
 
  private:
