@@ -241,3 +241,42 @@ restored. The status shows the version 0.2.0 for old and new nodes alike until t
 |---|---|
 | `store-hung` has its own repository | Stricter in its single attempt, and it still detects `keep-stalled-slots`. **Weaker** in two ways, now tightened: its push was no longer recorded, so `expired` for its blob passed the checker, and no audit read its files. Its objects also stayed in the store, so a later `cloned-cluster` timed out on a correct build. The fault now clones and erases the repository |
 | The workload repeats the removal of a workspace | As strict. No check changed, and a removal that never ends is a failed assertion |
+
+## Pass 5
+
+Another model read the operators' pages, locks.md, the guarantees, and the server's push checks, locks, maintenance, backups and eviction, and
+no journal entry. Reading and probing took about 12 minutes. It did not read the replicated log, and followed only the runbooks for
+backups, lost objects and erasure. **The pass is not clean:** 0 losses, 9 wrong answers, 0 leaks and 2 outages, all reproduced. Number 8 was found
+while fixing 6 and 7. The fixes are unreviewed.
+
+| # | Harm | Reproduced | Test |
+|---|---|---|---|
+| 1 | Wrong answer | Another user's merge discards the owner's unmerged edit once its push is older than the retention period or the owner's last 256 | `test_lock_routes.py` |
+| 2 | Wrong answer | The same after the owner has force-pushed a scratch copy, or submitted an older version | The same |
+| 3 | Wrong answer | The same in the first push of a branch | The same |
+| 4 | Wrong answer | A copy of a branch with more than 16 commits is not recorded. After a rename its edit is unprotected, and `-o unlock` releases nothing | The same |
+| 5 | Wrong answer | The owner tries another version, merges it and keeps the first, which is then unprotected | The same |
+| 6 | Wrong answer | A workspace that is behind the trunk gets the lock, if a merge discarded its version for one with an earlier commit time | The same |
+| 7 | Wrong answer | The same if a merge restored an earlier version | The same |
+| 8 | Wrong answer | The same if the trunk reverted the file to the version of the first side of an unpushed merge | The same |
+| 9 | Wrong answer | A backup names only a damaged base, which may be dead and in no clone, and not the live versions that are lost with it | `test_checked_copies.py` |
+| 10 | Outage | One lost manifest fails a cycle that marks chunks, and each later one. Nothing expires, and no secret can be erased | The same |
+| 11 | Outage | A lost commit or tree that the history index lacks does the same. Not fixed, since what it reaches is unknown; retention.md states it | |
+
+| # | Fix | Rejected, or cost |
+|---|---|---|
+| 1, 2 | The rule against discarding read only the audit log, and passed when that had no answer. It now also protects the tips of the recorded edit branches, which do not expire and outlast the lock | Exempting a tip that another recorded tip continues was built first. In random steps it refused plain merges of the newer branch once anybody had pushed to the older one. A gained edit that the tip lacks now exempts it |
+| 3 | A new branch is checked as an update from its nearest published commit | Starting from the trunk: each topic of a release branch would read that branch's commits |
+| 4 | The owner's edits were a by-product of an inexact set of new commits. A new branch with unmerged, stored commits is now compared with the trunk | One comparison of the directories that have locks |
+| 5 | A branch is recorded if its version differs from its old value or from the trunk | |
+| 6 to 8 | A grant starts from the version at the branch's tip, not from the edit with the latest time. Only an edit that the branch lacks supersedes it. Each side of an unpushed merge is compared | A workspace whose own merge discarded the trunk's version must merge again once the trunk moves |
+| 9 | The report includes the deltas that need a lost entry | It still names only 20 entries of a segment |
+| 10 | The cycle deletes objects, keeps every chunk, and then reports the error | A dead large file keeps its chunks until the repair |
+
+| Checked | Result |
+|---|---|
+| The fault checker on the reviewed build: seed 95101 with the store, 13 faults; seed 95102 with 5 voters, all 37 default faults; 104,000 events | No violation |
+| With the fixes, seed 95103 with the store: 12 faults | No violation |
+| With the fixes, 1,800 random steps of an owner who edits, copies, rewinds and submits, and a user who merges and locks | No push discarded the newest unmerged version, and no lock was granted without it. Two first expectations were too strict, and were narrowed: a plain merge is refused if it gains an earlier discard, and a replayed older version can make a lock wait for a merge |
+| `portable-paths` with four shapes of merges; repair of a delta base in the store, of a tree base, of two bases and of a manifest; locks and expired objects after a restore | Right |
+| The changes to the fault tests since pass 4 | They only add checks |
