@@ -280,3 +280,6 @@ while fixing 6 and 7. The fixes are unreviewed.
 | With the fixes, 1,800 random steps of an owner who edits, copies, rewinds and submits, and a user who merges and locks | No push discarded the newest unmerged version, and no lock was granted without it. Two first expectations were too strict, and were narrowed: a plain merge is refused if it gains an earlier discard, and a replayed older version can make a lock wait for a merge |
 | `portable-paths` with four shapes of merges; repair of a delta base in the store, of a tree base, of two bases and of a manifest; locks and expired objects after a restore | Right |
 | The changes to the fault tests since pass 4 | They only add checks |
+
+The test of the runbook for a secret failed once, and then in 2 of 12 runs on the reviewed build: exactly those in which its `weir clone` chose
+the edge, which leases a planned segment for 6 minutes, as documented. It now clones with stock Git, and has the same checks. That change is unreviewed.

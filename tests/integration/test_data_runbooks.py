@@ -190,8 +190,9 @@ def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git
     source.commit_files({"secret": secret})
     secret_id = source.resolve_revision("HEAD:secret")
     source.run("-c", "core.compression=0", "push", site.url, f"{kept}:{MAIN}", "main:topic")
-    # Not from the edge, whose plan would lease the segment for a tenth of the longer retention.
-    run_weir("clone", site.cluster.get_url("game"), tmp_path / "workspace")
+    # `weir clone` may choose the edge, whose plan would lease the segment for a tenth of the longer
+    # retention.
+    git.clone(site.cluster.get_url("game"), tmp_path / "workspace")
     run_weir("pin", source.resolve_revision(), cwd=tmp_path / "workspace")
     source.run("push", site.url, ":topic")
 
