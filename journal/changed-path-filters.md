@@ -55,6 +55,8 @@ On a shared machine with a load of about 30, in a workspace on a tmpfs, with Git
 | Three files and their directories, 3 to 105 commits each | 3.95 to 4.73 |
 | The first file without filters, with the same result | 16.8 |
 | `atlas/grid`, 20,564 commits; Git 2.56, one run | 6.9 |
+| The top-level directory `atlas`, 442,123 commits; the same | **51** |
 
 For a file Git takes 1.2 to 1.4 GB, and under 2% of its samples are in zlib: the time is the walk of 2 million commits, which no filter shortens.
+Each commit that does change the path needs its trees: for `atlas`, 35% of the first 15 s are in `memcmp` and 12% in zlib.
 **The estimate of 25 minutes was wrong.** One batch of all commits took 47 minutes, 1.4 s for each 1,000, and the graph has 301 MB.
