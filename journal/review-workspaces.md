@@ -265,3 +265,50 @@ to followed data and to pieces; syncs from an expired commit; the maintenance of
 | Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented |
 | Repeating a clone that was killed in its submodules does not resume it | Outage, reproduced and now documented |
 | A forced sync does not flush the right files that Git has written. After a power loss, the next one repairs them | Other, reproduced |
+
+## Pass 6
+
+A sixth model that had not written the code read the commands, the checkout, submodules, locks, pins and the mount's tree, and ran 31 scripted scenarios, of
+which 25 failed. By cause, 22 faults: 6 losses, 11 wrong answers, 1 leak, 1 outage and 3 others. **The pass was not clean.** It took 5 minutes, and did not read the fetcher,
+the transport, the host store, following, transfer between hosts, large files, the FUSE layer or the daemon. Faults 2 to 4 and 14 to 17 are gaps in the fixes of passes 4 and 5.
+The reviewer also wrote the fixes, and no one else has reviewed them. Tests are in `test_stale_local_state.py` unless named.
+
+| # | Loss | Fix | Test |
+|---|---|---|---|
+| 1 | `weir status` completed a killed forced sync, and discarded the files that were staged since | The intent log has a checksum of the discarded index. Any other index is recovered without force | `test_workspace_crashes.py` |
+| 2 | A tag, or a branch that came without a new object, was empty after a sync and a power loss. The objects survived | Every changed local ref is synced | The same |
+| 3 | After the clock was set back, a commit was not synced before a checkout. The script moved the stamp's time, not the clock | The stamp has checksums of inode numbers and ctimes in place of a time | The same |
+| 4 | A forced update of a deinitialized submodule overwrote an edit in a mount inside it | It is refused | `test_submodule_updates.py` |
+| 5 | A clone in a hook replaced the index that `GIT_INDEX_FILE` names | The variable applies only to the repository that the command discovers, so not to submodules either | |
+| 6 | The base of a commit that only another remote had was not pinned. The expiry itself was not run | Only the workspace's remote makes a commit pushed | |
+
+| # | Wrong answer or leak | Fix | Test |
+|---|---|---|---|
+| 7 | A forced sync followed a local symbolic ref that had the name of a branch of the server | It is refused | |
+| 8 | It used the local `origin/HEAD` | It asks the server | |
+| 9 | It resolved `main~1` through a replace ref | It is refused | |
+| 10 | It took the deleted branch `4711` for an abbreviated id, and used its local value | It exits with 4 | |
+| 11 | `-o unlock` released an uncommitted edit if any tracking ref had the pushed commit | The check counts the commits that the server counts | |
+| 12 | It released a withheld commit that another remote had | As for 6 | |
+| 13 | `weir verify` checked no tree of a shallow workspace | It walks to the boundary | |
+| 14 | The completion of a killed sync wrote into a nested mount | It is refused | `test_workspace_crashes.py` |
+| 15 | A virtual sync exited with 0 although a nested mount hid its files | It is refused | `test_workspace_identity.py` |
+| 16 | A forced sync took a mount at a submodule's path for the submodule, and changed its remote's URL | It is refused | `test_submodule_updates.py` |
+| 17 | A first checkout stamped a file that was staged before it as exact | Only an empty index gives a stamp | |
+| 18 | Leak: the completion of a killed forced sync undid a later `chmod 600` | Recovery resets no permissions | `test_workspace_crashes.py` |
+
+One of the others is fixed too: a mount's own ref suppressed the warning of a commit that is left behind.
+
+The first fix of 2 also synced the refs of a workspace without any local object. An agent would have paid for that in every sync, and four crash tests failed, since a
+copy of a workspace then made more calls than its original. The flush now returns early there. The cost of the fixes was not measured.
+
+### What remains
+
+| Not fixed | Class |
+|---|---|
+| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented |
+| For a submit or a new branch, the check of `-o unlock` still trusts the last fetched value of the target or default branch, which a force-push may have dropped | The rest of 11, by reading |
+| With a `pushurl`, `weir submit` asks the fetch URL what has landed | By reading, not classified |
+| `weir hydrate` uses the present profile, so an offline sync to an upstream that adds a directory fails | Outage, reproduced and now documented |
+| `weir verify` accepts an unpushed commit whose blob is missing. It promises only commits and trees | Other, reproduced |
+| A refspec with a local branch as its destination moves that branch during its rebase | Other, reproduced |

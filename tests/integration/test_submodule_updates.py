@@ -189,3 +189,19 @@ def test_a_sync_after_an_interrupted_update_hashes_the_files(workspace, submodul
     workspace.run_weir("sync")
     path.write_text("edited")
     workspace.run_weir("sync")
+
+
+@pytest.mark.parametrize("mount_path", ["lib", "lib/game"])
+def test_a_forced_sync_spares_a_mount_in_a_deinitialized_submodule(
+    origin, library, workspace, mount_path
+):
+    origin.commit({"lib": make_submodule(library.commit({"game/file": "theirs"}))})
+    workspace.run_weir("sync")
+    workspace.run("submodule", "deinit", "lib")
+    inner_path = workspace.path / mount_path
+    run_weir("clone", "--virtual", library.url, inner_path)
+    (inner_path / "file").write_text("edited")
+    for options in (["--recurse-submodules"], ["--clean"]):
+        assert "is mounted at" in get_conflict_message(workspace, "sync", "--force", *options)
+    assert (inner_path / "file").read_text() == "edited"
+    run_weir("unmount", inner_path)

@@ -235,6 +235,63 @@ def test_a_commit_of_git_is_synced_once_before_a_ref_or_a_file_changes(
     assert count_synced_files() == 0
 
 
+@pytest.mark.parametrize("cause", ["branch", "tag", "clock_set_back"])
+def test_a_flush_does_not_depend_on_new_objects_or_the_clock(origin, cause):
+    origin.commit({"file": "old"})
+    workspace = origin.clone()
+    workspace.run("switch", "--detach")
+    workspace.commit_files({"file": "first"})
+    workspace.run_weir("fetch")
+    workspace.run_weir("fetch")
+    if cause == "clock_set_back":
+        commit = workspace.commit_files({"file": "second"})
+        workspace.run("status")
+        os.utime(workspace.path / ".git/weir/git-writes-flushed")
+        suffix = commit[2:]
+    else:
+        workspace.run(cause, "mine")
+        suffix = "/mine"
+    calls = record_calls(["sync", "main"], workspace.path)
+    assert any(name == "sync" and str(path).endswith(suffix) for name, path in calls)
+
+
+def interrupt_sync(origin, workspace, *options):
+    """Kills a sync before it replaces the index, and removes its lock as Git advises."""
+    workspace.run_weir("fetch")
+    scenario = SimpleNamespace(origin=origin, workspace=workspace, arguments=["sync", *options])
+    kill_before_index_is_replaced(scenario)
+    (workspace.path / ".git/index.lock").unlink()
+
+
+@pytest.mark.parametrize("change", ["staged_files", "permissions"])
+def test_recovery_of_a_forced_sync_keeps_later_changes(origin, change):
+    origin.commit({"file": "1", "other": "1"})
+    workspace = origin.clone()
+    commit = origin.commit({"file": "2"})
+    interrupt_sync(origin, workspace, "--force")
+    (workspace.path / "other").chmod(0o600)
+    names = ["new", "other"] if change == "staged_files" else []
+    for name in names:
+        (workspace.path / name).write_text("mine")
+        workspace.run("add", name)
+    workspace.run_weir("status")
+    assert workspace.resolve_revision() == commit
+    assert all((workspace.path / name).read_text() == "mine" for name in names)
+    assert workspace.get_git_status() == (["A  new", "M  other"] if names else [])
+    assert (workspace.path / "other").stat().st_mode & 0o777 == 0o600
+
+
+def test_recovery_refuses_to_write_into_a_mount(origin, daemon):
+    first = origin.commit({"file": "1"})
+    workspace = origin.clone()
+    origin.commit({"game/new": "2"})
+    interrupt_sync(origin, workspace)
+    shutil.rmtree(workspace.path / "game")
+    inner = origin.clone("--virtual", "--revision", first, name="workspace/game")
+    assert "is mounted at" in workspace.run_weir("sync", check=False).stderr
+    assert not (inner.path / "new").exists()
+
+
 def test_interrupted_checkout_is_abandoned_after_a_git_commit(origin):
     scenario = SyncScenario(origin)
     workspace = scenario.workspace

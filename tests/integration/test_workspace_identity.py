@@ -450,7 +450,13 @@ def test_clean_refuses_a_mount_that_an_untracked_ignore_file_hides(origin):
 
 @pytest.mark.parametrize(
     ("options", "new_path"),
-    [([], "jobs"), ([], "jobs/game/edited"), ([], None), (["--virtual"], "jobs")],
+    [
+        ([], "jobs"),
+        ([], "jobs/game/edited"),
+        ([], None),
+        (["--virtual"], "jobs"),
+        (["--virtual"], "jobs/game/new"),
+    ],
 )
 def test_forced_sync_refuses_to_change_a_mount(origin, options, new_path):
     first = origin.commit(FILES)

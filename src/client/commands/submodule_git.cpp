@@ -21,18 +21,19 @@ Path SubmoduleGit::find_git_directory(const Path& path) const {
 GitResult SubmoduleGit::try_run(const Path& path, std::vector<std::string> arguments) const {
   constexpr std::string_view kSafeCheckout =
       "!git checkout --quiet --no-overwrite-ignore --no-recurse-submodules";
+  std::vector<std::string> environment = {
+      fmt::format("{}={}", kSafeCheckoutVariable, kSafeCheckout),
+      fmt::format("{}=checkout", kPlainCheckoutVariable), "LANGUAGE=C"};
   if (!path.empty()) {
     arguments.insert(arguments.begin(), {"-C", path, "--git-dir=.git", "--work-tree=."});
+    environment.emplace_back("GIT_INDEX_FILE");
   }
   if (is_forced_) {
     arguments.insert(arguments.begin(),
                      {"-c", "core.hooksPath=/dev/null", "-c", "core.useReplaceRefs=false"});
   }
-  return try_run_git_with_token(
-      repository_,
-      {.arguments = std::move(arguments),
-       .added_environment = {fmt::format("{}={}", kSafeCheckoutVariable, kSafeCheckout),
-                             fmt::format("{}=checkout", kPlainCheckoutVariable), "LANGUAGE=C"}});
+  return try_run_git_with_token(repository_, {.arguments = std::move(arguments),
+                                              .added_environment = std::move(environment)});
 }
 
 Bytes SubmoduleGit::run(const Path& path, std::vector<std::string> arguments) const {

@@ -49,8 +49,7 @@ bool remove_inexact_files(const Path& work_tree) {
   bool has_removed_file = false;
   try_with_index(work_tree, [&](LocalRepository& submodule, EncodedIndex& index) {
     const WorkingDirectory tree(submodule, /*is_forced_checkout=*/true);
-    mark_dirty_records(submodule.get_directory(), tree, /*assumes_unchanged=*/false,
-                       /*trusts_stat_data=*/true, index);
+    mark_dirty_records(submodule.get_directory(), tree, {}, index);
     for (const IndexRecord& record : index.records) {
       if (record.is_dirty() && S_ISREG(record.get_mode())) {
         if (const auto directory = tree.root.open_below(get_parent_prefix(record.get_path()))) {

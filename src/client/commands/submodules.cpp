@@ -61,7 +61,10 @@ class SubmoduleUpdater {
     if (update_.clean_mode == CleanMode::none) {
       return;
     }
+    const NestedMounts mounts(directory_.work_tree);
     for (const Submodule& submodule : git_.list_children(parent)) {
+      // A mount at the submodule's own path would be cleaned as that submodule.
+      mounts.check_none_above((parent / submodule.path / ".git").native());
       const bool is_in_profile = is_checked_out(parent, submodule);
       if (!submodule.has_files || (submodule.is_populated && is_in_profile)) {
         continue;
@@ -111,10 +114,7 @@ class SubmoduleUpdater {
 
   // `git checkout --force` would delete or overwrite the files of a mount that is in its way.
   void check_no_mount_inside(const Path& path) const {
-    const NestedMounts mounts(git_.get_work_tree(path));
-    for (const std::string& mount_path : mounts.get_paths()) {
-      mounts.check_none_at_or_below(mount_path);
-    }
+    NestedMounts(directory_.work_tree).check_none_at_or_below(path.native());
   }
 
   // Git takes a file that an interrupted update has left empty or truncated for an edit, or for
@@ -209,8 +209,11 @@ class SubmoduleUpdater {
         if (may_be_active(parent, submodule) && prepare_unforced_update(parent, submodule)) {
           select_checkout(kSafeCheckoutVariable);
         }
-      } else if (submodule.is_populated && may_be_active(parent, submodule)) {
+      } else if (submodule.has_files && may_be_active(parent, submodule)) {
         check_no_mount_inside(parent / submodule.path);
+        if (!submodule.is_populated) {
+          continue;
+        }
         prepare_submodule_reset(git_, parent / submodule.path, update_.clean_mode,
                                 /*trusts_index=*/state_ == MarkerState::absent);
         select_checkout(kPlainCheckoutVariable);

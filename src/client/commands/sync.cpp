@@ -48,7 +48,8 @@ void warn_of_abandoned_commits(LocalRepository& repository, Progress& progress,
   }
   std::vector<git::ObjectId> tips = {*result.new_head.commit};
   for (const LocalRef& ref : repository.get_refs().list()) {
-    if (objects.contains(ref.id)) {
+    // A mount keeps its commits only until a later sync.
+    if (objects.contains(ref.id) && !ref.name.starts_with("refs/weir/")) {
       tips.push_back(git::peel_tags(objects, ref.id).id);
     }
   }

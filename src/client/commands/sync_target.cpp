@@ -114,19 +114,41 @@ class TargetFinder {
     add_name(find_followed_ref());
     add_name(tag_);
     if (const std::optional<std::string> name = qualify_name(name_, "refs/remotes/")) {
+      const std::string prefix = fmt::format("refs/remotes/{}/", repository_.get_remote_name());
+      if (options_.is_forced && *name == prefix + "HEAD") {
+        return {fetcher_.list_remote_refs({{"HEAD"}}).head_target};
+      }
       // origin/HEAD stands for a branch.
-      const std::string tracking_ref = refs_.read_symbolic(*name).value_or(*name);
+      const std::string tracking_ref =
+          options_.is_forced ? *name : refs_.read_symbolic(*name).value_or(*name);
       for (const Refspec& refspec : read_refspecs(repository_)) {
         add_name(refspec.map_to_remote(tracking_ref));
       }
       // The refspecs of a single-branch clone do not cover it.
-      const std::string prefix = fmt::format("refs/remotes/{}/", repository_.get_remote_name());
       if (name->starts_with(prefix)) {
         add_name(std::string(kBranchPrefix) + name->substr(prefix.size()));
       }
     }
     add_name(qualify_name(name_, "refs/"));
     return names;
+  }
+
+  // A forced sync must not follow a local symbolic ref that has the name of a remote's branch.
+  void check_no_branch_hidden() const {
+    const std::optional<std::string> alias = qualify_name(name_, kBranchPrefix);
+    if (options_.is_forced && alias && alias != branch_ &&
+        fetcher_.list_remote_refs({{*alias}}).find(*alias) != nullptr) {
+      throw Error(ErrorCode::conflict,
+                  "the local symbolic ref {0} hides the remote's branch of that name; run 'git "
+                  "symbolic-ref --delete {0}'",
+                  quote_text(*alias));
+    }
+  }
+
+  // Whether the name is that of a local ref, although it looks like an abbreviated id.
+  bool is_local_ref() const {
+    const std::optional<git::ObjectId> id = try_resolve_revision(repository_, fetcher_, name_);
+    return id && !id->to_hex().starts_with(absl::AsciiStrToLower(name_));
   }
 
   void fetch_candidates() {
@@ -144,6 +166,7 @@ class TargetFinder {
       repository_.get_objects().refresh();
       return;
     }
+    check_no_branch_hidden();
     fetched_ = fetch(repository_, fetcher_,
                      {.ref_names = list_candidates(), .is_forced = options_.is_forced});
     renew_pins_if_due(repository_, fetcher_, fetched_->retention);
@@ -280,7 +303,8 @@ class TargetFinder {
     if (fetched_ && !fetched_->named_refs.empty() && !is_local) {
       return detach_at(fetched_->named_refs.front().id);
     }
-    if (std::ranges::all_of(name_, absl::ascii_isxdigit) && !local_tag) {
+    if (std::ranges::all_of(name_, absl::ascii_isxdigit) && !local_tag &&
+        !(options_.is_forced && is_local_ref())) {
       if (fetched_ && !try_resolve_revision(repository_, fetcher_, name_)) {
         fetch(repository_, fetcher_);  // It may be an abbreviated id of a commit on any branch.
       }
@@ -306,6 +330,9 @@ class TargetFinder {
 
   // `base` is the value of the revision without its suffixes.
   SyncTarget detach_at(const git::ObjectId& base) const {
+    if (options_.is_forced && name_ != revision_) {
+      check_no_replace_refs(repository_, revision_);
+    }
     const git::ObjectId id =
         resolve_revision(repository_, fetcher_, base.to_hex() + revision_.substr(name_.size()));
     return {{{std::nullopt, peel_to_commit(repository_, fetcher_, id)}}};

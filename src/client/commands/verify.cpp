@@ -5,7 +5,10 @@
 #include <tbb/concurrent_vector.h>
 #include <tbb/parallel_for_each.h>
 
+#include <algorithm>
+
 #include "client/store/paths.h"
+#include "client/store/shallow_file.h"
 #include "git/hasher.h"
 #include "git/object_walk.h"
 #include "util/text.h"
@@ -32,14 +35,18 @@ class ObjectVerifier {
     return ids.size();
   }
 
-  // Blobs are promised, and so are trees unless `has_all_trees`.
-  void check_connectivity(const std::vector<git::ObjectId>& tips, bool has_all_trees) {
+  // Blobs are promised, and so are trees unless `has_all_trees`. `boundary` is sorted, and has the
+  // commits whose parents are cut off.
+  void check_connectivity(const std::vector<git::ObjectId>& tips,
+                          const std::vector<git::ObjectId>& boundary, bool has_all_trees) {
     tbb::concurrent_unordered_set<git::ObjectId, absl::Hash<git::ObjectId>> visited;
     tbb::parallel_for_each(tips, [&](const git::ObjectId& id, tbb::feeder<git::ObjectId>& feeder) {
       const auto follow = [&](const git::ObjectId& child, git::ObjectType type) {
         const bool is_promised =
             type == git::ObjectType::blob || (type == git::ObjectType::tree && !has_all_trees);
-        if (!is_promised && visited.insert(child).second) {
+        const bool is_cut_off =
+            type == git::ObjectType::commit && std::ranges::binary_search(boundary, id);
+        if (!is_promised && !is_cut_off && visited.insert(child).second) {
           feeder.add(child);
         }
       };
@@ -117,11 +124,10 @@ VerifyResult verify(LocalRepository& repository, ObjectFetcher& fetcher) {
   ObjectVerifier verifier(repository.get_objects());
   VerifyResult result{.object_count = verifier.check_hashes()};
   verifier.throw_if_damaged();
-  // A shallow clone that stock Git made lacks its older commits on purpose.
-  if (!repository.is_shallow()) {
-    verifier.check_connectivity(list_tips(repository), repository.has_all_trees());
-    verifier.throw_if_damaged();
-  }
+  verifier.check_connectivity(list_tips(repository),
+                              read_shallow_boundary(repository.get_directory()),
+                              repository.has_all_trees());
+  verifier.throw_if_damaged();
 
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   index.verify_checksum();

@@ -24,15 +24,16 @@ using IdSet = absl::flat_hash_set<git::ObjectId>;
 
 constexpr std::string_view kTrackingPrefix = "refs/remotes/";
 // Files of a worktree whose lines start with commit ids.
-constexpr std::array<std::string_view, 9> kCommitListFiles = {"HEAD",
-                                                              "MERGE_HEAD",
-                                                              "CHERRY_PICK_HEAD",
-                                                              "REVERT_HEAD",
-                                                              "MERGE_AUTOSTASH",
-                                                              "rebase-merge/autostash",
-                                                              "rebase-merge/orig-head",
-                                                              "rebase-apply/orig-head",
-                                                              kMountedCommitsFile};
+constexpr std::array<std::string_view, 10> kCommitListFiles = {"HEAD",
+                                                               "MERGE_HEAD",
+                                                               "CHERRY_PICK_HEAD",
+                                                               "REVERT_HEAD",
+                                                               "MERGE_AUTOSTASH",
+                                                               "rebase-merge/autostash",
+                                                               "rebase-merge/orig-head",
+                                                               "rebase-apply/autostash",
+                                                               "rebase-apply/orig-head",
+                                                               kMountedCommitsFile};
 
 // Appends the ids that are word `word_index` of a line of `text`, from the last line to the first.
 void append_ids(ByteView text, size_t word_index, git::HashAlgorithm algorithm, IdList& ids) {
@@ -80,9 +81,14 @@ class LocalWorkFinder {
         server_tags.insert(promise.tip);
       }
     }
+    const std::string own_prefix =
+        fmt::format("{}{}/", kTrackingPrefix, repository_.get_remote_name());
     for (const LocalRef& ref : repository_.get_refs().list()) {
       if (ref.name.starts_with(kTrackingPrefix)) {
-        tracking_tips_.push_back(ref.id);
+        // A commit that only another remote has still rests on this server's objects.
+        if (ref.name.starts_with(own_prefix)) {
+          tracking_tips_.push_back(ref.id);
+        }
       } else if (!ref.name.starts_with(kTagPrefix) || !server_tags.contains(ref.id)) {
         roots_.push_back(ref.id);
       }

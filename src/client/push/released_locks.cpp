@@ -54,24 +54,37 @@ std::vector<std::string> list_edited_paths(const LocalRepository& repository,
   return absl::StrSplit(paths, '\0', absl::SkipEmpty());
 }
 
-// The files that the commits of `ref` change, without those that its destination is known to have.
-std::vector<std::string> list_pushed_edits(const LocalRepository& repository, const RefPush& ref) {
-  const std::string destination =
-      ref.name.starts_with(wire::kSubmitRefPrefix)
-          ? std::string(kBranchPrefix) +
-                ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
-          : ref.name;
-  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), destination);
-  const auto base = tracking_ref ? repository.get_refs().resolve(*tracking_ref) : std::nullopt;
-  return list_edited_paths(repository,
-                           {ref.new_id.to_hex(), "--not", base ? base->to_hex() : "--remotes"});
+// A commit whose edits the server does not count for `ref`: the destination's value, or else that
+// of the default branch. It does count the commits of other branches.
+std::optional<git::ObjectId> find_uncounted_commit(LocalRepository& repository,
+                                                   const RefPush& ref) {
+  const RefStore& refs = repository.get_refs();
+  if (ref.name.starts_with(wire::kSubmitRefPrefix)) {
+    const std::string branch = std::string(kBranchPrefix) +
+                               ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size());
+    const auto tracking_ref = find_tracking_ref(read_refspecs(repository), branch);
+    if (const auto id = tracking_ref ? refs.resolve(*tracking_ref) : std::nullopt) {
+      return id;
+    }
+  } else if (!ref.old_id.is_zero() && repository.get_objects().contains(ref.old_id)) {
+    return ref.old_id;
+  }
+  return refs.resolve(fmt::format("refs/remotes/{}/HEAD", repository.get_remote_name()));
+}
+
+std::vector<std::string> list_pushed_edits(LocalRepository& repository, const RefPush& ref) {
+  std::vector<std::string> revisions = {ref.new_id.to_hex()};
+  if (const std::optional<git::ObjectId> base = find_uncounted_commit(repository, ref)) {
+    revisions.push_back('^' + base->to_hex());
+  }
+  return list_edited_paths(repository, std::move(revisions));
 }
 
 // The files that change in unpushed commits of HEAD, or of a branch that continues a pushed commit.
 std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
                                              std::span<const RefPush> refs) {
   GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
-  std::vector<std::string> exclusions = {"--not", "--remotes"};
+  std::vector<std::string> exclusions = {"--not", "--remotes=" + repository.get_remote_name()};
   for (const RefPush& ref : refs) {
     if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
       exclusions.push_back(ref.new_id.to_hex());

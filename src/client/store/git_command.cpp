@@ -49,6 +49,12 @@ GitResult try_run_git(const GitDirectory& directory, const GitCommand& command) 
   directory.check_not_moved();
   GitCommand bound = command;
   bound.added_environment.push_back("GIT_DIR=" + directory.git_dir.native());
+  const auto sets_index = [](const std::string& text) {
+    return text.starts_with("GIT_INDEX_FILE");
+  };
+  if (!directory.uses_index_variable && std::ranges::none_of(bound.added_environment, sets_index)) {
+    bound.added_environment.emplace_back("GIT_INDEX_FILE");
+  }
   if (!directory.work_tree.empty()) {
     bound.added_environment.push_back("GIT_WORK_TREE=" + directory.work_tree.native());
   }

@@ -109,7 +109,9 @@ GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algo
 }
 
 GitDirectory GitDirectory::discover(const Path& start_directory) {
-  return query_directory(absolute(start_directory), {}, true);
+  GitDirectory directory = query_directory(absolute(start_directory), {}, true);
+  directory.uses_index_variable = true;
+  return directory;
 }
 
 GitDirectory GitDirectory::open(const Path& work_tree) {

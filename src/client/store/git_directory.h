@@ -18,6 +18,9 @@ struct GitDirectory {
   // worktree, which moves by itself.
   std::shared_ptr<const File> opened_common_dir;
   std::shared_ptr<const File> opened_work_tree;
+  // Whether GIT_INDEX_FILE applies. In a hook it names the index of the hook's repository, and not
+  // that of a submodule or a new clone.
+  bool uses_index_variable = false;
 
   // Runs `git init` in `work_tree`, which is created if needed, and points HEAD to the unborn ref
   // `head_ref`. Throws conflict if .git exists. Nothing in it depends on its own location, so the

@@ -1,13 +1,14 @@
 #include "client/store/git_writes.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <ctime>
 
 #include "client/store/staged_file.h"
+#include "util/codec.h"
 #include "util/error.h"
 #include "util/threads.h"
 
@@ -17,89 +18,124 @@ namespace {
 // These threads mostly wait, and concurrent syncs share a journal commit.
 constexpr size_t kMaxSyncThreadCount = 32;
 
-bool is_before(const timespec& left, const timespec& right) {
-  return std::pair(left.tv_sec, left.tv_nsec) < std::pair(right.tv_sec, right.tv_nsec);
-}
+constexpr std::string_view kHeader = "weir git writes 1\n";
 
-// A stamp from the future means that the clock was set back.
-timespec read_flush_time(const Path& stamp) {
-  struct stat status{};
-  timespec now{};
-  ::clock_gettime(CLOCK_REALTIME, &now);
-  return ::stat(stamp.c_str(), &status) == 0 && is_before(status.st_mtim, now) ? status.st_mtim
-                                                                               : timespec{};
-}
-
-// Adds `path` if it is a file or a directory that has changed since `time`, and returns whether.
-bool add_if_changed(const Path& path, const timespec& time, std::vector<Path>& paths) {
-  struct stat status{};
-  const bool is_changed = ::lstat(path.c_str(), &status) == 0 &&
-                          (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) &&
-                          !is_before(status.st_ctim, time);
-  if (is_changed) {
-    paths.push_back(path);
+// Compares files and directories with those of the last flush.
+class FlushStamp {
+ public:
+  explicit FlushStamp(Path path) : path_(std::move(path)) {
+    ::clock_gettime(CLOCK_REALTIME_COARSE, &start_time_);
+    const Bytes content = read_file_if_exists(path_).value_or("");
+    for (size_t offset = kHeader.size();
+         content.starts_with(kHeader) && offset + sizeof(uint64_t) <= content.size();
+         offset += sizeof(uint64_t)) {
+      old_checksums_.insert(load_big_endian<uint64_t>(content.data() + offset));
+    }
   }
-  return is_changed;
+
+  // Adds `path` to the next stamp, and returns whether it exists and the last one lacks it.
+  bool record_path(const Path& path) {
+    struct stat status{};
+    if (::lstat(path.c_str(), &status) != 0) {
+      return false;
+    }
+    const timespec& time = status.st_ctim;
+    const uint64_t checksum =
+        compute_checksum(fmt::format("{} {} {}", status.st_ino, time.tv_sec, time.tv_nsec));
+    // A further change in the present clock tick would keep the ctime.
+    if (std::pair(time.tv_sec, time.tv_nsec) < std::pair(start_time_.tv_sec, start_time_.tv_nsec)) {
+      Encoder(new_content_).write_fixed(checksum);
+    }
+    return !old_checksums_.contains(checksum);
+  }
+
+  void write_file() const {
+    try {
+      StagedFile file(path_.parent_path());
+      file.get_file().write(new_content_);
+      file.rename_to(path_);
+    } catch (const Error&) {
+      return;  // The next call syncs the same files again.
+    }
+  }
+
+ private:
+  const Path path_;
+  timespec start_time_{};
+  absl::flat_hash_set<uint64_t> old_checksums_;
+  Bytes new_content_{kHeader};
+};
+
+bool is_loose_object_directory(const Path& path) {
+  return path.filename().native().size() == 2;
 }
 
-std::vector<Path> list_new_objects(const Path& objects_directory, const timespec& time) {
+// If false, every object is the server's, so no ref can hold local work.
+bool has_local_objects(const Path& objects_directory) {
+  const auto is_local_pack = [](const Path& path) {
+    std::error_code error;
+    return path.extension() == ".pack" && !exists(Path(path).replace_extension(".promisor"), error);
+  };
+  return std::ranges::any_of(list_directory(objects_directory), is_loose_object_directory) ||
+         std::ranges::any_of(list_directory(objects_directory / "pack"), is_local_pack);
+}
+
+std::vector<Path> list_changed_objects(const Path& objects_directory, FlushStamp& stamp) {
   std::vector<Path> paths;
   for (const Path& directory : list_directory(objects_directory)) {
-    if (directory.filename().native().size() == 2 && add_if_changed(directory, time, paths)) {
-      for (const Path& path : list_directory(directory)) {
-        add_if_changed(path, time, paths);
-      }
+    if (is_loose_object_directory(directory) && stamp.record_path(directory)) {
+      paths.push_back(directory);
+      std::ranges::copy(list_directory(directory), std::back_inserter(paths));
     }
   }
   return paths;
 }
 
-void add_changed_refs(const GitDirectory& directory, const timespec& time,
-                      std::vector<Path>& paths) {
-  for (const char* name : {"refs", "refs/heads", "refs/stash", "logs/refs", "logs/refs/stash"}) {
-    add_if_changed(directory.common_dir / name, time, paths);
+// A fetch restores the remote-tracking refs.
+void add_changed_refs(const Path& path, FlushStamp& stamp, std::vector<Path>& paths) {
+  if (stamp.record_path(path)) {
+    paths.push_back(path);
   }
-  for (const char* name : {"HEAD", "logs/HEAD"}) {
-    add_if_changed(directory.git_dir / name, time, paths);
-  }
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory.common_dir / "refs/heads",
-                                                           error);
-       !error && entry != end(entry); entry.increment(error)) {
-    add_if_changed(entry->path(), time, paths);
+  if (std::error_code error; is_directory(symlink_status(path, error))) {
+    for (const Path& child : list_directory(path)) {
+      if (child.filename() != "remotes" || path.filename() != "refs") {
+        add_changed_refs(child, stamp, paths);
+      }
+    }
   }
 }
 
-void write_flush_time(const Path& stamp, const timespec& time) {
-  try {
-    StagedFile file(stamp.parent_path());
-    ::futimens(file.get_file().get_descriptor(), std::array{time, time}.data());
-    file.rename_to(stamp);
-  } catch (const Error&) {
-    return;  // The next call syncs the same files again.
+void sync_path(const Path& path) {
+  std::error_code error;
+  const std::filesystem::file_status status = symlink_status(path, error);
+  if (!is_regular_file(status) && !is_directory(status)) {
+    return;
+  }
+  if (const std::optional<File> file = File::open_if_exists(path, O_RDONLY)) {
+    file->sync();
   }
 }
 
 }  // namespace
 
 void flush_git_writes(const GitDirectory& directory) {
-  const Path stamp = directory.common_dir / "weir/git-writes-flushed";
-  const timespec flush_time = read_flush_time(stamp);
-  // No later change of a file gets an earlier time than this clock has.
-  timespec start_time{};
-  ::clock_gettime(CLOCK_REALTIME_COARSE, &start_time);
-  std::vector<Path> paths = list_new_objects(directory.get_objects_directory(), flush_time);
+  if (!has_local_objects(directory.get_objects_directory())) {
+    return;
+  }
+  FlushStamp stamp(directory.get_weir_directory() / "git-writes-flushed");
+  std::vector<Path> paths = list_changed_objects(directory.get_objects_directory(), stamp);
+  if (!paths.empty()) {
+    paths.insert(paths.end(), {directory.get_objects_directory(), directory.git_dir / "HEAD",
+                               directory.git_dir / "logs/HEAD", directory.common_dir / "logs/refs",
+                               directory.common_dir / "logs/refs/stash"});
+  }
+  add_changed_refs(directory.common_dir / "refs", stamp, paths);
   if (paths.empty()) {
     return;
   }
-  paths.push_back(directory.get_objects_directory());
-  add_changed_refs(directory, flush_time, paths);
-  run_on_threads(paths.size(), std::min(paths.size(), kMaxSyncThreadCount), [&](size_t index) {
-    if (const std::optional<File> file = File::open_if_exists(paths[index], O_RDONLY)) {
-      file->sync();
-    }
-  });
-  write_flush_time(stamp, start_time);
+  run_on_threads(paths.size(), std::min(paths.size(), kMaxSyncThreadCount),
+                 [&](size_t index) { sync_path(paths[index]); });
+  stamp.write_file();
 }
 
 }  // namespace weir::client

@@ -4,8 +4,9 @@
 // were committed, and a fetch durably points refs at pushed commits. A power loss after either
 // would otherwise leave no copy of an edit, or a ref whose objects are empty files.
 //
-// The mtime of weir/git-writes-flushed is the start of the last flush. Without that file, every
-// loose object is synced once.
+// weir/git-writes-flushed has a checksum of the inode number and the ctime of each ref and each
+// directory of loose objects at the last flush. Times are compared only for equality, so a clock
+// that is set back hides nothing. Without that file, everything is synced once.
 
 #pragma once
 
@@ -13,8 +14,9 @@
 
 namespace weir::client {
 
-// Syncs the loose objects that are newer than the last flush and, if there are any, the branches
-// and the stash. It does not wait for other data of the file system. Throws io_failure.
+// Syncs the local refs and the directories of loose objects that have changed since the last flush.
+// It does nothing if every object is from the server, and does not wait for other data of the file
+// system. Throws io_failure.
 void flush_git_writes(const GitDirectory& directory);
 
 }  // namespace weir::client

@@ -72,7 +72,8 @@ LocalRepository LocalRepository::discover(bool allows_unproven_files) {
 
 Path LocalRepository::get_index_path() const {
   const std::optional<std::string> path = find_environment_variable("GIT_INDEX_FILE");
-  return path ? directory_.work_tree / *path : directory_.git_dir / "index";
+  return path && directory_.uses_index_variable ? directory_.work_tree / *path
+                                                : directory_.git_dir / "index";
 }
 
 Head LocalRepository::read_head() const {

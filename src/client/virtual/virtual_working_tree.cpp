@@ -119,6 +119,7 @@ class TreeSwitch {
   // The caller holds Git's index lock.
   proto::SwitchResponse run() {
     flush_mapped_files(repository_.get_directory().work_tree);
+    check_no_mount_changed();
     carry_index();
     RetrySchedule schedule({.max_attempt_count = kMaxSwitchAttempts});
     while (true) {
@@ -142,6 +143,22 @@ class TreeSwitch {
   }
 
  private:
+  // The mount would hide the files that the switch writes below it.
+  void check_no_mount_changed() const {
+    const NestedMounts mounts(repository_.get_directory().work_tree);
+    for (const std::string& path : mounts.get_paths()) {
+      const auto find_subtree = [&](const SelectedTree& tree) {
+        const auto entry = tree.cone.get_coverage(path) != git::Coverage::none
+                               ? PathResolver(trees_, tree.id).find_entry(path)
+                               : std::nullopt;
+        return entry && entry->mode == git::kModeTree ? entry : std::nullopt;
+      };
+      if (find_subtree(old_tree_) != find_subtree(new_tree_)) {
+        mounts.check_none_at_or_below(path);
+      }
+    }
+  }
+
   void describe_switch() {
     *request_.mutable_old_selection() = old_tree_.encode();
     request_.set_is_forced(intent_.is_forced);
@@ -244,6 +261,7 @@ class TreeSwitch {
       if (intent_.is_forced && is_expected && !local.has_blob_id()) {
         request_.add_kept_paths(path);
       } else if (intent_.is_forced) {
+        mounts.check_none_above(path);
         mounts.check_none_at_or_below(path);
         *request_.add_discarded() = local;
         converted_.add_path(path);

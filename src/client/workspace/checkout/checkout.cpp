@@ -56,6 +56,11 @@ StatData get_file_identity(const Path& path) {
   return ::stat(path.c_str(), &status) == 0 ? StatData::from_status(status) : StatData();
 }
 
+uint64_t compute_index_checksum(const LocalRepository& repository) {
+  const Path path = repository.get_index_path();
+  return exists(path) ? compute_checksum(MappedFile(path).get_data()) : 0;
+}
+
 // The error that ended a checkout whose intent is now marked as abandoned.
 class AbandonedCheckoutError final : public Error {
  public:
@@ -98,6 +103,7 @@ class Checkout {
     inspect(context);
     if (intent_.is_forced) {
       discard_operations_in_progress(directory_);
+      intent_.old_index_checksum = compute_index_checksum(repository_);
     }
     if (has_effect()) {
       for (const FileChange& change : plan_.changes) {
@@ -135,6 +141,7 @@ class Checkout {
   void undo(Checkout& abandoned) {
     is_recovery_ = true;
     lock_index();
+    abandoned.is_recovery_ = true;
     abandoned.read_index().get();
     abandoned.create_plan();
     old_index_ = abandoned.plan_.index;
@@ -220,8 +227,11 @@ class Checkout {
       progress_.warn(fmt::format("replacing the index, because {}", error.what()));
       old_index_ = {.algorithm = directory_.algorithm};
     }
-    mark_dirty_records(directory_, tree_, options_.assumes_unchanged,
-                       /*trusts_stat_data=*/flush_mode_ != FlushMode::repair, old_index_);
+    mark_dirty_records(directory_, tree_,
+                       {.assumes_unchanged = options_.assumes_unchanged,
+                        .trusts_stat_data = flush_mode_ != FlushMode::repair,
+                        .resets_permissions = !is_recovery_},
+                       old_index_);
   }
 
   // Marks the files that stay, but that the new attributes give other bytes, as dirty.
@@ -310,10 +320,7 @@ class Checkout {
     return format_conflicts(std::move(conflicts));
   }
 
-  void inspect(const CheckoutContext& context) {
-    if (const std::string conflicts = find_conflicts(context); !conflicts.empty()) {
-      refuse_to_overwrite(conflicts);
-    }
+  void check_no_mount_changed() const {
     const NestedMounts mounts(directory_.work_tree);
     for (const FileChange& change : plan_.changes) {
       mounts.check_none_above(change.get_path());
@@ -321,11 +328,19 @@ class Checkout {
         mounts.check_none_at_or_below(change.get_path());
       }
     }
+  }
+
+  void inspect(const CheckoutContext& context) {
+    if (const std::string conflicts = find_conflicts(context); !conflicts.empty()) {
+      refuse_to_overwrite(conflicts);
+    }
+    check_no_mount_changed();
     run_with_repair([this] { check_blobs(tree_, plan_.changes, is_streamed_); });
     progress_.finish_phase("inspect");
   }
 
   void inspect_after_interruption(const CheckoutContext& context) {
+    check_no_mount_changed();
     recover_temporary_files(tree_.root, plan_.changes, progress_);
     std::string conflicts = find_conflicts(context);
     if (!keeps_blobs_ && blobs_.fetch_old_blobs(plan_.changes)) {
@@ -384,7 +399,7 @@ class Checkout {
     index.format.resolve_undo.clear();  // As `git checkout` does.
     index.configure_format(repository_.get_config());
     index.replace_file(directory_, repository_.get_index_path());
-    if (!is_recovery_ && (intent_.is_forced || !intent_.old_head.commit)) {
+    if (!is_recovery_ && (intent_.is_forced || old_index_.records.empty())) {
       write_exact_stamp(directory_, tree_, index);
     }
   }
@@ -471,7 +486,11 @@ class Checkout {
 };
 
 Checkout restore_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
-                          const CheckoutIntent& intent) {
+                          CheckoutIntent intent) {
+  if (intent.old_index_checksum &&
+      intent.old_index_checksum != compute_index_checksum(repository)) {
+    intent.is_forced = false;
+  }
   return {repository, fetcher, intent,
           read_commit_tree(repository, fetcher, *intent.new_head.commit), intent.sparse.cone};
 }

@@ -87,11 +87,12 @@ bool may_have_other_conversion(const WorkingDirectory& tree, const Attributes& a
 }  // namespace
 
 void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
-                        bool assumes_unchanged, bool trusts_stat_data, EncodedIndex& index) {
+                        const DirtyCheckOptions& options, EncodedIndex& index) {
   // An edited .gitattributes file could hide other edits, so those of the index count.
   const Attributes attributes = tree.get_checkout_attributes(index, index);
   const FileComparator comparator(tree, attributes, ContentMatch::exact);
-  if (tree.trusts_executable_bit) {
+  const bool resets_permissions = options.resets_permissions && tree.trusts_executable_bit;
+  if (resets_permissions) {
     reset_directory_permissions(tree.root, index);
   }
   std::mutex mutex;
@@ -99,7 +100,7 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
   std::vector<std::pair<IndexRecord*, StatData>> stale;
   const std::vector<bool> is_stamped = read_exact_stamp(git_directory, tree, index);
   const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
-    if (!trusts_stat_data) {
+    if (!options.trusts_stat_data) {
       return has_version_on_disk(comparator, entry, record);
     }
     const bool needs_content = record.matches(entry.status) &&
@@ -113,7 +114,7 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
     for (IndexRecord* record : batch.items) {
       const char* name = batch.get_name(*record);
       auto status = directory ? directory->get_status(name) : std::nullopt;
-      if (status && tree.trusts_executable_bit &&
+      if (status && resets_permissions &&
           reset_file_permissions(*directory, name, *status, *record, attributes)) {
         status = directory->get_status(name);
       }
@@ -121,7 +122,7 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
           !is_unmodified({*directory, record->get_path(), name, *status}, *record)) {
         const std::scoped_lock lock(mutex);
         dirty.push_back(record);
-      } else if (record->is_assumed_unchanged() != assumes_unchanged ||
+      } else if (record->is_assumed_unchanged() != options.assumes_unchanged ||
                  (!record->matches(*status) && !S_ISDIR(status->st_mode))) {
         const std::scoped_lock lock(mutex);
         stale.emplace_back(record, StatData::from_status(*status));
@@ -135,7 +136,7 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
   std::pmr::memory_resource& memory = index.add_memory();
   for (const auto& [record, stat] : stale) {
     IndexEntry entry = record->decode();
-    entry.is_assumed_unchanged = assumes_unchanged;
+    entry.is_assumed_unchanged = options.assumes_unchanged;
     entry.stat = stat;
     *record = IndexRecord::create(entry, memory);
     record->mark_racy();

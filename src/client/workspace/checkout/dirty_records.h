@@ -6,12 +6,16 @@
 
 namespace weir::client {
 
+struct DirtyCheckOptions {
+  bool assumes_unchanged = false;  // The assume-unchanged bit of the records that are not dirty.
+  bool trusts_stat_data = true;    // If false, every file is read from the disk.
+  bool resets_permissions = true;  // Of the tracked files and directories, before the comparison.
+};
+
 // Marks as dirty each record of `index` that is unmerged, or whose file is absent or differs from
-// what a checkout writes. It refreshes the stat data of the others, and sets their assume-unchanged
-// bit to `assumes_unchanged`. First it resets the permissions of the tracked files and directories.
-// Unless `trusts_stat_data`, every file is read from the disk.
+// what a checkout writes. It refreshes the stat data of the others.
 void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
-                        bool assumes_unchanged, bool trusts_stat_data, EncodedIndex& index);
+                        const DirtyCheckOptions& options, EncodedIndex& index);
 
 // Only resets the permissions.
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index);

@@ -12,6 +12,7 @@ constexpr uint64_t kChangesSparseStateFlag = 1;
 constexpr uint64_t kForcedFlag = 2;
 constexpr uint64_t kAbandonedFlag = 4;
 constexpr uint64_t kAdoptedPathsFlag = 8;
+constexpr uint64_t kIndexChecksumFlag = 16;
 
 Path get_intent_path(const GitDirectory& directory) {
   return directory.git_dir / "weir-checkout";
@@ -48,12 +49,16 @@ Bytes CheckoutIntent::encode() const {
   encoder.write_string(sparse.to_sparse_checkout());
   encoder.write_varint((changes_sparse_state ? kChangesSparseStateFlag : 0) |
                        (is_forced ? kForcedFlag : 0) | (is_abandoned ? kAbandonedFlag : 0) |
-                       (adopted_paths.empty() ? 0 : kAdoptedPathsFlag));
+                       (adopted_paths.empty() ? 0 : kAdoptedPathsFlag) |
+                       (old_index_checksum ? kIndexChecksumFlag : 0));
   if (!adopted_paths.empty()) {
     encoder.write_varint(adopted_paths.size());
     for (const std::string& path : adopted_paths) {
       encoder.write_string(path);
     }
+  }
+  if (old_index_checksum) {
+    encoder.write_fixed(*old_index_checksum);
   }
   encoder.write_fixed(compute_checksum(data));
   return data;
@@ -74,6 +79,9 @@ CheckoutIntent CheckoutIntent::decode(ByteView data) {
   const uint64_t adopted_count = (flags & kAdoptedPathsFlag) != 0 ? decoder.read_varint() : 0;
   while (intent.adopted_paths.size() < adopted_count) {
     intent.adopted_paths.emplace_back(decoder.read_string());
+  }
+  if ((flags & kIndexChecksumFlag) != 0) {
+    intent.old_index_checksum = decoder.read_fixed<uint64_t>();
   }
   const ByteView body = data.substr(0, data.size() - decoder.get_remaining().size());
   if (decoder.read_fixed<uint64_t>() != compute_checksum(body) || !sparse) {

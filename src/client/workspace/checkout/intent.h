@@ -18,6 +18,9 @@ struct CheckoutIntent {
   bool is_abandoned = false;  // The checkout cannot be completed, and is to be undone.
   // The sorted paths at which the user's own file had the new content. An undo leaves them.
   std::vector<std::string> adopted_paths;
+  // Of the index file that a forced checkout of real files discards. Any other index is either
+  // that checkout's own or has later work, so recovery does not discard it.
+  std::optional<uint64_t> old_index_checksum;
 
   Bytes encode() const;
   // Throws corruption.

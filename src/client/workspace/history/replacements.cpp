@@ -62,6 +62,15 @@ void check_only_commits_replaced(LocalRepository& repository) {
   }
 }
 
+void check_no_replace_refs(const LocalRepository& repository, std::string_view revision) {
+  if (const std::vector<LocalRef> refs = list_replace_refs(repository); !refs.empty()) {
+    throw Error(
+        ErrorCode::conflict,
+        "{} may give {} another value than the server has; pass a commit id, or delete the ref",
+        quote_text(refs.front().name), quote_text(revision));
+  }
+}
+
 void check_tree_not_replaced(LocalRepository& repository, const git::ObjectId& commit) {
   if (!repository.get_refs().resolve(fmt::format("{}{}", kReplacePrefix, commit))) {
     return;

@@ -26,6 +26,9 @@ class ReplacingReader final : public git::ObjectSource {
 // ref, if one of them is replaced. It also refuses info/grafts.
 void check_only_commits_replaced(LocalRepository& repository);
 
+// Throws conflict if any replace ref applies, since it may change what `revision` means.
+void check_no_replace_refs(const LocalRepository& repository, std::string_view revision);
+
 // Throws conflict if a replace ref gives `commit` another tree.
 void check_tree_not_replaced(LocalRepository& repository, const git::ObjectId& commit);
 
