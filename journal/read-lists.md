@@ -53,4 +53,13 @@ Nearby, in **one storm** for each release, the sync and the job took:
 | Now | 2.8, 3.0, 3.5, 4.4 | 3.2 |
 | Now, with the branch followed for 30 s | 2.1, 2.5, 2.9, 3.2 | 2.7 |
 
-Git's mirrors were down during these storms, so the target of 10 times below its p99 has no ratio from this run.
+Git's mirrors were down during these storms. A later run on machines of the same sizes had both sides, with build 72654f9, default settings and seed 2029. Each storm of Weir had
+fresh mounts, which followed the branch for 30 s:
+
+| | Sync, p99, s | With the job, p50, s | With the job, p99, s | Agent, CPU-s | MB in the storm | MB and CPU-s ahead |
+|---|---|---|---|---|---|---|
+| Git, one storm | 28.6 | 24.0 | 29.9 | 23.3 | 230 | |
+| Weir | 0.18, 0.17, 0.17 | 3.54, 3.09, 2.79 | 4.16, 3.71, 3.72 | 6.0, 5.4, 4.9 | 42, 40, 40 | 245 to 262, 8.9 to 10.1 |
+
+**The target of 10 times is missed**, at 7.2 in the worst storm. The job is bound by the agent's two cores, which need 2.4 to 3.0 s of the 3.0 that the target allows. Following brings only the
+changed files, so the job still downloads the unchanged ones that it reads.

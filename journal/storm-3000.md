@@ -11,6 +11,8 @@ branch is pushed 10 s before its merge. A further VM times small pushes and read
 No sync failed in any run.
 
 **The harness set `maintenance.auto=false` for all agents in these runs.** That is how Git is tuned, but it is not Weir's default. I noticed it afterwards, and the harness no longer does it for Weir.
+The large fleet was not run again. On 8 of its machines, with three 4-core servers, default maintenance and a later build (72654f9), an agent used 0.39 and 0.42 CPU-seconds for 3.2 and 3.5 MB, in
+two storms with a p99 of 3.6 and 3.8 s. That is about the cost below, but those storms ended before a detached process could start, 5 s after its command.
 
 ## Runs
 
@@ -59,6 +61,7 @@ About 2 MB of an agent's bytes are random art, and 0.8 MB are file ids, so littl
 | 30 whole-tree followers: 12 times below Git | 7.1 times | **Missed** |
 | On capped disks with `--no-flush`: 5 times | 8.1 times | Met |
 
+32 agents on one machine take 1.37 to 1.73 s, and with 0.1.0 1.32 to 2.03 s, so real files are no slower than in that release.
 Transfer between hosts was run with following only [on one machine](following.md).
 
 ## 30 whole-tree agents

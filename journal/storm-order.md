@@ -30,6 +30,17 @@ and the link of an 8-core VM carries about 600 MB/s. Three things then cost time
 The first two rows and the last two are from different fleets, and each row has its own merge. Both runs with 24 had a stall of 1 to 2 s whose cause I did not find.
 With 64 slots the link carried 550 MB/s from the first second to the last, and agents finished at an even rate.
 
+## The order by itself
+300 agents on 20 two-core VMs, and one 4-core server capped at 1.4 Gbit/s, which is the large fleet's bandwidth for each agent. The two orders alternated, each storm
+with its own merge and a restarted server. The merges differ in size, so the last column divides by the time that their bytes need on the link.
+
+| Order of the queue | p50, s | p99, s | MB for each agent | p99 over the link's time |
+|---|---|---|---|---|
+| By the request's arrival | 5.41, 5.29, 5.45 | 6.33, 6.43, 7.19 | 2.85, 2.86, 3.04 | 1.30, 1.31, 1.38 |
+| **By the start of the sync** | 3.78, 4.14, 4.22 | 6.01, 6.71, 7.41 | 2.82, 3.39, 3.32 | 1.24, 1.16, 1.30 |
+
+The median gains a quarter. The slowest agents gain about 7% for equal bytes, less than I expected, and nothing in the raw times.
+
 ## Large responses
 990 stock Git clients on the same fleet each take 11 MB, in two responses. These outlast 100 ms, so nothing bounded them: 95% of the clients had finished at 19 s, when the link was
 done, and the rest took up to 65 s, probably in TCP's retransmission timeouts. So a response now earns 250 ms of its slot for each MiB that it sends, up to 2 s.
