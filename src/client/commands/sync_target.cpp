@@ -210,11 +210,15 @@ class TargetFinder {
 
   // A new branch such as "v1" or "origin/main" must not hide the ref that Git resolves the name to.
   void check_name_unambiguous() const {
-    if (fetched_ && fetched_->named_refs.size() > 1) {
-      std::vector<std::string> names;
-      for (const wire::Ref& ref : fetched_->named_refs) {
-        names.push_back(ref.name);
-      }
+    if (!fetched_) {
+      return;
+    }
+    std::vector<std::string> names;
+    for (const wire::Ref& ref : fetched_->named_refs) {
+      names.push_back(ref.name);
+    }
+    sort_and_deduplicate(names);  // A ref is listed once for each refspec that matches it.
+    if (names.size() > 1) {
       throw Error(ErrorCode::invalid_input, "{} is ambiguous; pass one of the remote's refs:{}",
                   quote_text(name_), format_list(names));
     }
