@@ -246,7 +246,7 @@ segment, for history slices. No `weir` command took longer than 6 s meanwhile.
 The local runs had `--clients 30 --interval 0.5 --hold 5 --duration 300`, beside other work at load averages of 50 to 460.
 Those on separate machines had `workload --clients 50 --interval 0.7`. Three changes to the client followed `adfb3f6`, so everything
 was run again, and once more after the fix to filter drivers in `3ba043c`.
-[guarantees.md](../docs/guarantees.md#the-last-run) has the counts of `3ba043c`.
+
 
 | Faults | Retention | `adfb3f6`: seed, duration, faults | `4f79f53` | `3ba043c` | Violations |
 |---|---|---|---|---|---|
@@ -266,3 +266,18 @@ last power loss of a voter, which could have fallen after the end of the load. T
 In the last run, three more machines synced a real and a virtual workspace 1,584 times, served each other, and compared every
 file with its id. After each of their 24 power losses, both workspaces passed `weir verify`. In 37 of these 48 cases the
 last sync had finished, and its commit and files were intact. A file that had been saved with `fsync` was never lost.
+
+## The last runs of 0.3.0
+
+All on `a896e8a`, the last change to the code, with the options above. The local runs shared the machine with the test suite.
+[guarantees.md](../docs/guarantees.md#the-last-run) has the counts.
+
+| Faults | Seed, duration, faults | Violations |
+|---|---|---|
+| Processes, power, network, a slow, hung or absent store | 501, 360 s, 21 | 0 |
+| Disks, faults during a rejoin, wrong writes of the store | 502, 328 s, 18 | 0 |
+| Clocks, membership, recovery, a cloned cluster, backups, slow operations, wrong reads of the store, the tier off and on | 503, 398 s, 11 | 0 |
+| `overload` | 504, 2 faults | 0 |
+| Separate machines, with no object store | 505, 315 s, 9 | 0 |
+
+The last record was checked only with `--external-faults outages`, and not with each fault's own interval. So it shows safety, and says little about availability.
