@@ -7,6 +7,7 @@ import random
 import pytest
 from support import wait_until
 from support.mounts import MeteredOrigin, read_bundles
+from support.relay_proxy import CREDENTIALS, RelayProxy
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -89,6 +90,22 @@ def test_listed_files_arrive_in_a_few_requests(metered, source):
         assert (workspace.path / path).read_bytes() == files[path]
     assert metered.get_request_count() - start_count < 20
     assert metered.get_sent_bytes() - start_bytes < 1.15 * len(listed) * FILE_BYTES
+
+
+def test_prefetch_scales_with_the_latency_behind_a_proxy(metered):
+    """The TCP round trip to the proxy would give a miss the budget for one more directory."""
+    files = make_files(f"dir{index}/file" for index in range(100))
+    metered.commit(files)
+    with RelayProxy(metered.cluster, delay_seconds=0.08) as proxy:
+        metered.config_path.write_text(f'[http]\nproxy = "http://{CREDENTIALS}@{proxy.address}"\n')
+        workspace = metered.mount("workspace")
+        assert (workspace.path / "dir0/file").read_bytes() == files["dir0/file"]
+
+        def count_stored_files():
+            stored = b"".join(read_bundles(metered.cache))
+            return sum(content[:100] in stored for content in files.values())
+
+        wait_until(lambda: count_stored_files() >= 20, "the prefetch of 20 directories")
 
 
 def test_history_of_the_previous_release_is_prefetched(metered):

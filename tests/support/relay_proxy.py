@@ -7,6 +7,7 @@ import socket
 import socketserver
 import ssl
 import threading
+import time
 import urllib.parse
 from typing import Any, Optional
 
@@ -76,15 +77,24 @@ def relay_bytes(client: socket.socket, node: socket.socket) -> None:
 
 
 class RelayProxy(socketserver.ThreadingTCPServer):
-    """Connects to the nodes of `cluster` only. With `tls_context` it is an HTTPS proxy."""
+    """Connects to the nodes of `cluster` only. With `tls_context` it is an HTTPS proxy.
+
+    Each connection to a node starts after `delay_seconds`. Without TLS, each request has its own.
+    """
 
     daemon_threads = True
     request_queue_size = 64
 
-    def __init__(self, cluster: Cluster, tls_context: Optional[ssl.SSLContext] = None) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        tls_context: Optional[ssl.SSLContext] = None,
+        delay_seconds: float = 0,
+    ) -> None:
         super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
         self._ports = {urllib.parse.urlsplit(node.url).port for node in cluster.nodes}
         self._tls_context = tls_context
+        self._delay_seconds = delay_seconds
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.relayed_count = 0
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
@@ -107,6 +117,7 @@ class RelayProxy(socketserver.ThreadingTCPServer):
             port, data = accept_http_request(client, first_byte)
         if port is not None and port in self._ports:
             self.relayed_count += 1
+            time.sleep(self._delay_seconds)
             with socket.create_connection(("127.0.0.1", port)) as node:
                 node.sendall(data)
                 relay_bytes(client, node)
