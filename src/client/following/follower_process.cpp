@@ -1,6 +1,5 @@
 #include "client/following/follower_process.h"
 
-#include <linux/ioprio.h>
 #include <malloc.h>
 #include <poll.h>
 #include <sys/resource.h>
@@ -23,7 +22,10 @@ namespace {
 
 // It leaves a tenth of a contended core, so an agent that builds all day still keeps up.
 constexpr int kNiceValue = 10;
-constexpr int kLowestIoLevel = 7;
+// The arguments of ioprio_set(2). Debian 12's current <linux/ioprio.h> is not valid C++: it names a
+// parameter `class`.
+constexpr int kIoPriorityOfProcess = 1;           // IOPRIO_WHO_PROCESS
+constexpr int kLowestIoPriority = (2 << 13) | 7;  // IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, 7)
 
 // Later threads and processes inherit both priorities.
 void lower_priority() {
@@ -32,8 +34,7 @@ void lower_priority() {
   if (::setsid() > 0) {
     std::ofstream("/proc/self/autogroup") << kNiceValue;
   }
-  ::syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0,
-            IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, kLowestIoLevel));
+  ::syscall(SYS_ioprio_set, kIoPriorityOfProcess, 0, kLowestIoPriority);
 }
 
 enum class WakeCause : uint8_t { timer, request, end_of_input };
