@@ -157,6 +157,10 @@ bool match_glob(std::string_view glob, std::string_view text) {
   return true;
 }
 
+std::string_view get_literal_prefix(std::string_view glob) {
+  return glob.substr(0, glob.find_first_of("*?[\\"));
+}
+
 PathPattern::PathPattern(std::string_view line) : is_negated_(line.starts_with('!')) {
   line.remove_prefix(is_negated_ ? 1 : 0);
   is_directory_only_ = line.ends_with('/');
@@ -164,7 +168,7 @@ PathPattern::PathPattern(std::string_view line) : is_negated_(line.starts_with('
   is_basename_only_ = line.find('/') == kNone;
   line.remove_prefix(line.starts_with('/') ? 1 : 0);
   glob_ = line;
-  literal_prefix_size_ = std::min(line.find_first_of("*?[\\"), line.size());
+  literal_prefix_size_ = get_literal_prefix(line).size();
 }
 
 bool PathPattern::matches(std::string_view path, bool is_directory) const {

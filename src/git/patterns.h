@@ -13,6 +13,9 @@ namespace weir::git {
 // path component matches '/'. The time is at most proportional to the product of the two lengths.
 bool match_glob(std::string_view glob, std::string_view text);
 
+// The part of `glob` before its first special character. Every match starts with it.
+std::string_view get_literal_prefix(std::string_view glob);
+
 // One line of a pattern file.
 class PathPattern {
  public:

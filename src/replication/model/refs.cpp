@@ -1,5 +1,6 @@
 #include "replication/model/refs.h"
 
+#include "git/patterns.h"
 #include "replication/model/format_level.h"
 #include "replication/model/protection.h"
 #include "replication/model/retention.h"
@@ -126,7 +127,7 @@ bool has_expired_ref_changes(const State& state, const RepositoryRecord& reposit
   }
   const std::string_view glob =
       pattern == kDefaultBranchPattern ? repository.default_branch : pattern;
-  const std::string_view prefix = glob.substr(0, glob.find_first_of("*?[\\"));
+  const std::string_view prefix = git::get_literal_prefix(glob);
   // A ref that has its own record was not deleted by an expired change after that.
   const bool has_own_record = prefix == glob && !glob.ends_with('/') && find_expired_id(glob);
   bool has_expired =

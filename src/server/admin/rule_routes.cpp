@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "git/patterns.h"
 #include "git/ref_name.h"
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
@@ -93,7 +94,7 @@ bool check_new_pattern(const replication::State& state, replication::RepositoryI
   }
   git::check_ref_glob(pattern);
   const replication::RepositoryRecord repository = get_repository(state, repository_id);
-  const std::string literal_prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const std::string_view literal_prefix = git::get_literal_prefix(pattern);
   bool has_match = false;
   visit_refs(state, repository_id, literal_prefix, [&](std::string_view name, const auto& /*ref*/) {
     has_match = has_match || match_ref_pattern(repository, pattern, name);

@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "git/patterns.h"
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "server/metrics/work_counters.h"
@@ -68,7 +69,7 @@ class RecentChanges {
   std::span<const std::string> find_candidates(std::string_view pattern) const {
     const std::string_view prefix = pattern == replication::kDefaultBranchPattern
                                         ? repository_->default_branch
-                                        : pattern.substr(0, pattern.find_first_of("*?[\\"));
+                                        : git::get_literal_prefix(pattern);
     return std::ranges::equal_range(ref_names_, prefix, {}, [&](std::string_view name) {
       return name.substr(0, prefix.size());
     });
