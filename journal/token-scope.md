@@ -12,6 +12,18 @@ A refused `WEIR_TOKEN` still ends a command: falling back on a helper would sile
 outlive their tokens, so they do ask the helpers. The first idea, to fall back only on a token that had once been accepted, misses a mount whose
 first request comes after the revocation.
 
+## A process that outlives its command
+
+After `git remote set-url`, a mount and a follower sent their token to the new origin. Renewals of pins and detached maintenance read the URL late too.
+
+| Option | Judgement |
+|---|---|
+| The process binds the token to the first URL that it reads | A mount that is restarted after a crash reads the new URL first |
+| The mount binds an offered token to its own URL | Free, but a command whose `url.*.insteadOf` differs gave its token for another origin |
+| **The command passes the origins with the token** | Chosen. A variable reaches restarts and Git's lazy fetches too. In a virtual workspace, each command that has `WEIR_TOKEN` runs one more `git config` |
+
+The origins include the listed nodes, so a mount keeps working when its URL changes to another node of the cluster.
+
 ## Three faults of the HTTP client
 
 | Fault | Options | Choice |

@@ -3,8 +3,10 @@
 import base64
 import contextlib
 import http.server
+import json
 import os
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -12,7 +14,7 @@ import threading
 import time
 
 import pytest
-from support import Cluster, run_weir
+from support import Cluster, run_weir, wait_until
 from support.http import send_request
 from support.programs import make_environment
 from support.workspaces import Origin
@@ -227,6 +229,62 @@ def test_the_token_variable_goes_to_submodules_on_the_cluster_only(git, secure, 
         push("external", f"{other_origin}/library.git", library_commit)
         assert clone("external").returncode != 0
     assert set(authorizations) == {None}
+
+
+@pytest.fixture
+def clone_with_token(git, secure, daemon, tmp_path):
+    """Returns a function that clones a file of 9 MiB with WEIR_TOKEN, and has a host store."""
+    name = tmp_path.name.replace("_", "-")
+    run_weir("admin", "--url", secure.nodes[0].url, "repo", "create", name, env=secure.admin_env)
+    source = git.init(tmp_path / "source")
+    source.commit_files({"large": "1" * (9 << 20)})
+    url = secure.get_url(name)
+    push_url = url.replace("//", f"//a:{secure.token}@")
+    source.run("push", "-q", push_url, "main", env=secure.admin_env)
+    (tmp_path / "config").write_text("")
+    env = {
+        **secure.admin_env,
+        "GIT_CONFIG_GLOBAL": str(tmp_path / "config"),
+        "XDG_CACHE_HOME": str(tmp_path / "cache"),
+    }
+    return lambda *options: Origin(git, tmp_path, url).clone(*options, env=env)
+
+
+@pytest.mark.parametrize("holder", ["mount", "restarted_mount", "follower"])
+def test_a_daemon_keeps_its_token_from_a_new_origin(clone_with_token, holder):
+    authorizations = []
+
+    def refuse(handler, body):
+        authorizations.append(handler.headers.get("Authorization"))
+        return 401, {"WWW-Authenticate": 'Basic realm="weir"'}, b""
+
+    def list_pids(kind):
+        status = json.loads(run_weir("--json", "daemon", "status").stdout)
+        return [row["pid"] for row in status[kind] if row["pid"]]
+
+    workspace = clone_with_token("--follow=HEAD" if holder == "follower" else "--virtual")
+    kind = "followers" if holder == "follower" else "mounts"
+    wait_until(lambda: list_pids(kind), "the process runs")
+    [pid] = list_pids(kind)
+    with run_front_end(refuse) as other_origin:
+        workspace.run("remote", "set-url", "origin", f"{other_origin}/r.git")
+        if holder == "restarted_mount":
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: list_pids(kind) not in ([], [pid]), "the mount is restarted")
+        if holder == "follower":
+            wait_until(lambda: authorizations and pid not in list_pids(kind), "the follower fails")
+        else:
+            with pytest.raises(OSError):
+                (workspace.path / "large").read_bytes()
+    assert set(authorizations) == {None}
+
+
+def test_a_later_command_gives_a_mount_the_token_for_its_new_origin(clone_with_token, secure):
+    workspace = clone_with_token("--virtual")
+    url = workspace.get_output("remote", "get-url", "origin")
+    workspace.run("remote", "set-url", "origin", url.replace("127.0.0.1", "localhost"))
+    workspace.run_weir("status", "--offline", env=secure.admin_env)
+    assert len((workspace.path / "large").read_bytes()) == 9 << 20
 
 
 def test_cookies_reach_later_requests_and_the_cookie_file(cluster, origin, tmp_path):

@@ -47,7 +47,7 @@ void GitAuthenticator::select_url(net::Url url) {
   }
   const bool may_use_variable = url_.get_origin() == remote_origin_ && !is_plain_text(url_) &&
                                 server_kind_ != ServerKind::other;
-  const std::string token = may_use_variable ? read_token_variable() : "";
+  const std::string token = may_use_variable ? read_token_variable(remote_origin_) : "";
   credential_.reset();
   if (!token.empty() && server_kind_ == ServerKind::unknown) {
     authorization_.clear();
@@ -82,7 +82,7 @@ void GitAuthenticator::handle_acceptance(const std::string& authorization) {
 bool GitAuthenticator::handle_refusal(const std::string& authorization,
                                       std::string_view challenge) {
   const std::scoped_lock lock(mutex_);
-  if (server_kind_ == ServerKind::unknown && !read_token_variable().empty()) {
+  if (server_kind_ == ServerKind::unknown && has_token_variable()) {
     server_kind_ =
         challenge == net::kAuthenticationChallenge ? ServerKind::cluster : ServerKind::other;
     select_url(url_);
@@ -98,7 +98,7 @@ bool GitAuthenticator::handle_refusal(const std::string& authorization,
   if (authorization == authorization_ && (!has_explicit_token_ || is_renewal_enabled)) {
     ask_credential_helpers(challenge);
   }
-  if (authorization_.empty() && is_plain_text(url_) && !read_token_variable().empty()) {
+  if (authorization_.empty() && is_plain_text(url_) && has_token_variable()) {
     throw Error(ErrorCode::permission_denied,
                 "{} asks for a token, and WEIR_TOKEN is not sent in plain text; use an https URL",
                 url_.get_origin());

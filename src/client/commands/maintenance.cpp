@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/auth/token_variable.h"
 #include "client/commands/commit_graph_maintenance.h"
 #include "client/commands/evict.h"
 #include "client/daemon/daemon_client.h"
+#include "client/fetch/remote_nodes.h"
 #include "client/host_store/host_store.h"
 #include "client/location/pinned_directory.h"
 #include "client/promises/survey.h"
@@ -219,14 +221,18 @@ bool should_detach(const Config& config) {
 
 // The process inherits the lock of `runs` as its standard input, and holds the Git directory as its
 // current one. So it never acts on another workspace that takes the path.
-void start_detached_process(const GitDirectory& directory, const File& runs, const char* command) {
+void start_detached_process(const LocalRepository& repository, const File& runs,
+                            const char* command) {
+  const GitDirectory& directory = repository.get_directory();
   directory.check_not_moved();
   const File log = File::open(directory.get_weir_directory() / "maintenance.log",
                               O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
   runs.truncate(runs.get_size() + 1);
+  const std::string token_binding =
+      format_token_binding(list_token_origins(directory, repository.get_config()));
   ChildProcess({.arguments = {get_weir_program_path(), command},
                 .added_environment = {"GIT_TERMINAL_PROMPT=0", "GIT_DIR", "GIT_WORK_TREE",
-                                      "GIT_COMMON_DIR", "GIT_INDEX_FILE"},
+                                      "GIT_COMMON_DIR", "GIT_INDEX_FILE", token_binding},
                 .directory = directory.git_dir,
                 .input_descriptor = runs.get_descriptor(),
                 .output_descriptor = log.get_descriptor(),
@@ -270,7 +276,7 @@ void run_due_maintenance(LocalRepository& repository, ObjectFetcher& fetcher) {
       return;
     }
     if (should_detach(repository.get_config()) && runs.get_size() < kMaxUnfinishedRunCount) {
-      start_detached_process(directory, runs, kMaintenanceCommand);
+      start_detached_process(repository, runs, kMaintenanceCommand);
     } else {
       maintenance.run_tasks(tasks, /*holds_workspace_lock=*/true);
       runs.truncate(0);
@@ -302,7 +308,7 @@ void start_due_path_filters(const LocalRepository& repository, Progress& progres
     const auto age = std::chrono::file_clock::now() - last_write_time(runs.get_path(), removed);
     if ((runs.get_size() == 0 || std::chrono::abs(age) > kPathFilterRetryInterval) &&
         runs.try_lock()) {
-      start_detached_process(repository.get_directory(), runs, kPathFilterCommand);
+      start_detached_process(repository, runs, kPathFilterCommand);
     }
   } catch (const Error& error) {
     progress.warn(fmt::format("cannot compute changed-path filters: {}", error.what()));

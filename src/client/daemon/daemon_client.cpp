@@ -6,6 +6,7 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include "client/auth/token_variable.h"
 #include "client/daemon/daemon.pb.h"
 #include "client/daemon/local_socket.h"
 #include "client/location/workspace_id.h"
@@ -72,7 +73,8 @@ Path get_weir_program_path() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path() / "weir";
 }
 
-Bytes encode_workspace_request(const Path& work_tree) {
+Bytes encode_workspace_request(const Path& work_tree,
+                               const std::vector<std::string>& token_origins) {
   constexpr std::array<std::string_view, 7> kOmittedVariables = {
       "GIT_DIR=",    "GIT_WORK_TREE=",  "GIT_INDEX_FILE=",     "GIT_OBJECT_DIRECTORY=",
       "GIT_PREFIX=", "GIT_COMMON_DIR=", "GIT_TERMINAL_PROMPT="};
@@ -89,6 +91,7 @@ Bytes encode_workspace_request(const Path& work_tree) {
     }
   }
   request.add_environment("GIT_TERMINAL_PROMPT=0");
+  request.add_environment(format_token_binding(token_origins));
   return request.SerializeAsString();
 }
 

@@ -26,7 +26,9 @@ Path get_weir_program_path();
 
 // A WorkspaceRequest with this process's umask and environment, without the variables by which Git
 // names one repository. Call it while no other thread creates files.
-Bytes encode_workspace_request(const Path& work_tree);
+// WEIR_TOKEN is bound to `token_origins`.
+Bytes encode_workspace_request(const Path& work_tree,
+                               const std::vector<std::string>& token_origins);
 
 // Starts the daemon unless it runs, and calls `method`. If the daemon ends during the call, another
 // one gets it, so `method` must be idempotent. Throws the handler's Error.

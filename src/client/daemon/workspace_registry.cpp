@@ -37,7 +37,7 @@ bool should_record_variable(std::string_view variable) {
 }
 
 proto::WorkspaceRequest create_record(const Path& work_tree) {
-  auto record = parse_message<proto::WorkspaceRequest>(encode_workspace_request(work_tree));
+  auto record = parse_message<proto::WorkspaceRequest>(encode_workspace_request(work_tree, {}));
   auto& variables = *record.mutable_environment();
   variables.erase(std::stable_partition(variables.begin(), variables.end(), should_record_variable),
                   variables.end());

@@ -8,6 +8,7 @@
 #include "client/fetch/followed_history.h"
 #include "client/fetch/haves.h"
 #include "client/fetch/history_fetch.h"
+#include "client/fetch/remote_nodes.h"
 #include "client/host_store/host_store.h"
 #include "client/store/pack_merge.h"
 #include "client/store/shallow_file.h"
@@ -27,10 +28,6 @@ constexpr size_t kMaxRunningBatchCount = 4;
 constexpr size_t kMaxWantsPerPlan = 1'000'000;
 constexpr size_t kMaxMediumPackCount = 128;
 constexpr std::chrono::seconds kMinMergedPackAge{2};
-
-Path get_node_file_path(const LocalRepository& repository) {
-  return repository.get_directory().get_weir_directory() / "nodes";
-}
 
 // Returns nullopt if no followed history is usable, or if the fetch has to be made without it.
 std::optional<HistoryFetchResult> try_download_beyond_followed_history(
@@ -290,7 +287,8 @@ std::optional<git::Object> TreeFetchingReader::try_read(const git::ObjectId& id)
 GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command) {
   const std::string url = repository.get_remote_url();
   // The node file exists only if the remote is a cluster.
-  std::vector<std::string> origins = read_remembered_nodes(get_node_file_path(repository), url);
+  std::vector<std::string> origins =
+      read_remembered_nodes(get_node_file_path(repository.get_directory()), url);
   if (!origins.empty()) {
     origins.push_back(url);
   }
@@ -322,7 +320,7 @@ RemoteOptions load_remote_options(std::string_view url, const Config& config,
 
 RemoteOptions load_workspace_remote_options(const LocalRepository& repository, Progress& progress) {
   const std::string url = repository.get_remote_url();
-  const Path node_file = get_node_file_path(repository);
+  const Path node_file = get_node_file_path(repository.get_directory());
   RemoteOptions options =
       load_remote_options(url, repository.get_config(),
                           {repository.get_directory().git_dir, repository.get_remote_name(),

@@ -2,6 +2,7 @@
 
 #include "client/daemon/daemon_client.h"
 #include "client/fetch/followed_history.h"
+#include "client/fetch/remote_nodes.h"
 #include "client/following/follow_service.h"
 #include "client/following/follow_state.h"
 #include "client/following/follower.h"
@@ -18,8 +19,11 @@ void request_following(const LocalRepository& repository, Progress& progress, bo
     return;
   }
   try {
+    const GitDirectory& directory = repository.get_directory();
     call_daemon(is_urgent ? kFollowNowMethod : kFollowMethod,
-                encode_workspace_request(repository.get_directory().work_tree), kDaemonTimeout);
+                encode_workspace_request(directory.work_tree,
+                                         list_token_origins(directory, repository.get_config())),
+                kDaemonTimeout);
   } catch (const Error& error) {
     progress.warn(fmt::format("cannot follow refs: {}", error.what()));
   }

@@ -4,6 +4,7 @@
 
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/fetch/remote_nodes.h"
 #include "client/store/paths.h"
 #include "client/store/promise_ledger.h"
 #include "util/schema.h"
@@ -218,7 +219,9 @@ void renew_pins_if_due(LocalRepository& repository, ObjectFetcher& fetcher,
     const PinResult pins = pin_local_work(repository, fetcher, find_local_work(repository));
     // Without pins nothing can expire for one retention period, so only they justify a daemon.
     if (!pins.ids.empty()) {
-      call_daemon(kRenewPinsMethod, encode_workspace_request(work_tree));
+      const std::vector<std::string> origins =
+          list_token_origins(repository.get_directory(), repository.get_config());
+      call_daemon(kRenewPinsMethod, encode_workspace_request(work_tree, origins));
     }
   } catch (const Error& error) {
     fetcher.get_progress().warn(

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "client/auth/token_variable.h"
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/local_socket.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/fetch/remote_nodes.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/mount_process.h"
 #include "client/virtual/submodule_links.h"
-#include "util/environment.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -19,14 +20,24 @@ namespace {
 // A process that is unmounting answers for a moment after its mounts have gone.
 constexpr std::chrono::seconds kUnmountTimeout{2};
 
+std::vector<std::string> read_token_origins(const VirtualWorkspace& workspace) {
+  if (!has_token_variable()) {
+    return {};  // Saves a process.
+  }
+  const Path git_dir = workspace.find_git_directory();
+  const GitDirectory directory{.git_dir = git_dir, .common_dir = git_dir};
+  return list_token_origins(directory, Config::load(directory));
+}
+
 // Returns nullopt if no process serves `workspace`. Throws conflict if one does, and the files at
 // its path are not that process's mount.
-std::optional<Bytes> offer_token(const VirtualWorkspace& workspace) {
+std::optional<Bytes> offer_token(const VirtualWorkspace& workspace,
+                                 const std::vector<std::string>& origins) {
   // Each job of a build agent may have a token of its own, which ends with it.
-  const std::string token = find_environment_variable("WEIR_TOKEN").value_or("");
+  const Bytes offer = encode_token_offer(origins);
   std::optional<Bytes> response;
   const auto is_consistent = [&] {
-    response = try_call_mount(workspace, kOfferTokenMethod, token);
+    response = try_call_mount(workspace, kOfferTokenMethod, offer);
     return !response ||
            (is_mount_live(workspace.work_tree) &&
             is_mount_live(VirtualStatePaths(workspace.get_outer_git_directory()).control));
@@ -68,15 +79,16 @@ std::optional<Bytes> try_call_mount(const VirtualWorkspace& workspace, std::stri
 }
 
 bool mount_workspace(const VirtualWorkspace& workspace) {
-  const std::optional<Bytes> response = offer_token(workspace);
+  const std::vector<std::string> origins = read_token_origins(workspace);
+  const std::optional<Bytes> response = offer_token(workspace, origins);
   if (!response) {
     check_fuse_available();
-    call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree));
+    call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree, origins));
     repair_submodule_links(workspace.work_tree, workspace.get_outer_git_directory());
     WorkspaceRegistry::open_mounts().add_workspace(workspace.work_tree);
     WorkspaceRegistry::open_workspaces().add_workspace(workspace.work_tree);
   } else if (!response->empty()) {
-    call_daemon(kRenewPinsMethod, encode_workspace_request(workspace.work_tree));
+    call_daemon(kRenewPinsMethod, encode_workspace_request(workspace.work_tree, origins));
   }
   warn_of_unmounted_writes(workspace);
   return !response;

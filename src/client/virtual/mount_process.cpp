@@ -126,9 +126,9 @@ class Mount {
       *status.mutable_checkout() = get_checkout();
       return status.SerializeAsString();
     });
-    add(kOfferTokenMethod, [this](ByteView token) {
+    add(kOfferTokenMethod, [this](ByteView offer) {
       rescue_hidden_files();
-      return Bytes(!token.empty() && replace_token_variable(token) ? "new" : "");
+      return Bytes(accept_token_offer(offer) ? "new" : "");
     });
     add(kSwitchTreeMethod, [this](ByteView body) {
       return switch_tree(parse_message<proto::SwitchRequest>(body)).SerializeAsString();

@@ -11,7 +11,7 @@ namespace weir::client {
 
 // The calls on the socket VirtualStatePaths::socket. virtual.proto has their messages.
 inline constexpr char kMountStatusMethod[] = "status";  // Returns a MountStatus.
-// Takes the value of WEIR_TOKEN, if any. The response is empty unless that is a new one. Each
+// Takes a result of encode_token_offer(). The response is empty unless that is a new one. Each
 // command begins with it, so it also rescues the files that the mount hides.
 inline constexpr char kOfferTokenMethod[] = "offer-token";
 inline constexpr char kSwitchTreeMethod[] = "switch";  // Takes a SwitchRequest.
