@@ -145,6 +145,16 @@ def test_sync_imports_only_the_commits_that_it_reaches(origin):
     workspace.check_integrity()
 
 
+def test_a_profile_that_the_branch_widens_is_followed(origin):
+    origin.commit({".weir/profiles/code": "src\n", **make_files("art", 1), **make_files("docs", 2)})
+    workspace = clone_follower(origin, "--profile", "code")
+    push_topic(origin, {".weir/profiles/code": "src\nart\n"})
+    wait_until_followed(workspace)
+    assert get_following(workspace)["received_bytes"] < 300 * FILE_BYTES
+    assert sync(workspace, merge_topic(origin))["received_bytes"] < MAX_MERGE_BYTES
+    check_synced(origin, workspace, ["src", "art"])
+
+
 def test_only_the_content_of_the_profile_is_followed(origin):
     workspace = clone_follower(origin, "--sparse-file", origin.write_sparse_file("src"))
     push_topic(origin, {**make_files("src", 1, 10), **make_files("art", 2)})

@@ -37,6 +37,19 @@ def get_totals(result):
     return result["blobs"], result["bytes"]
 
 
+@pytest.mark.parametrize("options", [[], ["--filter=tree:0"]])
+def test_hydrate_covers_a_profile_that_the_upstream_widens(origin, options):
+    origin.commit({".weir/profiles/code": "src\n", "src/a": "1", "art/a": "2", "docs/a": "3"})
+    workspace = origin.clone("--profile", "code", *options)
+    origin.commit({".weir/profiles/code": "src\nart\n"})
+    workspace.run_weir("fetch")
+    workspace.run_weir("hydrate")
+    assert origin.source.resolve_revision("main:docs/a") not in workspace.list_objects()
+    disconnect(workspace)
+    workspace.run_weir("sync", "--no-fetch")
+    assert (workspace.path / "art/a").read_text() == "2"
+
+
 def test_status_counts_present_and_promised_blobs(workspace):
     status = workspace.get_json("status")
     assert get_totals(status["present"]) == (1, 40)

@@ -72,6 +72,9 @@ class TreePairs {
     }
   }
 
+  // The commits whose files are all covered.
+  const std::vector<git::ObjectId>& get_snapshots() const { return snapshots_; }
+
   // The commits of add_history().
   const std::vector<CommitTrees>& get_history() const { return history_; }
 
@@ -163,15 +166,25 @@ void add_revisions(TreePairs& pairs, const HydrateOptions& options) {
   }
 }
 
-PathScope make_scope(LocalRepository& repository, const HydrateOptions& options) {
-  PathScope scope{read_sparse_state(repository).value_or(SparseState()).cone, options.paths};
+// The profile covers the present cone, and that of a sync to each of `commits`.
+PathScope make_scope(LocalRepository& repository, ObjectFetcher& fetcher,
+                     const HydrateOptions& options, std::span<const git::ObjectId> commits) {
+  const SparseState sparse = read_sparse_state(repository).value_or(SparseState());
+  PathScope scope{sparse.cone, options.paths};
   sort_and_deduplicate(scope.paths);
-  if (!scope.profile.is_full()) {
-    // An offline sync reads the profiles again.
-    std::vector<std::string> directories = scope.profile.get_directories();
-    directories.emplace_back(kProfileDirectory);
-    scope.profile = git::SparseProfile::from_directories(std::move(directories));
+  if (scope.profile.is_full() || !scope.paths.empty()) {
+    return scope;
   }
+  std::vector<std::string> directories = sparse.cone.get_directories();
+  directories.emplace_back(kProfileDirectory);  // An offline sync reads the profiles again.
+  const FetchingReader objects(repository, fetcher);
+  for (const git::ObjectId& commit : commits) {
+    const ProfileCatalog catalog(objects, read_commit_tree(repository, fetcher, commit));
+    const git::SparseProfile cone = catalog.resolve_or_keep(sparse);
+    std::ranges::copy(cone.get_directories(), std::back_inserter(directories));
+    sort_and_deduplicate(directories);
+  }
+  scope.profile = git::SparseProfile::from_directories(std::move(directories));
   return scope;
 }
 
@@ -262,7 +275,7 @@ HydrateResult hydrate(LocalRepository& repository, ObjectFetcher& fetcher,
   TreePairs revisions(repository, fetcher);
   add_revisions(revisions, options);
   const std::vector<RootTreePair> pairs = revisions.finish();
-  PathScope scope = make_scope(repository, options);
+  PathScope scope = make_scope(repository, fetcher, options, revisions.get_snapshots());
 
   HydrateResult result;
   absl::flat_hash_set<git::ObjectId> counted_ids;  // A dry run or a size limit leaves them absent.

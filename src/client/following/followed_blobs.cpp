@@ -37,11 +37,19 @@ FollowedBlobs::FollowedBlobs(const Path& followed_directory, LocalRepository& re
                              HostStore& host_store)
     : directory_(followed_directory / "blobs"), repository_(repository), host_store_(host_store) {}
 
-void FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
-                                TransferProgress& progress) {
+ObjectStore FollowedBlobs::open_objects() const {
   // The workspace supplies the bases of deltas.
   write_alternates(directory_, {&repository_.get_objects().get_directory(), 1});
-  ObjectStore objects(directory_, repository_.get_algorithm());
+  return {directory_, repository_.get_algorithm()};
+}
+
+std::optional<git::Object> FollowedBlobs::try_read(const git::ObjectId& id) const {
+  return open_objects().try_read(id);
+}
+
+void FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
+                                TransferProgress& progress) {
+  ObjectStore objects = open_objects();
   const size_t planned_count = request.blobs.size();
   std::erase_if(request.blobs,
                 [&](const RequestedBlob& blob) { return objects.contains(blob.id); });
@@ -75,8 +83,9 @@ void FollowedBlobs::compact_packs(const absl::flat_hash_set<git::ObjectId>& need
   host_store_.update_packs({}, objects);  // The store may have dropped its links to some.
 }
 
-BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& cone,
-                                const git::ObjectId& base_tree, const git::ObjectId& target_tree) {
+BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& base_cone,
+                                const git::ObjectId& base_tree, const git::SparseProfile& cone,
+                                const git::ObjectId& target_tree) {
   BlobRequest request{.checkout = wire::CheckoutRequest{.target_tree = target_tree},
                       .thread_count = kThreadCount};
   git::SparseProfile scope = cone;
@@ -101,6 +110,26 @@ BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::Spars
       request.blobs.push_back({change.new_entry->id, is_blob(change.old_entry)
                                                          ? std::optional(change.old_entry->id)
                                                          : std::nullopt});
+    }
+    return false;
+  });
+  if (base_cone == cone || base_tree.is_zero()) {
+    return request;
+  }
+  // The files that enter the cone are needed even if they have not changed.
+  absl::flat_hash_set<git::ObjectId> planned_ids;
+  for (const RequestedBlob& blob : request.blobs) {
+    planned_ids.insert(blob.id);
+  }
+  const git::ObjectId empty_tree(target_tree.get_algorithm());
+  git::diff_trees(trees, empty_tree, target_tree, [&](const git::TreeChange& change) {
+    if (change.is_tree()) {
+      return cone.get_coverage(change.path) != git::Coverage::none &&
+             base_cone.get_coverage(change.path) != git::Coverage::full;
+    }
+    if (is_blob(change.new_entry) && cone.includes_file(change.path) &&
+        !base_cone.includes_file(change.path) && planned_ids.insert(change.new_entry->id).second) {
+      request.blobs.push_back({change.new_entry->id});
     }
     return false;
   });

@@ -20,19 +20,25 @@ class FollowedBlobs {
   void fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
                    TransferProgress& progress);
 
+  // Returns nullopt if neither it nor the workspace has `id`.
+  std::optional<git::Object> try_read(const git::ObjectId& id) const;
+
   // Removes the packs that the workspace has linked, and those from before `min_unix_time` that
   // have none of `needed_ids`. Then it bounds their number.
   void compact_packs(const absl::flat_hash_set<git::ObjectId>& needed_ids, int64_t min_unix_time);
 
  private:
+  ObjectStore open_objects() const;
+
   const Path directory_;
   LocalRepository& repository_;
   HostStore& host_store_;
 };
 
-// The blobs that a sync of `cone` from `base_tree` to `target_tree` needs. A zero `base_tree` is
-// empty.
-BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& cone,
-                                const git::ObjectId& base_tree, const git::ObjectId& target_tree);
+// The blobs that a sync from `base_cone` of `base_tree` to `cone` of `target_tree` needs. A zero
+// `base_tree` is empty.
+BlobRequest plan_followed_blobs(const git::ObjectSource& trees, const git::SparseProfile& base_cone,
+                                const git::ObjectId& base_tree, const git::SparseProfile& cone,
+                                const git::ObjectId& target_tree);
 
 }  // namespace weir::client

@@ -13,7 +13,7 @@
 #include "client/host_store/eviction.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/history/tracking.h"
-#include "client/workspace/sparse/selection.h"
+#include "client/workspace/sparse/profiles.h"
 #include "git/commit.h"
 #include "git/object_walk.h"
 #include "util/text.h"
@@ -44,7 +44,7 @@ RemoteOptions load_background_options(LocalRepository& repository, Progress& pro
 }  // namespace
 
 // The work for one listing of the refs.
-class FollowRound {
+class FollowRound final : private git::ObjectSource {
  public:
   FollowRound(Follower& follower, LocalRepository& repository, const Path& directory,
               proto::FollowState& state)
@@ -65,15 +65,20 @@ class FollowRound {
     const int64_t min_unix_time =
         is_half_full ? INT64_MAX : get_unix_time() - kUnusedDataLifetime.count();
     history_.compact_increments(tips_, min_unix_time);
-    std::erase_if(
-        refs, [&](const wire::Ref& ref) { return !try_step(ref, [&] { fetch_history(ref.id); }); });
+    std::erase_if(refs, [&](const wire::Ref& ref) {
+      return !try_step(ref, [&] {
+        fetch_history(ref.id);
+        resolve_cone(ref.id);
+      });
+    });
     // Newest first, so that the size limit leaves only the oldest refs incomplete.
     std::ranges::stable_sort(refs, std::greater(),
                              [&](const wire::Ref& ref) { return read_commit_time(ref.id); });
     std::vector<BlobRequest> requests;
     absl::flat_hash_set<git::ObjectId> needed_ids;
     for (const wire::Ref& ref : refs) {
-      for (const RequestedBlob& blob : requests.emplace_back(plan_blobs(head_, ref.id)).blobs) {
+      for (const RequestedBlob& blob :
+           requests.emplace_back(plan_blobs(head_, sparse_.cone, ref.id)).blobs) {
         needed_ids.insert(blob.id);
       }
     }
@@ -86,7 +91,7 @@ class FollowRound {
         // Other followers request the same step, and its deltas are smaller than those from HEAD.
         if (const auto old = old_tips.find(ref.name);
             old != old_tips.end() && history_.has_history(old->second)) {
-          fetch_blobs(plan_blobs(old->second, ref.id));
+          fetch_blobs(plan_blobs(old->second, resolve_cone(old->second), ref.id));
         }
         fetch_blobs(std::move(requests[index]));
       };
@@ -98,6 +103,31 @@ class FollowRound {
   }
 
  private:
+  git::HashAlgorithm get_algorithm() const override { return repository_.get_algorithm(); }
+
+  // Reads a profile or its trees, and fetches the former if it is absent.
+  std::optional<git::Object> try_read(const git::ObjectId& id) const override {
+    if (std::optional<git::Object> object = history_.get_objects().try_read(id)) {
+      return object;
+    }
+    fetch_blobs({.blobs = {{id}}});
+    return blobs_.try_read(id);
+  }
+
+  // The cone of a sync to `tip`, whose profiles may differ from those of HEAD.
+  const git::SparseProfile& resolve_cone(const git::ObjectId& tip) {
+    const ObjectStore& objects = history_.get_objects();
+    if (sparse_.selection.profile_names.empty() ||
+        objects.find_type(tip) != git::ObjectType::commit) {
+      return sparse_.cone;
+    }
+    if (!cones_.contains(tip)) {
+      cones_.emplace(
+          tip, ProfileCatalog(*this, git::peel_to_tree(objects, tip)).resolve_or_keep(sparse_));
+    }
+    return cones_.at(tip);
+  }
+
   // Leaves the refs that HEAD does not reach, those that the workspace lacks first.
   void select_active_refs(std::vector<wire::Ref>& refs) {
     const ObjectStore& objects = repository_.get_objects();
@@ -145,7 +175,7 @@ class FollowRound {
   }
 
   // Calls `transfer` within the bounds, and lets the host store count what it has added.
-  void run_transfer(absl::FunctionRef<void()> transfer) {
+  void run_transfer(absl::FunctionRef<void()> transfer) const {
     const uint64_t old_bytes = survey_followed_files(directory_).byte_count;
     throttle_.limit_bytes(max_bytes_ - std::min(max_bytes_, old_bytes));
     throttle_.wait_for_idle_host();
@@ -163,7 +193,7 @@ class FollowRound {
     }
   }
 
-  void fetch_blobs(BlobRequest request) {
+  void fetch_blobs(BlobRequest request) const {
     if (!request.blobs.empty()) {
       run_transfer(
           [&] { blobs_.fetch_blobs(follower_.remote_, std::move(request), throttle_, throttle_); });
@@ -179,7 +209,8 @@ class FollowRound {
   }
 
   // Without a commit as `base` it plans every blob.
-  BlobRequest plan_blobs(const std::optional<git::ObjectId>& base, const git::ObjectId& tip) const {
+  BlobRequest plan_blobs(const std::optional<git::ObjectId>& base,
+                         const git::SparseProfile& base_cone, const git::ObjectId& tip) {
     const ObjectStore& objects = history_.get_objects();
     if (objects.find_type(tip) != git::ObjectType::commit) {
       return {};
@@ -187,7 +218,8 @@ class FollowRound {
     const git::ObjectId base_tree = base && objects.find_type(*base) == git::ObjectType::commit
                                         ? git::peel_to_tree(objects, *base)
                                         : git::ObjectId(tip.get_algorithm());
-    return plan_followed_blobs(objects, cone_, base_tree, git::peel_to_tree(objects, tip));
+    return plan_followed_blobs(objects, base_cone, base_tree, resolve_cone(tip),
+                               git::peel_to_tree(objects, tip));
   }
 
   Follower& follower_;
@@ -199,13 +231,13 @@ class FollowRound {
       host_store_.get_directory().get_options().max_bytes / kStoreShareDivisor;
   const std::optional<git::ObjectId> head_ = repository_.read_head().commit;
   // Patterns that are not in cone form select the files of the root.
-  const git::SparseProfile cone_ =
+  const SparseState sparse_ =
       read_sparse_state(repository_)
-          .value_or(SparseState{.cone = git::SparseProfile::from_directories({})})
-          .cone;
-  FollowThrottle throttle_;
+          .value_or(SparseState{.cone = git::SparseProfile::from_directories({})});
+  std::map<git::ObjectId, git::SparseProfile> cones_;  // By commit.
+  mutable FollowThrottle throttle_;
   HistoryCache history_;
-  FollowedBlobs blobs_;
+  mutable FollowedBlobs blobs_;
   std::vector<git::ObjectId> tips_;
 };
 

@@ -54,8 +54,9 @@ void SimulatedFollower::fetch_history(const git::ObjectId& tip) {
 }
 
 void SimulatedFollower::fetch_blobs(const git::ObjectId& tip) {
-  const client::BlobRequest request = client::plan_followed_blobs(
-      source_.get_objects(), profile_, source_.read_tree_id(get_tip()), source_.read_tree_id(tip));
+  const client::BlobRequest request =
+      client::plan_followed_blobs(source_.get_objects(), profile_, source_.read_tree_id(get_tip()),
+                                  profile_, source_.read_tree_id(tip));
   const auto read_base = [this](const git::ObjectId& id, Bytes& buffer) {
     buffer = source_.get_objects().read(id, git::ObjectType::blob);
     return std::optional<ByteView>(buffer);

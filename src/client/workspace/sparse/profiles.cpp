@@ -112,6 +112,21 @@ git::SparseProfile ProfileCatalog::resolve(const Selection& selection) const {
   return git::SparseProfile::from_directories(std::move(directories));
 }
 
+git::SparseProfile ProfileCatalog::resolve_or_keep(const SparseState& state,
+                                                   Progress* progress) const {
+  try {
+    return resolve(state.selection);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::invalid_input) {
+      throw;
+    }
+    if (progress != nullptr) {
+      progress->warn(fmt::format("keeping the current directories: {}", error.what()));
+    }
+    return state.cone;
+  }
+}
+
 std::vector<std::string> ProfileCatalog::describe_missing_directories(
     const git::SparseProfile& cone) const {
   DirectoryFinder finder(objects_, tree_);

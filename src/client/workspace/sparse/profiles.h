@@ -28,6 +28,10 @@ class ProfileCatalog {
   // any depth. Profiles may include each other in a cycle. Throws as read_profile() does.
   git::SparseProfile resolve(const Selection& selection) const;
 
+  // Returns the cone of a sync from `state` to this tree. If a profile is absent or invalid, that
+  // is the present one, and `progress` gets a warning unless it is null.
+  git::SparseProfile resolve_or_keep(const SparseState& state, Progress* progress = nullptr) const;
+
   // Describes each directory of `cone` that the tree lacks, with a similar name if there is one.
   std::vector<std::string> describe_missing_directories(const git::SparseProfile& cone) const;
   void warn_of_missing_directories(const git::SparseProfile& cone, Progress& progress) const;

@@ -70,14 +70,7 @@ SparseState resolve_sparse_state(LocalRepository& repository, ObjectFetcher& fet
   }
   SparseState state = *current;
   fetch_profile_trees(repository, fetcher, tree, current, state.selection);
-  try {
-    state.cone = catalog.resolve(state.selection);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::invalid_input) {
-      throw;
-    }
-    fetcher.get_progress().warn(fmt::format("keeping the current directories: {}", error.what()));
-  }
+  state.cone = catalog.resolve_or_keep(state, &fetcher.get_progress());
   fetch_selected_trees(repository, fetcher, tree, state.cone);
   catalog.warn_of_missing_directories(state.cone, fetcher.get_progress());
   return state;
