@@ -425,6 +425,57 @@ def test_power_loss_on_ext4(origin, tmp_path, extra_file_count):
         surviving_image.unlink()
 
 
+def run_until_power_loss(tmp_path, run, check, commits_journal=False):
+    """Calls `run` and, after a power loss, `check` with the same ext4 file system at disk/."""
+    image, surviving_image = tmp_path / "before", tmp_path / "after"
+    run_command(["mkfs.ext4", "-q", "-F", "-b", "4096", image, "32m"])
+    with mount(image, tmp_path / "disk", "-o", "loop,noauto_da_alloc,commit=600"):
+        workspace = run()
+        cut_power(tmp_path / "disk", commits_journal)
+    shutil.copyfile(image, surviving_image)
+    with mount(surviving_image, tmp_path / "disk", "-o", "loop"):
+        check(workspace)
+
+
+@needs_mounts
+@pytest.mark.parametrize("path", ["new", "src/dé\nep/new", "src/mixed/new", "src/pipe"])
+def test_the_removals_of_a_clean_survive_a_power_loss(origin, tmp_path, path):
+    origin.commit({".gitignore": "*.o\n", "src/file": "1"})
+
+    def run():
+        workspace = origin.clone(name="disk/workspace")
+        (workspace.path / "src/mixed").mkdir()
+        (workspace.path / "src/mixed/ignored.o").touch()
+        (workspace.path / path).parent.mkdir(exist_ok=True)
+        (os.mkfifo if path == "src/pipe" else os.mknod)(workspace.path / path)
+        run_command(["sync", "--file-system", workspace.path])
+        workspace.run_weir("sync", "--force", "--clean")
+        return workspace
+
+    def check(workspace):
+        assert not (workspace.path / path).exists()
+
+    run_until_power_loss(tmp_path, run, check)
+
+
+@needs_mounts
+def test_a_sync_makes_the_config_of_local_work_durable(origin, tmp_path):
+    origin.commit({"file": "1"})
+    origin.commit({"file": "2"}, branch="topic")
+
+    def run():
+        workspace = origin.clone(name="disk/workspace")
+        workspace.commit_files({"file": "mine"})
+        workspace.run("config", "user.name", "Ada")
+        workspace.run_weir("sync", "origin/topic")
+        return workspace
+
+    def check(workspace):
+        assert workspace.get_output("config", "--local", "user.name") == "Ada"
+
+    run_until_power_loss(tmp_path, run, check, commits_journal=True)
+
+
 @needs_mounts
 def test_full_tmpfs(origin, tmp_path):
     scenario = SyncScenario(origin, extra_file_count=150)

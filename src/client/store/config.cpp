@@ -229,8 +229,11 @@ void update_config(const GitDirectory& directory, const std::vector<ConfigChange
   Path path = directory.common_dir / "config";
   locks.acquire(path);
   Config old_config = load_file_if_exists(path);
-  if (scope == ConfigScope::worktree && old_config.get_bool("extensions.worktreeConfig") == true) {
-    path = directory.git_dir / "config.worktree";
+  if (scope == ConfigScope::main_worktree ||
+      (scope == ConfigScope::worktree &&
+       old_config.get_bool("extensions.worktreeConfig") == true)) {
+    path = (scope == ConfigScope::worktree ? directory.git_dir : directory.common_dir) /
+           "config.worktree";
     locks.acquire(path);
     old_config = load_file_if_exists(path);
   }

@@ -56,6 +56,8 @@ enum class ConfigScope : uint8_t {
   repository,
   // config.worktree if extensions.worktreeConfig is on, else the repository's file.
   worktree,
+  // config.worktree of the main worktree, even if Git does not read it yet.
+  main_worktree,
 };
 
 // Applies `changes` atomically and durably under Git's lock, keeping the rest of the file as it is.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "client/store/checksum_list.h"
 #include "client/store/staged_file.h"
 #include "util/codec.h"
 #include "util/error.h"
@@ -25,12 +26,6 @@ class FlushStamp {
  public:
   explicit FlushStamp(Path path) : path_(std::move(path)) {
     ::clock_gettime(CLOCK_REALTIME_COARSE, &start_time_);
-    const Bytes content = read_file_if_exists(path_).value_or("");
-    for (size_t offset = kHeader.size();
-         content.starts_with(kHeader) && offset + sizeof(uint64_t) <= content.size();
-         offset += sizeof(uint64_t)) {
-      old_checksums_.insert(load_big_endian<uint64_t>(content.data() + offset));
-    }
   }
 
   // Adds `path` to the next stamp, and returns whether it exists and the last one lacks it.
@@ -62,7 +57,7 @@ class FlushStamp {
  private:
   const Path path_;
   timespec start_time_{};
-  absl::flat_hash_set<uint64_t> old_checksums_;
+  const absl::flat_hash_set<uint64_t> old_checksums_ = read_checksum_list(path_, kHeader);
   Bytes new_content_{kHeader};
 };
 
@@ -130,6 +125,12 @@ void flush_git_writes(const GitDirectory& directory) {
                                directory.common_dir / "logs/refs/stash"});
   }
   add_changed_refs(directory.common_dir / "refs", stamp, paths);
+  for (const Path& path :
+       {directory.common_dir / "config", directory.git_dir / "config.worktree"}) {
+    if (stamp.record_path(path)) {
+      paths.push_back(path);
+    }
+  }
   if (paths.empty()) {
     return;
   }

@@ -21,7 +21,20 @@ constexpr const char* kUnsupportedVariables[] = {
     "GIT_SHALLOW_FILE",     "GIT_GRAFT_FILE",
     "GIT_REPLACE_REF_BASE", "GIT_REFERENCE_BACKEND"};
 
+// Git does not sync the file when it replaces it. It rejects one that a power loss has filled with
+// zeros, but takes an empty one for a complete SHA-1 repository with no remote and no profile.
+void check_config_not_empty(const GitDirectory& directory) {
+  const Path path = directory.common_dir / "config";
+  if (std::error_code error; file_size(path, error) == 0) {
+    throw Error(ErrorCode::corruption,
+                "{} is empty, as it may be after a power loss. Your files and commits are intact; "
+                "replace it with that of a new clone with the same options",
+                quote_text(path.native()));
+  }
+}
+
 Config check_support(const GitDirectory& directory, Config config) {
+  check_config_not_empty(directory);
   const auto fail = [&](std::string_view feature) {
     throw Error(ErrorCode::invalid_input, "{} uses {}, which weir does not support",
                 quote_text(directory.common_dir.native()), feature);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "client/store/checksum_list.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "util/codec.h"
@@ -44,13 +45,8 @@ void visit_runs(const WorkingDirectory& tree, const EncodedIndex& index,
 
 std::vector<bool> read_exact_stamp(const GitDirectory& directory, const WorkingDirectory& tree,
                                    const EncodedIndex& index) {
-  const Bytes content = read_file_if_exists(directory.git_dir / kStampName).value_or("");
-  absl::flat_hash_set<uint64_t> checksums;
-  for (size_t offset = kHeader.size();
-       content.starts_with(kHeader) && offset + sizeof(uint64_t) <= content.size();
-       offset += sizeof(uint64_t)) {
-    checksums.insert(load_big_endian<uint64_t>(content.data() + offset));
-  }
+  const absl::flat_hash_set<uint64_t> checksums =
+      read_checksum_list(directory.git_dir / kStampName, kHeader);
   std::vector<bool> is_covered;
   visit_runs(tree, index, [&](size_t record_count, uint64_t checksum) {
     is_covered.insert(is_covered.end(), record_count, checksums.contains(checksum));

@@ -9,9 +9,6 @@ namespace {
 
 // Up to this many changes are always synced one by one.
 constexpr size_t kMaxSeparatelySyncedChanges = 128;
-// These threads mostly wait, and concurrent syncs share a journal commit and a cache flush.
-constexpr size_t kMaxSyncThreadCount = 32;
-constexpr size_t kSyncsPerThread = 2;
 constexpr size_t kMaxSyncBatchSize = 16;
 // The disk then works while files are written, and the final sync has less to do.
 constexpr Milliseconds kWritebackInterval{50};
@@ -20,10 +17,6 @@ constexpr uint64_t kMinWritebackBytes = 32 * kMebibyte;
 constexpr uint64_t kSyncCostBytes = 64 * kKibibyte;
 // The rounding to a page, and the inode.
 constexpr uint64_t kFileOverheadBytes = 4 * kKibibyte;
-
-void run_syncs(size_t task_count, absl::FunctionRef<void(size_t)> sync) {
-  run_on_threads(task_count, std::min(task_count / kSyncsPerThread, kMaxSyncThreadCount), sync);
-}
 
 bool is_written_file(const FileChange& change) {
   return change.writes_blob() && change.disk_state != DiskState::foreign;
@@ -67,7 +60,7 @@ void FileFlusher::flush() {
   const bool was_watching = writeback_.has_value();
   writeback_.reset();
   if (is_deferred_) {
-    sync_directories(list_ancestors(changes_, &FileChange::is_removal));
+    root_.sync_below(list_ancestors(changes_, &FileChange::is_removal));
   } else if (syncs_separately_ ||
              (was_watching && had_foreign_dirty_data_ && has_foreign_dirty_data())) {
     sync_separately();
@@ -108,15 +101,7 @@ void FileFlusher::sync_separately() const {
   });
 
   // A file that was overwritten in place is reachable as durably as it was before.
-  sync_directories(list_ancestors(changes_, std::not_fn(&FileChange::is_rewritten)));
-}
-
-void FileFlusher::sync_directories(const std::vector<std::string_view>& prefixes) const {
-  run_syncs(prefixes.size(), [&](size_t index) {
-    if (const std::optional<Directory> directory = root_.open_below(prefixes[index])) {
-      directory->sync();
-    }
-  });
+  root_.sync_below(list_ancestors(changes_, std::not_fn(&FileChange::is_rewritten)));
 }
 
 }  // namespace weir::client

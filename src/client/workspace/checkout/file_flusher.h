@@ -38,7 +38,6 @@ class FileFlusher {
   void write_back();
   bool has_foreign_dirty_data() const;
   void sync_separately() const;
-  void sync_directories(const std::vector<std::string_view>& prefixes) const;
 
   const Directory& root_;
   const std::span<const FileChange> changes_;

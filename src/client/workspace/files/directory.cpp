@@ -16,6 +16,7 @@
 #include "client/store/paths.h"
 #include "util/error.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -253,6 +254,14 @@ void Directory::sync() const {
   }
 }
 
+void Directory::sync_below(std::span<const std::string_view> prefixes) const {
+  run_syncs(prefixes.size(), [&](size_t index) {
+    if (const std::optional<Directory> directory = open_below(prefixes[index])) {
+      directory->sync();
+    }
+  });
+}
+
 void Directory::sync_file(const char* name) const {
   constexpr int kFlags = O_RDONLY | O_NOFOLLOW | O_CLOEXEC;
   FileDescriptor descriptor(::openat(get_descriptor(), name, kFlags | O_NONBLOCK));
@@ -296,6 +305,11 @@ void Directory::fail(std::string_view action, std::string_view name) const {
   const std::string subject = quote_text(std::string(prefix_).append(name));
   errno = error_number;
   throw_system_error(action, subject);
+}
+
+void run_syncs(size_t task_count, absl::FunctionRef<void(size_t)> sync) {
+  constexpr size_t kSyncsPerThread = 2;
+  run_on_threads(task_count, std::min(task_count / kSyncsPerThread, kMaxSyncThreadCount), sync);
 }
 
 struct stat get_file_status(const File& file) {

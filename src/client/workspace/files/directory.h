@@ -6,8 +6,10 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/stat.h>
 
+#include <span>
 #include <vector>
 
 #include "util/file.h"
@@ -69,6 +71,8 @@ class Directory {
 
   // Makes the changes to the entries durable.
   void sync() const;
+  // The same for those of the directories at `prefixes` that exist.
+  void sync_below(std::span<const std::string_view> prefixes) const;
   // Makes the content of `name` durable. It does nothing for a link or an absent entry.
   void sync_file(const char* name) const;
   // Makes everything on the directory's file system durable.
@@ -91,6 +95,12 @@ class Directory {
   FileDescriptor descriptor_;
   std::string prefix_;
 };
+
+// These threads mostly wait, and concurrent syncs share a journal commit and a cache flush.
+inline constexpr size_t kMaxSyncThreadCount = 32;
+
+// Calls `sync` with each index below `task_count`, concurrently.
+void run_syncs(size_t task_count, absl::FunctionRef<void(size_t)> sync);
 
 struct stat get_file_status(const File& file);
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <set>
 
 #include "client/location/nested_mounts.h"
 #include "client/location/virtual_workspace.h"
@@ -95,11 +96,15 @@ std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
 // Git would delete the files in the mount, with its edits, and then fail at its mount point.
 void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& scope) {
   const NestedMounts mounts(directory.work_tree);
+  if (mounts.get_paths().empty()) {
+    return;
+  }
+  const std::vector<std::string> untracked_paths = list_untracked_paths(directory, scope);
   for (const std::string& path : mounts.get_paths()) {
     const auto contains_mount = [&](const std::string& untracked_path) {
       return untracked_path.ends_with('/') && (path + '/').starts_with(untracked_path);
     };
-    if (std::ranges::any_of(list_untracked_paths(directory, scope), contains_mount) &&
+    if (std::ranges::any_of(untracked_paths, contains_mount) &&
         (scope.mode == CleanMode::ignored_too ||
          !omit_ignored_paths(directory, {&path, 1}).empty())) {
       mounts.check_none_at_or_below(path);
@@ -107,14 +112,31 @@ void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& sco
   }
 }
 
-void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
-  check_no_mount_cleaned(directory, scope);
-  std::vector<std::string> arguments = {"clean", "--quiet", "-d", "--force", "--force"};
+// Runs `git clean` once, and makes its removals durable.
+GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope) {
+  std::vector<std::string> arguments = {"clean", "-d", "--force", "--force"};
   if (scope.mode == CleanMode::ignored_too) {
     arguments.emplace_back("-x");
   }
-  const GitCommand clean = create_command(directory, arguments, scope);
-  GitResult result = try_run_git(directory, clean);
+  GitCommand command = create_command(directory, arguments, scope);
+  command.added_environment.emplace_back("LC_ALL=C");
+  GitResult result = try_run_git(directory, command);
+  constexpr std::string_view kRemovalPrefix = "Removing ";
+  std::set<std::string> prefixes;
+  for (const absl::string_view piece : absl::StrSplit(result.output, '\n')) {
+    if (const std::string_view line(piece.data(), piece.size()); line.starts_with(kRemovalPrefix)) {
+      const std::string path = unquote_c_string(line.substr(kRemovalPrefix.size()));
+      prefixes.emplace(get_parent_prefix(strip_trailing_slash(path)));
+    }
+  }
+  Directory::open_root(directory.work_tree)
+      .sync_below(std::vector<std::string_view>(prefixes.begin(), prefixes.end()));
+  return result;
+}
+
+void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
+  check_no_mount_cleaned(directory, scope);
+  GitResult result = run_clean_pass(directory, scope);
   // Removing an untracked .gitignore exposes the files that it hid.
   constexpr int kMaxPassCount = 8;
   for (int pass = 1; pass < kMaxPassCount; ++pass) {
@@ -127,7 +149,7 @@ void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
       make_directories_writable(directory.work_tree /
                                 path.substr(0, path.find_last_not_of('/') + 1));
     }
-    result = try_run_git(directory, clean);
+    result = run_clean_pass(directory, scope);
   }
   throw Error(ErrorCode::io_failure, "cannot remove the untracked files: {}",
               escape_lines(result.error_output));
@@ -145,9 +167,9 @@ void remove_empty_sparse_directories(const Path& work_tree, const git::SparsePro
       remove_empty_sparse_directories(work_tree, cone, join_path(path, entry.filename().native()));
     }
   }
-  if (coverage == git::Coverage::none) {
-    std::error_code not_empty;
-    fs::remove(work_tree / path, not_empty);
+  if (std::error_code not_empty;
+      coverage == git::Coverage::none && fs::remove(work_tree / path, not_empty)) {
+    sync_directory((work_tree / path).parent_path());
   }
 }
 
@@ -248,6 +270,7 @@ void remove_special_files(const GitDirectory& directory, const git::SparseProfil
       const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
       if (parent && (name == ".git" || is_other(status))) {
         parent->remove_recursively(name.c_str());
+        parent->sync();
       } else if (is_directory(status)) {
         if (is_access_denied(directory.work_tree / path)) {
           fs::permissions(directory.work_tree / path, fs::perms::owner_all, fs::perm_options::add);

@@ -25,7 +25,7 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory);
 std::vector<std::string> list_unreadable_directories(const GitDirectory& directory,
                                                      const EncodedIndex& index);
 
-// `mode` is not `none`. Throws io_failure.
+// `mode` is not `none`. The removals are durable. Throws io_failure.
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone, const EncodedIndex& index);
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/store/git_command.h"
 #include "client/store/lock_file.h"
 #include "client/workspace/attributes/conversion.h"
 #include "util/error.h"
@@ -31,9 +30,7 @@ void enable_worktree_config(const LocalRepository& repository) {
   for (const std::string key : {"core.bare", "core.worktree"}) {
     const std::optional<std::string> value = shared.get_string(key);
     if (value && (key != "core.bare" || shared.get_bool(key) == true)) {
-      run_git(directory,
-              {{"config", "--file", directory.common_dir / "config.worktree", key, *value}});
-      sync_config(directory);
+      update_config(directory, {{key, {*value}}}, ConfigScope::main_worktree);
       changes.push_back({key, {}});
     }
   }
