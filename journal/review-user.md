@@ -75,7 +75,6 @@ Refusing every data directory with any other file was rejected for the same reas
 | Old voters that are started against the runbook form a second cluster, whose pushes are later lost | `recover` warns of it, and the status now shows it. They cannot know of a recovery whose voter they cannot reach |
 | `group create g ada,bob` makes one member, and `@name` is accepted as an identity | Both grant nothing, and the output shows them |
 | `group delete` is silent about the rules that name the group | They then admit nobody, until a group has that name again |
-| `weir unlock` checks only the newest stash | Documented |
 | `init` accepts a later voter with the URL of an existing one | Not followed further |
 | `weir locks Art` prints "No locks" when `art` has some | Paths are case-sensitive |
 

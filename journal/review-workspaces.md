@@ -222,9 +222,7 @@ syncs with `--no-flush` showed nothing, in one scenario each. The pass had no po
 |---|---|
 | A submodule that is removed and later returns under its name with another URL keeps its old repository, so a forced sync exits with 3 | Outage, reproduced |
 | Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented. Git writes that path, and no `weir` command runs in between |
-| The removals of `--clean` are not flushed | Other, by reading |
 | Repeating a clone that was killed in its submodules does not resume it. `weir sync --recurse-submodules` does | Other, by reading |
-| A save during the upload of `weir submit --unlock` gives no warning | Other, by reading |
 
 ## Pass 5
 
@@ -307,8 +305,25 @@ copy of a workspace then made more calls than its original. The flush now return
 | Not fixed | Class |
 |---|---|
 | Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented |
-| For a submit or a new branch, the check of `-o unlock` still trusts the last fetched value of the target or default branch, which a force-push may have dropped | The rest of 11, by reading |
-| With a `pushurl`, `weir submit` asks the fetch URL what has landed | By reading, not classified |
-| `weir hydrate` uses the present profile, so an offline sync to an upstream that adds a directory fails | Outage, reproduced and now documented |
-| `weir verify` accepts an unpushed commit whose blob is missing. It promises only commits and trees | Other, reproduced |
-| A refspec with a local branch as its destination moves that branch during its rebase | Other, reproduced |
+
+## The open faults of passes 4 to 6
+
+A seventh model reproduced each of them, and wrote the fixes. No one else has reviewed those. The last row is new, from reading the fixes of pass 6.
+
+| Fault | Fix | Rejected | Test |
+|---|---|---|---|
+| `-o unlock` trusted a fetched value that a force-push had dropped | It asks the server, and has Git fetch that commit, but only if a locked file has an unsent edit | Counting every commit if the value is absent: that refuses most submits to a busy branch | `test_stale_local_state.py` |
+| A save during its upload gave no warning | The released paths are checked again | Locking them again, which can fail too | The same |
+| Only the newest stash kept a lock | Every entry of the log does | | The same |
+| With a `pushurl`, a submit reported its own id as landed | It asks the push URL, and refuses several | Refusing every `pushurl`: fetching from an edge and pushing to a voter is legitimate | The same |
+| `weir verify` accepted a lost blob of an unpushed commit | A fetched tree or the server must have it | Fetched trees alone, which a shallow workspace lacks; the server alone, which fails offline after a rename | The same |
+| `weir hydrate` and followers missed a widened profile | Both resolve the profile in each target, as a sync does | | `test_workspace_promises.py`, `test_following.py` |
+| A refspec moved a branch during its rebase or bisection | The check of a checkout, before and after the download | | `test_stale_local_state.py` |
+| An empty `.git/config` passed `status` and `verify`. A power loss after a sync damaged one that Git had just written | It exits with 8. A sync flushes the file along with local work | Setting upstreams without Git: `push.autoSetupRemote` and the user's own commands would remain | The same, `test_workspace_crashes.py` |
+| A power loss undid `--clean` | The parents of the paths that `git clean` prints are synced | `syncfs`, which waits for a build's outputs | `test_workspace_crashes.py` |
+| `weir sync remotes/origin/main` checked out the last fetched value, with no warning | It is fetched, as `origin/main` is | | `test_stale_local_state.py` |
+
+| Not fixed | Class |
+|---|---|
+| A force-push between the check of `-o unlock` and the push can still release an edited file | It gets the warning of a save |
+| Under `tree:0`, `weir verify` takes a lost subtree of an unpushed commit for a promised one | Other, by reading |

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from support.metering_proxy import MeteringProxy
 from support.workspaces import Workspace, make_submodule
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -35,6 +36,14 @@ def test_a_forced_sync_ignores_a_symbolic_tracking_ref(origin, workspace, name):
     workspace.run("symbolic-ref", f"refs/remotes/origin/{name}", "refs/remotes/origin/4711")
     workspace.run_weir("sync", "--force", f"origin/{name}")
     assert workspace.resolve_revision() == origin.source.resolve_revision("main")
+
+
+@pytest.mark.parametrize("options", [[], ["--force"]])
+@pytest.mark.parametrize("name", ["remotes/origin/main", "remotes/origin/HEAD"])
+def test_each_spelling_of_a_tracking_ref_is_fetched(origin, workspace, name, options):
+    commit = origin.commit({"file": "new"})
+    workspace.run_weir("sync", *options, name)
+    assert workspace.resolve_revision() == commit
 
 
 def test_a_forced_sync_refuses_a_replaced_parent(workspace):
@@ -89,6 +98,89 @@ def test_a_tracking_ref_hides_no_edit_from_an_unlocking_push(origin, workspace, 
     assert len(workspace.get_json("locks")["locks"]) == 1
 
 
+@pytest.mark.parametrize("command", [["submit", "--reapply"], ["push", "HEAD:topic"]])
+def test_a_dropped_upstream_hides_no_edit_from_an_unlock(origin, workspace, run_admin, command):
+    run_admin("ref", "unprotect", "HEAD")
+    base = workspace.resolve_revision()
+    workspace.run_weir("lock", "--new", "asset")
+    workspace.commit_files({"asset": "1"})
+    workspace.run_weir("push")
+    origin.push(f"+{base}:refs/heads/main")
+    origin.commit({"other": "1"})
+    (workspace.path / "asset").write_text("2")
+    option = ["--unlock"] if command[0] == "submit" else ["-o", "unlock"]
+    assert get_exit_code(workspace, *command, *option) == 3
+    assert len(workspace.get_json("locks")["locks"]) == 1
+
+
+@pytest.mark.parametrize("options", [[], ["--depth=1"]], ids=["full", "shallow"])
+def test_an_edit_of_another_locked_file_allows_a_submit_to_a_moved_branch(origin, options):
+    origin.commit({"file": "1"})
+    origin.commit({"asset": "1"})
+    workspace = origin.clone(*options)
+    workspace.run_weir("lock", "file", "asset")
+    workspace.commit_files({"file": "mine"})
+    (workspace.path / "asset").write_text("2")
+    origin.commit({"other": "1"})
+    assert "edited during" not in workspace.run_weir("submit", "--unlock").stderr
+    assert [lock["path"] for lock in workspace.get_json("locks")["locks"]] == ["asset"]
+
+
+@pytest.mark.parametrize("command", [["unlock", "file"], ["push", "-o", "unlock=file"]])
+def test_an_older_stash_keeps_a_lock(workspace, command):
+    workspace.run_weir("lock", "file")
+    workspace.commit_files({"other": "1"})
+    for index, path in enumerate(["file", "other", "other"]):
+        (workspace.path / path).write_text(f"stash {index}")
+        workspace.run("stash")
+    result = workspace.run_weir(*command, check=False)
+    assert result.returncode == 3 and (command[0] == "push" or "stash@{2}" in result.stderr)
+    workspace.run("stash", "drop", "stash@{2}")
+    workspace.run_weir(*command)
+
+
+def test_a_save_during_an_unlocking_submit_is_reported(cluster, workspace):
+    class SavingProxy(MeteringProxy):
+        def _forward(self, request):
+            if request.path.endswith("/git-receive-pack"):
+                (workspace.path / "file").write_text("saved")
+            return super()._forward(request)
+
+    workspace.run_weir("lock", "file")
+    workspace.commit_files({"file": "mine"})
+    with SavingProxy(cluster, max_bytes=1 << 30) as proxy:
+        result = workspace.run_weir("submit", "--unlock", env={"http_proxy": proxy.url})
+    assert "run 'weir lock' on them again:\n  file" in result.stderr
+
+
+def test_a_submit_asks_the_push_url_what_has_landed(cluster, origin, workspace):
+    mirror_url = cluster.get_url(cluster.create_repository())
+    origin.source.run("push", "-q", mirror_url, "main")
+    workspace.run("remote", "set-url", "origin", mirror_url)
+    workspace.run("remote", "set-url", "--push", "origin", origin.url)
+    origin.commit({"other": "1"})
+    workspace.commit_files({"file": "mine"})
+    result = workspace.get_json("submit")
+    assert result["landed"] == workspace.get_output("ls-remote", origin.url, "main").split()[0]
+    assert not result["is_workspace_at_result"]
+    workspace.run("remote", "set-url", "--push", "--add", "origin", mirror_url)
+    result = workspace.run_weir("submit", check=False)
+    assert result.returncode == 2 and "remote.origin.pushurl" in result.stderr
+
+
+@pytest.mark.parametrize("operation", ["rebase", "bisect"])
+def test_a_refspec_moves_no_branch_during_its_operation(origin, workspace, operation):
+    old_tip = workspace.resolve_revision()
+    workspace.run("config", "--add", "remote.origin.fetch", "+refs/heads/4711:refs/heads/main")
+    if operation == "rebase":
+        workspace.run("rebase", "--exec", "false", "HEAD~", check=False)
+    else:
+        workspace.run("bisect", "start", "HEAD", "HEAD~2")
+    assert workspace.run("fetch", check=False).returncode != 0
+    assert get_exit_code(workspace, "fetch") == 3
+    assert workspace.resolve_revision("main") == old_tip
+
+
 @pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
 def test_a_clone_in_a_hook_keeps_the_index_of_that_repository(origin, workspace, options):
     index = workspace.path / ".git/index"
@@ -117,6 +209,50 @@ def test_verify_finds_a_missing_tree_in_a_shallow_workspace(origin, workspace):
     tree = shallow.resolve_revision("mine^{tree}")
     Path(shallow.path, ".git/objects", tree[:2], tree[2:]).unlink()
     assert get_exit_code(shallow, "verify") == 8
+
+
+@pytest.mark.parametrize("options", [[], ["--depth=1"], ["--filter=tree:0"]])
+def test_verify_finds_a_missing_blob_of_an_unpushed_commit(origin, workspace, options):
+    clone = origin.clone(*options, name="clone")
+    clone.run("switch", "-c", "mine")
+    clone.commit_files({"file": "mine"})
+    clone.run("switch", "main")
+    blob = clone.resolve_revision("mine:file")
+    Path(clone.path, ".git/objects", blob[:2], blob[2:]).unlink()
+    result = clone.run_weir("verify", check=False)
+    assert result.returncode == 8 and blob in result.stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--depth=1"]], ids=["offline", "shallow"])
+def test_verify_accepts_an_absent_blob_of_the_server_in_an_unpushed_commit(origin, options):
+    origin.commit({"file": "old"})
+    blob = origin.source.resolve_revision("main:file")
+    origin.commit({"file": "new"})
+    workspace = origin.clone(*options)
+    tree = workspace.get_output("mktree", "--missing", stdin=f"100644 blob {blob}\tcopy\n")
+    commit = workspace.get_output("commit-tree", "-m", "Copy", "-p", "HEAD", tree)
+    workspace.run("update-ref", "refs/heads/mine", commit)
+    if not options:
+        workspace.run("config", "protocol.http.allow", "never")
+    assert blob not in workspace.list_objects()
+    workspace.run_weir("verify")
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+@pytest.mark.parametrize("size", [0, 300], ids=["empty", "zeros"])
+def test_a_damaged_config_is_an_error_until_it_is_replaced(origin, options, size):
+    origin.commit({"file": "1"})
+    workspace = origin.clone(*options)
+    (workspace.path / "file").write_text("mine")
+    config = Path(workspace.get_output("rev-parse", "--absolute-git-dir"), "config")
+    config.write_bytes(bytes(size))
+    for command in (["status", "--offline"], ["verify"], ["sync", "--force", "HEAD"]):
+        result = workspace.run_weir(*command, check=False)
+        assert result.returncode == (2 if size else 8) and "config" in result.stderr
+    clone = origin.clone(*options, name="clone")
+    config.write_text(clone.get_output("config", "--local", "--edit", env={"GIT_EDITOR": "cat"}))
+    workspace.run_weir("sync")
+    assert workspace.get_git_status() == [" M file"]
 
 
 def test_a_mounted_commit_counts_as_left_behind(origin):

@@ -6,6 +6,7 @@
 #include "client/fetch/checked_fetch.h"
 #include "client/store/git_writes.h"
 #include "client/store/promise_ledger.h"
+#include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/fetch_plan.h"
 #include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/tracking.h"
@@ -43,6 +44,8 @@ class FetchAttempt {
   void fetch_objects(const wire::RefList& listing, int64_t listing_time) {
     plan_ = plan_fetch(rules_, listing, local_ids_);
     compare_refs();
+    check_branches_unused();
+    list_named_refs(listing);
     result_.retention = listing.retention;
     result_.object_count = fetch_commits();
     reject_forced_updates();
@@ -58,6 +61,7 @@ class FetchAttempt {
       updates.push_back(
           {change.name, change.new_id.value_or(zero_id), change.old_id.value_or(zero_id)});
     }
+    check_branches_unused();  // Stock Git may have run during the download.
     flush_git_writes(repository_.get_directory());
     try {
       refs_.update(updates, reflog_message);
@@ -117,18 +121,23 @@ class FetchAttempt {
     }
   }
 
+  void list_named_refs(const wire::RefList& listing) {
+    for (const std::string& name : scope_.ref_names.value_or(std::vector<std::string>())) {
+      if (const wire::Ref* ref = listing.find(name)) {
+        result_.named_refs.push_back(*ref);
+      }
+    }
+  }
+
   void compare_refs() {
     for (const std::string& name : plan_.pruned_names) {
-      add_change({name, local_ids_.at(name), std::nullopt});
+      result_.changes.push_back({name, local_ids_.at(name), std::nullopt});
     }
     for (const FetchedRef& ref : plan_.refs) {
       const git::ObjectId& id = ref.source->id;
       const std::optional<git::ObjectId> old_id = find_id(local_ids_, ref.local_name);
       const bool is_forced = ref.is_forced || scope_.is_forced;
       const bool is_tag = ref.local_name.starts_with(kTagPrefix);
-      if (scope_.ref_names) {
-        result_.named_refs.push_back(*ref.source);
-      }
       if (old_id && old_id != id && is_tag && !is_forced && !is_remote_tag(ref, *old_id)) {
         fetcher_.get_progress().warn(
             fmt::format("keeping the local tag {}, which differs from the remote's",
@@ -142,7 +151,7 @@ class FetchAttempt {
       }
       request_.wants.push_back(id);
       if (!ref.local_name.empty() && !is_symbolic(ref.local_name)) {
-        add_change({ref.local_name, old_id, id});
+        result_.changes.push_back({ref.local_name, old_id, id});
         if (!old_id && scope_.ref_names &&
             (scope_.is_forced || ref.local_name.starts_with("refs/remotes/"))) {
           prune_blocking_refs(ref.local_name);
@@ -159,7 +168,7 @@ class FetchAttempt {
   void prune_blocking_refs(const std::string& name) {
     for (LocalRef& other : refs_.list_blocking_refs(name)) {
       if (std::ranges::count(plan_.pruned_names, other.name) == 0) {
-        add_change({std::move(other.name), other.id, std::nullopt});
+        result_.changes.push_back({std::move(other.name), other.id, std::nullopt});
       }
     }
   }
@@ -169,20 +178,14 @@ class FetchAttempt {
     return name.ends_with("/HEAD") && refs_.read_symbolic(name);
   }
 
-  void add_change(RefChange change) {
-    if (change.name.starts_with(kBranchPrefix)) {
-      check_not_checked_out(change.name);
-    }
-    result_.changes.push_back(std::move(change));
-  }
-
-  void check_not_checked_out(const std::string& branch) const {
-    GitDirectory worktree = repository_.get_directory();
-    for (const Path& git_dir : list_worktree_directories(worktree)) {
-      worktree.git_dir = git_dir;
-      if (RefStore(worktree).read_symbolic("HEAD") == branch) {
-        throw Error(ErrorCode::conflict, "a refspec would change {}, which is checked out",
-                    quote_text(branch));
+  void check_branches_unused() const {
+    for (const RefChange& change : result_.changes) {
+      if (change.name.starts_with(kBranchPrefix) &&
+          is_branch_in_use(repository_.get_directory(), change.name)) {
+        throw Error(
+            ErrorCode::conflict,
+            "a refspec would change {}, which is checked out, or is being rebased or bisected",
+            quote_text(change.name));
       }
     }
   }

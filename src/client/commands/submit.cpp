@@ -34,6 +34,27 @@ std::string choose_branch(const LocalRepository& repository, const Head& head,
   return *upstream;
 }
 
+// Only the server that takes a submit knows what it has landed as. Returns nullopt if that is the
+// one at the fetch URL.
+std::optional<Remote> open_push_remote(const LocalRepository& repository) {
+  const std::string fetch_url = repository.get_remote_url();
+  const std::string& name = repository.get_remote_name();
+  const GitDirectory& directory = repository.get_directory();
+  const std::vector<std::string> urls = list_push_urls(directory, repository.get_config(), name);
+  if (urls == std::vector{fetch_url}) {
+    return std::nullopt;
+  }
+  if (urls.size() != 1 || !urls.front().starts_with("http")) {
+    throw Error(ErrorCode::invalid_input,
+                "nothing was submitted: remote {0} must push to exactly one http or https URL; set "
+                "remote.{1}.pushurl to that of the cluster",
+                quote_text(name), escape_text(name));
+  }
+  return std::optional<Remote>(
+      std::in_place, urls.front(),
+      load_remote_options(urls.front(), repository.get_config(), {directory.git_dir, name}));
+}
+
 void push_commits(const LocalRepository& repository, const SubmitOptions& options,
                   SubmitSummary& summary) {
   PushCommand command{
@@ -59,17 +80,17 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
   summary.statistics = pushed.report.statistics;
 }
 
-git::ObjectId read_landed_id(ObjectFetcher& fetcher, const SubmitSummary& summary) {
+git::ObjectId read_landed_id(Remote& remote, const SubmitSummary& summary) {
   proto::LandingQuery query;
   query.set_branch(summary.branch);
   query.set_submitted_id(Bytes(summary.submitted_id.get_bytes()));
   const Bytes body = query.SerializeAsString();
   Bytes buffer;
   proto::Landing landing;
-  fetcher.get_remote().download(
-      {.endpoint = std::string(wire::kLandingEndpoint), .body = body}, buffer, [&](ByteView bytes) {
-        landing = parse_message<proto::Landing>(bytes, ErrorCode::corruption);
-      });
+  remote.download({.endpoint = std::string(wire::kLandingEndpoint), .body = body}, buffer,
+                  [&](ByteView bytes) {
+                    landing = parse_message<proto::Landing>(bytes, ErrorCode::corruption);
+                  });
   return landing.landed_id().empty() ? summary.submitted_id
                                      : git::ObjectId::from_bytes(landing.landed_id());
 }
@@ -131,9 +152,10 @@ SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
     throw Error(ErrorCode::conflict, "nothing was submitted: a git {} is in progress", *operation);
   }
   SubmitSummary summary{choose_branch(repository, head, options.branch), *head.commit};
+  std::optional<Remote> push_remote = open_push_remote(repository);
   push_commits(repository, options, summary);
   try {
-    summary.landed_id = read_landed_id(fetcher, summary);
+    summary.landed_id = read_landed_id(push_remote ? *push_remote : fetcher.get_remote(), summary);
   } catch (const Error& error) {
     throw Error(error.get_code(), "the commits have landed; run 'weir submit' again to finish ({})",
                 error.what());

@@ -103,6 +103,15 @@ class TargetFinder {
     return upstream || !options_.is_forced ? upstream : branch_;
   }
 
+  std::string get_tracking_prefix() const {
+    return fmt::format("refs/remotes/{}/", repository_.get_remote_name());
+  }
+
+  // The remote-tracking ref that Git may resolve the name to.
+  std::optional<std::string> find_tracking_name() const {
+    return qualify_name(name_, name_.starts_with("remotes/") ? "refs/" : "refs/remotes/");
+  }
+
   // The refs on the remote whose value can decide what the name means, best first.
   std::vector<std::string> list_candidates() const {
     std::vector<std::string> names;
@@ -113,8 +122,8 @@ class TargetFinder {
     };
     add_name(find_followed_ref());
     add_name(tag_);
-    if (const std::optional<std::string> name = qualify_name(name_, "refs/remotes/")) {
-      const std::string prefix = fmt::format("refs/remotes/{}/", repository_.get_remote_name());
+    if (const std::optional<std::string> name = find_tracking_name()) {
+      const std::string prefix = get_tracking_prefix();
       if (options_.is_forced && *name == prefix + "HEAD") {
         return {fetcher_.list_remote_refs({{"HEAD"}}).head_target};
       }
@@ -217,7 +226,6 @@ class TargetFinder {
     for (const wire::Ref& ref : fetched_->named_refs) {
       names.push_back(ref.name);
     }
-    sort_and_deduplicate(names);  // A ref is listed once for each refspec that matches it.
     if (names.size() > 1) {
       throw Error(ErrorCode::invalid_input, "{} is ambiguous; pass one of the remote's refs:{}",
                   quote_text(name_), format_list(names));
@@ -319,7 +327,8 @@ class TargetFinder {
                   quote_text(name_));
     }
     SyncTarget target = detach_at_local_name();
-    if (fetched_ && (local_tag || name_.starts_with(repository_.get_remote_name() + '/'))) {
+    if (fetched_ &&
+        (local_tag || find_tracking_name().value_or("").starts_with(get_tracking_prefix()))) {
       warn(fmt::format("the remote has no {}, so its local value is used", quote_text(name_)));
       target.matches_remote = false;
     }

@@ -7,7 +7,10 @@
 
 #include <algorithm>
 
+#include "client/promises/local_work.h"
+#include "client/promises/survey.h"
 #include "client/store/paths.h"
+#include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
 #include "git/hasher.h"
 #include "git/object_walk.h"
@@ -39,14 +42,13 @@ class ObjectVerifier {
   // commits whose parents are cut off.
   void check_connectivity(const std::vector<git::ObjectId>& tips,
                           const std::vector<git::ObjectId>& boundary, bool has_all_trees) {
-    tbb::concurrent_unordered_set<git::ObjectId, absl::Hash<git::ObjectId>> visited;
     tbb::parallel_for_each(tips, [&](const git::ObjectId& id, tbb::feeder<git::ObjectId>& feeder) {
       const auto follow = [&](const git::ObjectId& child, git::ObjectType type) {
         const bool is_promised =
             type == git::ObjectType::blob || (type == git::ObjectType::tree && !has_all_trees);
         const bool is_cut_off =
             type == git::ObjectType::commit && std::ranges::binary_search(boundary, id);
-        if (!is_promised && !is_cut_off && visited.insert(child).second) {
+        if (!is_promised && !is_cut_off && visited_.insert(child).second) {
           feeder.add(child);
         }
       };
@@ -56,6 +58,24 @@ class ObjectVerifier {
         problems_.push_back(fmt::format("object {} is missing", id));
       }
     });
+  }
+
+  // A blob that local work adds may be the server's too, as after a rename or a cherry-pick. The
+  // server is asked only about the absent ones that no tree of check_connectivity() promises.
+  void check_local_blobs(LocalRepository& repository, ObjectFetcher& fetcher) {
+    std::vector<git::ObjectId> blobs = find_local_work(repository).changed_blobs;
+    std::erase_if(blobs, [&](const git::ObjectId& id) { return objects_.contains(id); });
+    erase_promised_blobs(blobs);
+    if (blobs.empty()) {
+      return;
+    }
+    const wire::Survey survey = survey_blobs(repository, fetcher, {}, blobs);
+    for (size_t index = 0; index < blobs.size(); ++index) {
+      if (!survey.blobs[index].size) {
+        problems_.push_back(fmt::format(
+            "blob {} of unpushed work is missing, here and on the server", blobs[index]));
+      }
+    }
   }
 
   void throw_if_damaged() {
@@ -78,6 +98,27 @@ class ObjectVerifier {
     for (const auto& [offset, position] : offsets) {
       ids.push_back(index.get_id(position));
     }
+  }
+
+  // `blobs` is sorted.
+  void erase_promised_blobs(std::vector<git::ObjectId>& blobs) const {
+    if (blobs.empty()) {
+      return;
+    }
+    const PromisorObjects promisor_objects(objects_);
+    decltype(visited_) promised_blobs;
+    tbb::parallel_for_each(visited_, [&](const git::ObjectId& id) {
+      if (promisor_objects.contains(id) && objects_.find_type(id) == git::ObjectType::tree) {
+        git::for_each_reference(objects_.get_algorithm(), git::ObjectType::tree,
+                                objects_.read(id, git::ObjectType::tree),
+                                [&](const git::ObjectId& child, git::ObjectType /*type*/) {
+                                  if (std::ranges::binary_search(blobs, child)) {
+                                    promised_blobs.insert(child);
+                                  }
+                                });
+      }
+    });
+    std::erase_if(blobs, [&](const git::ObjectId& id) { return promised_blobs.contains(id); });
   }
 
   void check_trailer(const Path& path) {
@@ -104,6 +145,7 @@ class ObjectVerifier {
   }
 
   const ObjectStore& objects_;
+  tbb::concurrent_unordered_set<git::ObjectId, absl::Hash<git::ObjectId>> visited_;
   tbb::concurrent_vector<std::string> problems_;
 };
 
@@ -131,6 +173,8 @@ VerifyResult verify(LocalRepository& repository, ObjectFetcher& fetcher) {
 
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
   index.verify_checksum();
+  verifier.check_local_blobs(repository, fetcher);
+  verifier.throw_if_damaged();
   result.changes = find_local_changes(repository, fetcher, index, FileCheck::by_content);
   if (const std::vector<std::string>& paths = result.changes.damaged; !paths.empty()) {
     throw Error(ErrorCode::corruption,

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "client/store/git_command.h"
+#include "client/store/paths.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/files/uncommitted_edits.h"
-#include "client/workspace/history/tracking.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "wire/lock_requests.pb.h"
@@ -19,20 +19,24 @@ namespace {
 
 constexpr std::string_view kUnlockPathPrefix = "unlock=";
 
-void erase_held_paths(Remote& remote, LockedPathSet& paths) {
+using Paths = std::set<std::string>;
+
+Paths query_held_paths(Remote& remote) {
   proto::LockQuery query;
   query.add_paths("");
   query.set_is_own_only(true);
   const Bytes body = query.SerializeAsString();
   Bytes buffer;
+  Paths paths;
   remote.download({.endpoint = std::string(wire::kQueryLocksEndpoint), .body = body}, buffer,
                   [&](ByteView bytes) {
                     const auto response =
                         parse_message<proto::LockResponse>(bytes, ErrorCode::corruption);
                     for (const proto::HeldLock& lock : response.locks()) {
-                      paths.erase(lock.path());
+                      paths.insert(lock.path());
                     }
                   });
+  return paths;
 }
 
 bool may_release_locks(const PushOptions& options) {
@@ -55,29 +59,41 @@ std::vector<std::string> list_edited_paths(const LocalRepository& repository,
 }
 
 // A commit whose edits the server does not count for `ref`: the destination's value, or else that
-// of the default branch. It does count the commits of other branches.
-std::optional<git::ObjectId> find_uncounted_commit(LocalRepository& repository,
-                                                   const RefPush& ref) {
-  const RefStore& refs = repository.get_refs();
-  if (ref.name.starts_with(wire::kSubmitRefPrefix)) {
-    const std::string branch = std::string(kBranchPrefix) +
-                               ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size());
-    const auto tracking_ref = find_tracking_ref(read_refspecs(repository), branch);
-    if (const auto id = tracking_ref ? refs.resolve(*tracking_ref) : std::nullopt) {
-      return id;
-    }
-  } else if (!ref.old_id.is_zero() && repository.get_objects().contains(ref.old_id)) {
+// of the default branch. A remote-tracking ref will not do, since a force-push may have dropped it.
+std::optional<git::ObjectId> query_uncounted_commit(ObjectFetcher& fetcher, const RefPush& ref) {
+  if (!ref.old_id.is_zero()) {
     return ref.old_id;
   }
-  return refs.resolve(fmt::format("refs/remotes/{}/HEAD", repository.get_remote_name()));
+  const std::string branch =
+      ref.name.starts_with(wire::kSubmitRefPrefix)
+          ? std::string(kBranchPrefix) +
+                ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
+          : fetcher.list_remote_refs({{"HEAD"}}).head_target;
+  if (branch.empty()) {
+    return std::nullopt;
+  }
+  const wire::RefList listing = fetcher.list_remote_refs({{branch}});
+  const wire::Ref* tip = listing.find(branch);
+  return tip != nullptr ? std::optional(tip->id) : std::nullopt;
 }
 
-std::vector<std::string> list_pushed_edits(LocalRepository& repository, const RefPush& ref) {
+std::vector<std::string> list_pushed_edits(LocalRepository& repository, ObjectFetcher& fetcher,
+                                           const RefPush& ref) {
   std::vector<std::string> revisions = {ref.new_id.to_hex()};
-  if (const std::optional<git::ObjectId> base = find_uncounted_commit(repository, ref)) {
+  if (const std::optional<git::ObjectId> base = query_uncounted_commit(fetcher, ref)) {
+    if (!repository.get_objects().contains(*base)) {
+      run_git(repository.get_directory(),
+              {{"fetch", "--quiet", "--no-tags", "--no-write-fetch-head", "--no-auto-gc",
+                "--no-recurse-submodules", "--", fetcher.get_repository().get_remote_name(),
+                base->to_hex()}});
+    }
     revisions.push_back('^' + base->to_hex());
   }
   return list_edited_paths(repository, std::move(revisions));
+}
+
+bool is_sent(const RefPush& ref) {
+  return ref.status != PushStatus::rejected && !ref.new_id.is_zero();
 }
 
 // The files that change in unpushed commits of HEAD, or of a branch that continues a pushed commit.
@@ -86,7 +102,7 @@ std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
   GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
   std::vector<std::string> exclusions = {"--not", "--remotes=" + repository.get_remote_name()};
   for (const RefPush& ref : refs) {
-    if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
+    if (is_sent(ref)) {
       exclusions.push_back(ref.new_id.to_hex());
       list_branches.arguments.push_back("--contains=" + ref.new_id.to_hex());
     }
@@ -100,75 +116,106 @@ std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
   return list_edited_paths(repository, std::move(revisions));
 }
 
-// The files whose locks the push would release, and that have an edit which it does not send.
-std::vector<std::string> list_endangered_paths(ObjectFetcher& fetcher, const PushOptions& options,
-                                               std::span<const RefPush> refs) {
-  if (run_git(Path("."), {{"rev-parse", "--is-inside-work-tree"}}) != "true\n") {
-    return {};
-  }
+// Those of `paths` that have an edit which a push of `refs` does not send.
+Paths list_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                        std::span<const RefPush> refs) {
+  Paths edited_paths = list_uncommitted_edits(repository, fetcher, paths);
+  edited_paths.merge(list_stashed_edits(repository, fetcher, paths));
+  std::ranges::copy_if(list_withheld_edits(repository, refs),
+                       std::inserter(edited_paths, edited_paths.end()),
+                       [&](const std::string& path) { return paths.contains(path); });
+  return edited_paths;
+}
+
+// Returns one of `held_paths` whose lock the push would release, and that has an unsent edit.
+std::optional<std::string> find_endangered_path(ObjectFetcher& fetcher, const PushOptions& options,
+                                                const Paths& held_paths,
+                                                std::span<const RefPush> refs) {
   LocalRepository repository = LocalRepository::discover();
-  std::set<std::string> released_paths;
+  const Paths edited_paths = list_unsent_edits(repository, fetcher, held_paths, refs);
+  if (edited_paths.empty()) {
+    return std::nullopt;
+  }
+  std::vector<std::string> released_paths;
   for (const std::string& option : options.server_options) {
     if (option.starts_with(kUnlockPathPrefix)) {
-      released_paths.insert(option.substr(kUnlockPathPrefix.size()));
+      released_paths.push_back(option.substr(kUnlockPathPrefix.size()));
     }
   }
   if (std::ranges::count(options.server_options, "unlock") > 0) {
     for (const RefPush& ref : refs) {
       if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
-        std::ranges::copy(list_pushed_edits(repository, ref),
-                          std::inserter(released_paths, released_paths.end()));
+        std::ranges::move(list_pushed_edits(repository, fetcher, ref),
+                          std::back_inserter(released_paths));
       }
     }
   }
-  std::vector<std::string> paths;
-  std::ranges::set_union(list_uncommitted_edits(repository, fetcher, released_paths),
-                         list_stashed_edits(repository, fetcher, released_paths),
-                         std::back_inserter(paths));
-  std::ranges::copy_if(list_withheld_edits(repository, refs), std::back_inserter(paths),
-                       [&](const std::string& path) { return released_paths.contains(path); });
+  const auto path = std::ranges::find_if(
+      released_paths, [&](const std::string& released) { return edited_paths.contains(released); });
+  return path != released_paths.end() ? std::optional(*path) : std::nullopt;
+}
+
+void warn_of_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
+                          const Paths& released_paths, std::span<const RefPush> refs) {
+  const Paths paths = list_unsent_edits(repository, fetcher, released_paths, refs);
   if (!paths.empty()) {
-    LockedPathSet unlocked_paths(paths.begin(), paths.end());
-    erase_held_paths(fetcher.get_remote(), unlocked_paths);
-    std::erase_if(paths, [&](const std::string& path) { return unlocked_paths.contains(path); });
+    fetcher.get_progress().warn(fmt::format(
+        "these files were edited during the push, which has released their locks; run 'weir "
+        "lock' on them again:{}",
+        format_list(std::vector(paths.begin(), paths.end()))));
   }
-  return paths;
 }
 
 }  // namespace
 
-void reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOptions& options,
-                                   std::span<RefPush> refs) {
-  if (!may_release_locks(options)) {
-    return;
+std::set<std::string> reject_unlock_of_edited_files(ObjectFetcher& fetcher,
+                                                    const PushOptions& options,
+                                                    std::span<RefPush> refs) {
+  if (!may_release_locks(options) ||
+      run_git(Path("."), {{"rev-parse", "--is-inside-work-tree"}}) != "true\n") {
+    return {};
   }
-  const std::vector<std::string> paths = list_endangered_paths(fetcher, options, refs);
+  Paths held_paths = query_held_paths(fetcher.get_remote());
+  const std::optional<std::string> path =
+      held_paths.empty() ? std::nullopt : find_endangered_path(fetcher, options, held_paths, refs);
   for (RefPush& ref : refs) {
-    if (!paths.empty() && ref.status == PushStatus::pending) {
+    if (path && ref.status == PushStatus::pending) {
       ref.reject(fmt::format(
-          "it would unlock {}, which has an uncommitted edit in the working tree or the "
-          "newest stash, or a commit that is not being pushed; send or discard the edit, or "
-          "keep the locks",
-          quote_text(paths.front())));
+          "it would unlock {}, which has an uncommitted edit in the working tree or a stash, or a "
+          "commit that is not being pushed; send or discard the edit, or keep the locks",
+          quote_text(*path)));
     }
   }
+  return held_paths;
 }
 
 // The record is read before the query, so a lock that is taken meanwhile stays in it.
 void record_released_locks(const GitDirectory& directory, ObjectFetcher& fetcher,
-                           const PushOptions& options) {
+                           const PushOptions& options, const std::set<std::string>& old_held_paths,
+                           std::span<const RefPush> refs) {
   if (!may_release_locks(options)) {
     return;
   }
   try {
-    LockedPathSet paths = read_held_paths(directory);
-    if (!paths.empty()) {
-      erase_held_paths(fetcher.get_remote(), paths);
-      LocalRepository repository = LocalRepository::discover();
-      record_held_locks(repository, std::vector(paths.begin(), paths.end()), /*is_held=*/false);
+    const LockedPathSet recorded_paths = read_held_paths(directory);
+    if (recorded_paths.empty() && old_held_paths.empty()) {
+      return;
+    }
+    const Paths held_paths = query_held_paths(fetcher.get_remote());
+    LocalRepository repository = LocalRepository::discover();
+    std::vector<std::string> stale_paths;
+    std::ranges::set_difference(recorded_paths, held_paths, std::back_inserter(stale_paths));
+    record_held_locks(repository, stale_paths, /*is_held=*/false);
+    Paths released_paths;
+    std::ranges::set_difference(old_held_paths, held_paths,
+                                std::inserter(released_paths, released_paths.end()));
+    if (!released_paths.empty()) {
+      warn_of_unsent_edits(repository, fetcher, released_paths, refs);
     }
   } catch (const Error& error) {
-    fetcher.get_progress().warn(fmt::format("the released files stay writable: {}", error.what()));
+    fetcher.get_progress().warn(
+        fmt::format("the released files may stay writable, and were not checked for new edits: {}",
+                    error.what()));
   }
 }
 

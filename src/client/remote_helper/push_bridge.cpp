@@ -74,11 +74,12 @@ std::string PushBridge::push(const std::vector<std::string>& refspecs) {
   }
   options_.shows_messages = !reporter_;
   if (!is_dry_run_) {
+    std::set<std::string> held_paths;
     run_reported([&] {
-      reject_unlock_of_edited_files(fetcher_, options_, result.refs);
+      held_paths = reject_unlock_of_edited_files(fetcher_, options_, result.refs);
       send_pending_refs(repository_, fetcher_, options_, result);
     });
-    record_released_locks(repository_.get_directory(), fetcher_, options_);
+    record_released_locks(repository_.get_directory(), fetcher_, options_, held_paths, result.refs);
   }
   if (reporter_) {
     reporter_->add_report({result, fetcher_.get_remote_statistics()});

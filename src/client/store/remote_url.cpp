@@ -1,5 +1,6 @@
 #include "client/store/remote_url.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -44,6 +45,18 @@ std::optional<std::string> find_remote_url(const GitDirectory& directory, const 
   }
   const Bytes output = run_git(directory, {{"ls-remote", "--get-url", "--", remote_name}});
   return output.substr(0, output.find('\n'));
+}
+
+std::vector<std::string> list_push_urls(const GitDirectory& directory, const Config& config,
+                                        const std::string& remote_name) {
+  std::vector<std::string> urls = config.get_all(fmt::format("remote.{}.url", remote_name));
+  if (urls.size() == 1 && config.list("url.").empty() &&
+      !config.get_string(fmt::format("remote.{}.pushurl", remote_name))) {
+    return urls;  // Saves a process.
+  }
+  return absl::StrSplit(
+      run_git(directory, {{"remote", "get-url", "--push", "--all", "--", remote_name}}), '\n',
+      absl::SkipEmpty());
 }
 
 void check_url_allowed(const Config& config, const std::string& url) {

@@ -17,6 +17,10 @@ std::string choose_remote_name(const Config& config);
 std::optional<std::string> find_remote_url(const GitDirectory& directory, const Config& config,
                                            const std::string& remote_name);
 
+// The URLs that Git pushes to, after remote.NAME.pushurl and the rewrites. The remote must exist.
+std::vector<std::string> list_push_urls(const GitDirectory& directory, const Config& config,
+                                        const std::string& remote_name);
+
 // Throws invalid_input if protocol.allow, GIT_ALLOW_PROTOCOL or transfer.credentialsInUrl forbids
 // the use of `url`.
 void check_url_allowed(const Config& config, const std::string& url);

@@ -11,22 +11,26 @@
 namespace weir::client {
 namespace {
 
-bool is_using_branch(const GitDirectory& worktree, const std::string& branch) {
-  const auto has_line = [&](std::string_view file_name, std::string_view line) {
-    const Bytes content = read_file_if_exists(worktree.git_dir / file_name).value_or("");
-    return std::ranges::count(split_trimmed_lines(content), line) > 0;
-  };
-  return RefStore(worktree).read_symbolic("HEAD") == branch ||
-         has_line("rebase-merge/head-name", branch) || has_line("rebase-apply/head-name", branch) ||
-         has_line("rebase-merge/update-refs", branch) ||
-         has_line("BISECT_START", branch.substr(kBranchPrefix.size()));
-}
-
 // The HEAD of a bare repository is not checked out.
 bool is_bare(const GitDirectory& worktree) {
   return worktree.git_dir == worktree.common_dir &&
          try_run_git(Path(), {{"--git-dir", worktree.git_dir, "config", "--bool", "core.bare"}})
                  .output == "true\n";
+}
+
+// For the worktree at `git_dir` of the repository of `worktree`.
+bool is_using_branch(GitDirectory worktree, const Path& git_dir, const std::string& branch) {
+  worktree.git_dir = git_dir;
+  const auto has_line = [&](std::string_view file_name, std::string_view line) {
+    const Bytes content = read_file_if_exists(git_dir / file_name).value_or("");
+    return std::ranges::count(split_trimmed_lines(content), line) > 0;
+  };
+  const bool is_named = RefStore(worktree).read_symbolic("HEAD") == branch ||
+                        has_line("rebase-merge/head-name", branch) ||
+                        has_line("rebase-apply/head-name", branch) ||
+                        has_line("rebase-merge/update-refs", branch) ||
+                        has_line("BISECT_START", branch.substr(kBranchPrefix.size()));
+  return is_named && !is_bare(worktree);
 }
 
 }  // namespace
@@ -57,12 +61,16 @@ void check_no_operation_in_progress(const GitDirectory& directory) {
   }
 }
 
+bool is_branch_in_use(const GitDirectory& directory, const std::string& branch) {
+  return std::ranges::any_of(list_worktree_directories(directory), [&](const Path& git_dir) {
+    return is_using_branch(directory, git_dir, branch);
+  });
+}
+
 void check_branch_unused(const GitDirectory& directory, const std::string& branch) {
   for (const Path& path : list_worktree_directories(directory)) {
-    GitDirectory other = directory;
-    other.git_dir = path;
-    if (!std::filesystem::equivalent(path, directory.git_dir) && is_using_branch(other, branch) &&
-        !is_bare(other)) {
+    if (!std::filesystem::equivalent(path, directory.git_dir) &&
+        is_using_branch(directory, path, branch)) {
       throw Error(ErrorCode::conflict,
                   "{} is checked out in another worktree; 'git worktree list' shows which, and "
                   "'git worktree prune' forgets deleted ones",

@@ -14,6 +14,9 @@ std::optional<std::string> find_operation_in_progress(const GitDirectory& direct
 // The operation would be completed on top of the wrong commit.
 void check_no_operation_in_progress(const GitDirectory& directory);
 
+// Whether any worktree has `branch` checked out, is rebasing it or is bisecting it.
+bool is_branch_in_use(const GitDirectory& directory, const std::string& branch);
+
 // Moving a branch that another worktree has checked out, is rebasing or is bisecting would leave
 // that worktree behind.
 void check_branch_unused(const GitDirectory& directory, const std::string& branch);

@@ -65,7 +65,7 @@ Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher
 
 std::vector<LocalRef> list_stash_commits(LocalRepository& repository) {
   std::vector<LocalRef> commits;
-  const auto add_stash = [&](const char* name, const std::optional<git::ObjectId>& id) {
+  const auto add_stash = [&](const std::string& name, const std::optional<git::ObjectId>& id) {
     if (id) {
       commits.push_back({name, *id});
       const std::vector<git::ObjectId> parents = read_parents(repository, *id);
@@ -75,6 +75,11 @@ std::vector<LocalRef> list_stash_commits(LocalRepository& repository) {
     }
   };
   add_stash("refs/stash", repository.get_refs().resolve("refs/stash"));
+  // Each entry of the log has an old and a new id, and the last entry is the ref's value.
+  const std::vector<git::ObjectId> log = list_reflog_ids(repository.get_directory(), "refs/stash");
+  for (size_t index = 1; index < log.size() / 2; ++index) {
+    add_stash(fmt::format("stash@{{{}}}", index), log[log.size() - 1 - 2 * index]);
+  }
   for (const char* name : kAutostashFiles) {
     const Bytes text = read_file_if_exists(repository.get_directory().git_dir / name).value_or("");
     add_stash(name, git::ObjectId::try_parse_hex(text.substr(0, text.find('\n'))));

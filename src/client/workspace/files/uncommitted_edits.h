@@ -19,7 +19,7 @@ std::set<std::string> list_changed_files(const git::ObjectSource& objects,
 std::set<std::string> list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
                                              const std::set<std::string>& paths);
 
-// The commits of the working tree, the index and the untracked files, for the newest stash and for
+// The commits of the working tree, the index and the untracked files, for every stash and for
 // the autostash of a stopped merge or rebase. Each has the name of its stash.
 std::vector<LocalRef> list_stash_commits(LocalRepository& repository);
 
