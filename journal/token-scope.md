@@ -20,7 +20,7 @@ After `git remote set-url`, a mount and a follower sent their token to the new o
 |---|---|
 | The process binds the token to the first URL that it reads | A mount that is restarted after a crash reads the new URL first |
 | The mount binds an offered token to its own URL | Free, but a command whose `url.*.insteadOf` differs gave its token for another origin |
-| **The command passes the origins with the token** | Chosen. A variable reaches restarts and Git's lazy fetches too. In a virtual workspace, each command that has `WEIR_TOKEN` runs one more `git config` |
+| **The command passes the origins with the token** | Chosen. A variable reaches restarts and Git's lazy fetches too. In a virtual workspace, each command that has `WEIR_TOKEN` runs one more `git config`, which was not timed |
 
 The origins include the listed nodes, so a mount keeps working when its URL changes to another node of the cluster.
 

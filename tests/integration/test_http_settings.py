@@ -247,7 +247,11 @@ def clone_with_token(git, secure, daemon, tmp_path):
         "GIT_CONFIG_GLOBAL": str(tmp_path / "config"),
         "XDG_CACHE_HOME": str(tmp_path / "cache"),
     }
-    return lambda *options: Origin(git, tmp_path, url).clone(*options, env=env)
+
+    def clone(*options, host="127.0.0.1"):
+        return Origin(git, tmp_path, url.replace("127.0.0.1", host)).clone(*options, env=env)
+
+    return clone
 
 
 @pytest.mark.parametrize("holder", ["mount", "restarted_mount", "follower"])
@@ -277,6 +281,13 @@ def test_a_daemon_keeps_its_token_from_a_new_origin(clone_with_token, holder):
             with pytest.raises(OSError):
                 (workspace.path / "large").read_bytes()
     assert set(authorizations) == {None}
+
+
+def test_a_mount_keeps_its_token_for_a_listed_node(clone_with_token):
+    workspace = clone_with_token("--virtual", host="localhost")
+    url = workspace.get_output("remote", "get-url", "origin")
+    workspace.run("remote", "set-url", "origin", url.replace("localhost", "127.0.0.1"))
+    assert len((workspace.path / "large").read_bytes()) == 9 << 20
 
 
 def test_a_later_command_gives_a_mount_the_token_for_its_new_origin(clone_with_token, secure):

@@ -458,6 +458,14 @@ def test_the_removals_of_a_clean_survive_a_power_loss(origin, tmp_path, path):
     run_until_power_loss(tmp_path, run, check)
 
 
+def test_a_clean_of_a_mount_syncs_the_changed_directory(origin, daemon):
+    origin.commit({"src/file": "1"})
+    workspace = origin.clone("--virtual")
+    (workspace.path / "src/new").touch()
+    calls = record_calls(["sync", "--force", "--clean"], workspace.path)
+    assert ("sync", workspace.path / "src") in calls
+
+
 @needs_mounts
 def test_a_sync_makes_the_config_of_local_work_durable(origin, tmp_path):
     origin.commit({"file": "1"})
