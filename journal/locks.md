@@ -26,32 +26,75 @@ and 8.1 ms with 100,000. Locking 1,000 more paths took 39 and 40 ms.
 Only the last was built. With no locks the fence is one hash, the root's. A hit repeats the check, which
 then descends further and names the owner. A hash collision costs one retry.
 
-## Which changes count
+## The rules
 
-The net difference between the old and the new value alone would refuse anyone who merges the main
-branch while an artist holds a lock. The commits in the pack alone miss two things. A refused update's
-commits are stored if another update of that push is accepted, so they could be pushed again with an empty
-pack. And a force-push or a merge with `--strategy=ours` changes the file with no editing commit. So there
-are two rules: commits that no ref reaches, and a net change to a version that no commit of the update introduces.
+Review passes 3 to 5 ([review-cluster.md](review-cluster.md)) found most of their wrong answers here, and each fix added a heuristic. "Which of two
+versions is newer" was answered in three ways: by commit times for a grant, by the owner's last 256 pushes in the audit log for a push, and by
+sets of edits for the 16 recorded branches. The random tests of those passes had no complete oracle, so they could not show that the three agreed.
 
-I first exempted a net change to the default branch's version, to let people reset their branches. A test
-showed that it also let anyone reset the *owner's* branch and discard the edit. The exemption is gone.
-
-## The latest edit
+Now one relation answers it: a side *includes* a version if a three-way merge leaves its own, with one exception for squashes and replays.
+[locks.md](../docs/users/locks.md#the-rules) has the rules, and `tests/support/lock_model.py` is the same by brute force.
 
 | Option | Against |
 |---|---|
-| Record the last commit of every path in the state | 2 million more records, written by every push |
-| Record it only for paths that were once locked | Misses edits that were made without a lock |
-| Compare with the default branch only | Misses the case that matters: an edit on a branch that is not merged yet |
-| **At lock time, read the commits that any branch has and the workspace lacks** | The cost grows with unmerged work |
+| Judge only the net change of a branch | Refuses every merge of the trunk while an artist holds a lock |
+| Judge only the commits in the pack | A refused update's commits can be stored and pushed again. A force-push and `-s ours` change a file with no editing commit |
+| Allow any version that some gained commit made (built first) | An edit on `refs/shelves/` from before the lock, and `-X theirs` of an older branch, got past it |
+| Allow any reset to the trunk's version (built first) | Anyone could reset the owner's branch |
+| Record the last commit of every path | 2 million more records, written by every push |
+| Count every branch for a grant (built first; 0.15 to 0.26 s with 4,000 branches) | One hotfix or scratch branch blocked a file until it was deleted |
+| Store one latest version for each path | An older copy or a reset scratch branch would replace it, so each push needs the comparison anyway. Release 0.2.0 stores branch names |
+| "`git log -- PATH` shows the commit that made their version" | Wrong if a merge restores an old version, and reads every commit in between |
+| A merge that differs from Git's result counts as an edit | Nobody could land a topic without its stale edit of a locked file |
+| **Recorded branch names, and versions compared at merge bases** | Where merge bases conflict, it may refuse a workspace that has the newest version |
 
-With 100,000 files and 20,000 unmerged commits on 4,000 branches, one lock took 0.15 to 0.26 s and 0.17 s of
-server CPU, against 0.01 s with no branches; 990 locks took 0.24 s. That is 9 µs for each commit, on all cores, so
-I did not move the check to the history index.
+The state machine only adds and removes the names that a command lists. The limit of 16 names is gone, since 17 copies of a branch evicted the
+record of the original. Level 3 was in no release, and below it every command has the effect that it has in 0.2.0.
 
-The check runs before the grant, so that a doomed request does not block others, and again afterwards on the
-branches that moved meanwhile. If the second check fails, the new locks are released.
+One answer still depends on bounded history. A deleted edit branch is read from its deletion in the audit log, because 0.2.0 promises that the owner's
+last version can be merged "within the retention period". Storing the tip with the name would end that, and need another record format.
+
+The source did not shrink: 741 lines came and 721 went. The comparison reads only tips and merge bases. An owner's push with 15 edit branches
+and 300 commits between them read 21,872 objects, and now reads 611.
+
+### Faults of the earlier rules
+
+Each has a test in `test_lock_routes.py` that failed before.
+
+| Kind | Fault |
+|---|---|
+| Wrong answer | Another user merges the trunk with `-s ours`. That topic got the lock with the old version, and landing it reverted the file |
+| Wrong answer | Another user's merge discards an earlier part of the owner's branch |
+| Wrong answer | The owner starts a branch from a release branch with an old hotfix of the file. That superseded the owner's unmerged edit |
+| Wrong answer | Another user deletes the owner's branch, and creates it again with another version, which then counted as the owner's |
+| Wrong answer | Deleting 16 copies of an edit branch left the original unprotected |
+| Wrong answer | A later commit time gave a workspace the lock without the trunk's edit |
+| Wrong answer | An edit that was pushed just before its lock was taken was not protected |
+| Outage | After 256 pushes by the owner, nobody else could merge the latest version |
+
+### What the random tests found in the new rules
+
+The server equalled the model from the first run, which says nothing about the rules themselves. So `test_lock_model.py` also has two oracles that
+do not use them. In random steps, others never give the trunk a version that the owner has not had. And if every edit is made under a lock, the
+version written last is the only one that gets the lock, no merge by others drops it, and plain merges and rebases pass. Run on the model alone, the
+second one rejected three drafts:
+
+| Draft | Failing seeds | Fault | Change |
+|---|---|---|---|
+| 1 | 79 of 600 | Only an edit branch's current version was protected from a merge | Rule 3 covers the trunk and earlier versions |
+| 2 | 7 of 5,000 | The owner lands an old original, and conflicting merge bases make newer work look independent | Only a version that the push makes supersedes, and never across conflicting bases |
+| 3 | 4 of 6,000 | `-s ours` of a branch whose edit the trunk has as a copy | Leaving out a gained edit needs the trunk's version or the latest |
+| 4 | 0 of 10,000 | | |
+
+The oracle was weakened twice. It accepts a refusal while two branches have conflicting merge bases (5 of 2,000 seeds), and lets a topic lose
+the newest version once the trunk has it. Reading found that a lock which is granted without a deleted or overridden branch must end that record,
+or others could land it under the new owner.
+
+The model has no file modes, no second scope and no concurrent requests. A change of the mode alone, or a deletion, is not recognised as squashed once the
+file has changed again, which only refuses.
+
+A grant is checked before it is logged, so that a doomed request does not block others, and again afterwards if a branch has moved. If the
+second check fails, the new locks are released.
 
 ## Repeated requests
 
@@ -66,14 +109,6 @@ Late copies are in [repeated-requests.md](repeated-requests.md#locks).
 prints such a name in quotes with octal escapes, and because a file need not exist to be locked, the quoted text
 was locked. The tests had passed such names only as arguments. Quoted lines are now decoded.
 
-## Every route to a branch
-
-The second rule above allowed any version that *some* commit of the update introduced. Two scripts got past it: an edit
-pushed to `refs/shelves/` before the lock, and a `-X theirs` merge of an older branch over the owner's edit. Refusing
-every net change would stop people from merging the trunk into their own branches, and reviewers from merging the
-owner's work. So a version must come from the scope's branch, or be the owner's latest. The owner's latest is read from
-the audit log and is not recorded with the lock, so it also works for locks from before the upgrade.
-
 ## Scope
 
 An edit on any branch used to block locking, so one hotfix or scratch branch blocked a file on the trunk until it was
@@ -84,10 +119,6 @@ deleted. In Perforce a `+l` lock belongs to a path in one stream, and a release 
 | A lock covers only its own branch | Artists on task branches would all get the same lock |
 | Each protected branch is a scope | An upgrade would silently narrow existing locks |
 | **One default scope, and a rule that gives a branch its own** | An administrator has to name the release branches |
-
-For the latest edit, only the scope's branch and one's own count. That alone would drop the case that matters above: lock,
-edit on a task branch, push with `-o unlock`, and the next artist edits the old version. So a push by a lock's owner
-records its branch for the path. The check no longer reads all unmerged work.
 
 ## Spellings
 

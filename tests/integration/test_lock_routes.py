@@ -199,7 +199,10 @@ def test_merge_by_another_user_does_not_discard_the_owners_latest_version(alice,
 
     bob.push("origin/art:refs/heads/review")
     alice.push(":art")
-    bob.push(f"HEAD:refs/{ref}")  # It is on no branch of the owner, and not from the current lock.
+    assert "would discard the owner's latest version" in bob.get_push_error(f"HEAD:refs/{ref}")
+
+    alice.run_weir("unlock", "--force", HERO)
+    bob.push(f"HEAD:refs/{ref}")
 
 
 @pytest.mark.parametrize(
@@ -222,6 +225,123 @@ def test_later_pushes_of_the_owner_do_not_let_a_merge_discard_the_edit(alice, bo
     bob.switch("main")
     bob.clone.run("merge", "-q", "-s", "ours", "-m", "Merge", "review")
     assert "would discard the owner's latest version" in bob.get_push_error("main")
+
+
+def test_merge_of_the_trunk_by_another_user_does_not_discard_the_owners_edit(alice, bob):
+    bob.switch("topic")
+    push_unrelated_commits(bob, 1)
+    push_locked_versions(alice, "main")
+    bob.clone.run("pull", "-q", "--no-rebase", "--no-edit", "-s", "ours", "origin", "main")
+    assert "would discard the owner's latest version" in bob.get_push_error("topic")
+
+
+def test_merge_by_another_user_does_not_discard_an_earlier_part_of_the_owners_work(alice, bob):
+    push_two_versions(alice)
+    bob.switch("main")
+    bob.clone.run("merge", "-q", "-s", "ours", "-m", "Merge", "origin/art~")
+    assert "is locked by alice" in bob.get_push_error("main")
+
+
+def test_merge_by_another_user_does_not_discard_the_original_of_a_submitted_edit(alice, bob):
+    bob.push("main:topic")
+    push_two_versions(alice)
+    move_trunk(bob)
+    alice.push("art:refs/submit/main")
+    bob.switch("topic", "origin/topic")
+    bob.clone.run("merge", "-q", "-s", "ours", "-m", "Merge", "origin/art")
+    assert "would discard the owner's latest version" in bob.get_push_error("topic")
+
+
+def test_others_can_merge_the_latest_version_after_many_pushes_of_the_owner(alice, bob):
+    push_two_versions(alice)
+    alice.push(*(f"origin/main:refs/heads/topic{index}" for index in range(260)))
+    bob.switch("main", "origin/art")
+    bob.push()
+
+
+def test_others_can_merge_the_latest_version_from_a_copy_of_its_deleted_branch(alice, bob):
+    push_two_versions(alice)
+    bob.switch("integration", "origin/art")
+    bob.push("integration", ":art")
+    bob.push("integration:main")
+
+
+@pytest.mark.parametrize("is_forced", [True, False])
+def test_version_that_a_new_owner_lacks_does_not_reach_the_trunk(alice, bob, is_forced):
+    push_two_versions(alice)
+    alice.run_weir("unlock", HERO)
+    alice.push("art:integration", *([] if is_forced else [":art"]))
+    bob.run_weir("lock", HERO, *(["--force"] if is_forced else []))
+    assert "is locked by bob" in alice.get_push_error("art:main")
+
+
+def test_squashed_edit_does_not_count_again_when_its_owner_reverts_it(alice, bob):
+    push_two_versions(alice)
+    bob.clone.commit_files({"src/main.c": "v2"})
+    bob.push()
+    bob.switch("art", "origin/art")
+    bob.push("art:refs/submit/main")
+    alice.switch("main")
+    alice.clone.commit_files({HERO: "v1"})
+    alice.push("-o", "unlock", "main")
+    bob.switch("main")
+    bob.run_weir("lock", HERO)
+
+
+def test_deleted_edit_branch_cannot_be_created_again_with_another_version(alice, bob):
+    bob.clone.commit_files({HERO: "scratch"})
+    bob.push("HEAD:scratch")
+    push_two_versions(alice)
+    bob.clone.run("fetch", "-q")
+    bob.push("origin/art:refs/heads/review")
+    bob.push(":art")
+    assert "is locked by alice" in bob.get_push_error("HEAD:refs/heads/art")
+    bob.push("origin/review:refs/heads/art")
+
+
+def test_lock_protects_an_edit_that_its_branch_already_has(alice, bob):
+    alice.switch("art")
+    alice.clone.commit_files({HERO: "v2"})
+    alice.push()
+    alice.run_weir("lock", HERO)
+    alice.run_weir("unlock", HERO)
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+    alice.run_weir("lock", HERO)
+    bob.switch("main", "origin/art")
+    bob.push()
+
+
+def test_owners_branch_from_an_old_hotfix_does_not_supersede_the_edit(alice, bob):
+    bob.clone.commit_files({HERO: "hotfix"})
+    bob.push("HEAD:release")
+    push_two_versions(alice)
+    alice.switch("backport", "origin/release")
+    push_unrelated_commits(alice, 1)
+    assert "is locked by alice" in bob.get_push_error("main")
+    alice.run_weir("unlock", "--force", HERO)
+    bob.switch("main")
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
+def test_unmerged_edit_stays_protected_after_many_copies_are_deleted(alice, bob):
+    push_two_versions(alice)
+    names = [f"refs/heads/copy{index}" for index in range(20)]
+    alice.push(*(f"art:{name}" for name in names))
+    alice.push(*(f":{name}" for name in names))
+    alice.run_weir("unlock", HERO)
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
+def test_later_commit_time_does_not_replace_the_trunks_edit(alice, bob):
+    alice.clone.commit_files({HERO: "trunk"})
+    alice.push()
+    (bob.clone.path / HERO).write_text("topic")
+    bob.clone.run("checkout", "-q", "--no-track", "-b", "topic")
+    bob.clone.run("commit", "-qam", "Topic", env={"GIT_COMMITTER_DATE": "2090-01-01T00:00Z"})
+    bob.push()
+    assert "on branch main" in bob.get_weir_error("lock", HERO)
+    bob.clone.run("pull", "-q", "--no-rebase", "--no-edit", "-X", "ours", "origin", "main")
+    bob.run_weir("lock", HERO)
 
 
 def test_others_can_merge_a_branch_that_continues_another_of_the_owner(alice, bob):

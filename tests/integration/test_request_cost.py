@@ -276,6 +276,18 @@ def test_lock_check_skips_the_commits_that_a_topic_gains_from_main(cluster, url,
         assert history.push(topic=tip) == []
 
 
+def test_push_of_a_locked_file_reads_only_the_tips_of_its_edit_branches(cluster, url):
+    history = LinearHistory(url, directory_count=2)
+    assert history.push(main=history.commits[0]) == []
+    send_lock_request(url, "anonymous", "", {"path": "000/file"})
+    for index in range(15):
+        assert history.push(**{f"topic{index}": history.add_edits([0])}) == []
+    assert history.push(topic14=history.add_edits([1] * 300)) == []
+
+    with limit_checked_objects(cluster, 15 * 60):
+        assert history.push(topic14=history.add_edits([0])) == []
+
+
 def test_lock_skips_the_missing_commits_if_the_file_is_current(cluster, url):
     history = LinearHistory(url, directory_count=2)
     assert history.push(main=history.add_edits([1] * 300), topic=history.commits[0]) == []

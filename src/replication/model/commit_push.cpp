@@ -8,10 +8,6 @@
 namespace weir::replication {
 namespace {
 
-constexpr FormatLevel kEditBranchListFormatLevel = 3;
-// Bounds the work of a lock request for one path. The oldest records go first.
-constexpr size_t kMaxEditBranchCount = 16;
-
 // Records those of `edits` whose branch has changed after `last_id`. One edit may name the branch
 // of another as obsolete, by its value before the push, so all removals precede all additions.
 void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last_id,
@@ -38,9 +34,6 @@ void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last
     }
     if (!edit.is_scope_branch()) {
       branches.push_back(edit.branch());
-    }
-    if (branches.size() > kMaxEditBranchCount) {
-      branches.erase(branches.begin());
     }
   });
 }

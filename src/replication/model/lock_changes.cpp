@@ -26,6 +26,22 @@ uint64_t record_request(State& state, const proto::LockChange& change) {
   return 0;
 }
 
+void update_edit_branches(State& state, const proto::LockChange& change,
+                          const proto::LockPath& path) {
+  if (path.obsolete_branches().empty() && path.edit_branches().empty()) {
+    return;
+  }
+  auto branches = list_edit_branches(state, change.repository_id(), change.scope(), path.path());
+  for (const std::string& branch : path.obsolete_branches()) {
+    std::erase(branches, branch);
+  }
+  for (const std::string& branch : path.edit_branches()) {
+    std::erase(branches, branch);
+    branches.push_back(branch);
+  }
+  set_edit_branches(state, change.repository_id(), change.scope(), path.path(), branches);
+}
+
 }  // namespace
 
 std::vector<LockRecord> ChangeLocks::find_conflicts(const State& state) const {
@@ -73,6 +89,9 @@ ChangeLocksResult ChangeLocks::apply(State& state) const {
                                               .unix_time = change.unix_time(),
                                               .scope = change.scope()},
                                              path.folded_path()));
+    }
+    if (get_format_level(state) >= kEditBranchListFormatLevel) {
+      update_edit_branches(state, change, path);
     }
   }
   const auto& released_ids = change.released_lock_ids();

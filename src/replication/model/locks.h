@@ -48,6 +48,8 @@ bool has_lock_with_prefix(const State& state, RepositoryId repository_id, std::s
 uint64_t add_lock(State& state, RepositoryId repository_id, LockRecord lock,
                   std::string_view folded_path);
 
+inline constexpr FormatLevel kEditBranchListFormatLevel = 3;
+
 // The branches, other than the scope's own, to which the owners of its locks have pushed an edit of
 // `path` that may be unmerged; oldest first. The record outlives the lock, since the edit may be
 // merged later.

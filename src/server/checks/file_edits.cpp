@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "git/commit.h"
 #include "git/tree_diff.h"
@@ -18,6 +19,29 @@ FileVersion to_version(const git::TreeEntry* entry) {
 }
 
 }  // namespace
+
+PathSet unite_paths(std::initializer_list<PathSet> path_sets) {
+  PathSet all_paths;
+  for (const PathSet& paths : path_sets) {
+    all_paths.insert(paths.begin(), paths.end());
+  }
+  return all_paths;
+}
+
+PathSet intersect_paths(const PathSet& paths, const PathSet& other_paths) {
+  if (paths.size() > other_paths.size()) {
+    return intersect_paths(other_paths, paths);
+  }
+  PathSet common_paths = paths;
+  std::erase_if(common_paths, [&](const std::string& path) { return !other_paths.contains(path); });
+  return common_paths;
+}
+
+void erase_paths(PathSet& paths, const PathSet& erased_paths) {
+  for (const std::string& path : intersect_paths(paths, erased_paths)) {
+    paths.erase(path);
+  }
+}
 
 FileVersion find_file(const git::ObjectSource& objects, const git::ObjectId& tree,
                       std::string_view path) {
@@ -61,14 +85,11 @@ void visit_commit_edits(const git::ObjectSource& objects, const git::ObjectId& c
 PathSet list_differing_paths(const git::ObjectSource& objects, const PathSet& paths,
                              const git::ObjectId& commit, const git::ObjectId& other_commit) {
   PathSet differing_paths;
-  visit_edits(
-      objects, git::peel_to_tree(objects, commit), {{git::peel_to_tree(objects, other_commit)}},
-      [&](std::string_view path, bool is_directory) {
-        return is_selected(paths, path, is_directory);
-      },
-      [&](std::string_view path, const FileVersion& /*version*/) {
-        differing_paths.emplace(path);
-      });
+  visit_edits(objects, git::peel_to_tree(objects, commit),
+              {{git::peel_to_tree(objects, other_commit)}}, select_paths(paths),
+              [&](std::string_view path, const FileVersion& /*version*/) {
+                differing_paths.emplace(path);
+              });
   return differing_paths;
 }
 
@@ -94,22 +115,32 @@ graph::CommitList StoredHistory::get_positions(std::span<const git::ObjectId> id
   return history_.find_positions(reader_, ids);
 }
 
-std::vector<git::ObjectId> StoredHistory::list_independent_commits(
-    std::span<const git::ObjectId> commits) const {
-  const graph::CommitGraph& graph = history_.get_graph();
-  graph::CommitList positions = get_positions(commits);
-  std::ranges::sort(positions, std::greater());  // Descendants first.
-  graph::CommitList independent_positions;
-  std::vector<git::ObjectId> ids;
+CommitIds StoredHistory::get_ids(const graph::CommitList& positions) const {
+  CommitIds ids;
   for (const graph::CommitPosition position : positions) {
-    if (std::ranges::none_of(independent_positions, [&](graph::CommitPosition other) {
-          return graph::is_ancestor(graph, position, other);
-        })) {
-      independent_positions.push_back(position);
-      ids.push_back(reader_.get_id(graph.get_record(position).commit));
-    }
+    ids.push_back(reader_.get_id(history_.get_graph().get_record(position).commit));
   }
   return ids;
+}
+
+CommitIds StoredHistory::list_merge_bases(std::span<const git::ObjectId> commits,
+                                          std::span<const git::ObjectId> other_commits) const {
+  const graph::CommitGraph& graph = history_.get_graph();
+  const auto add_parents = [&](const graph::CommitList& children, graph::CommitList& parents) {
+    for (const graph::CommitPosition child : children) {
+      std::ranges::copy(graph.get_record(child).parents, std::back_inserter(parents));
+    }
+  };
+  graph::CommitList boundary = get_positions(commits);
+  const graph::CommitList exclusive =
+      graph::list_commits(graph, {.included = boundary, .excluded = get_positions(other_commits)});
+  add_parents(exclusive, boundary);
+  std::erase_if(boundary, [&](graph::CommitPosition position) {
+    return std::ranges::binary_search(exclusive, position, std::greater());
+  });
+  graph::CommitRange bases{.included = boundary};
+  add_parents(boundary, bases.excluded);
+  return get_ids(graph::list_commits(graph, bases));
 }
 
 void StoredHistory::visit_added_blobs(std::span<const git::ObjectId> commits,
@@ -150,16 +181,10 @@ void StoredHistory::visit_added_blobs(std::span<const git::ObjectId> commits,
   }
 }
 
-std::vector<StoredHistory::DatedCommit> StoredHistory::list_commits(
-    std::span<const git::ObjectId> included, std::span<const git::ObjectId> excluded) const {
-  const graph::CommitRange range{.included = get_positions(included),
-                                 .excluded = get_positions(excluded)};
-  std::vector<DatedCommit> commits;
-  for (const graph::CommitPosition position : graph::list_commits(history_.get_graph(), range)) {
-    const graph::CommitRecord& record = history_.get_graph().get_record(position);
-    commits.push_back({reader_.get_id(record.commit), record.commit_time});
-  }
-  return commits;
+CommitIds StoredHistory::list_commits(std::span<const git::ObjectId> included,
+                                      std::span<const git::ObjectId> excluded) const {
+  return get_ids(graph::list_commits(history_.get_graph(), {.included = get_positions(included),
+                                                            .excluded = get_positions(excluded)}));
 }
 
 }  // namespace weir::server

@@ -12,6 +12,12 @@ namespace weir::server {
 
 using PathSet = std::set<std::string, std::less<>>;
 
+using CommitIds = std::vector<git::ObjectId>;
+
+PathSet unite_paths(std::initializer_list<PathSet> path_sets);
+PathSet intersect_paths(const PathSet& paths, const PathSet& other_paths);
+void erase_paths(PathSet& paths, const PathSet& erased_paths);
+
 // Absent if there is no file at the path.
 using FileVersion = std::optional<git::PathEntry>;
 
@@ -26,6 +32,12 @@ bool is_selected(const auto& paths, std::string_view path, bool is_directory) {
   }
   // '0' is the character after '/'.
   return paths.lower_bound(std::string(path) + '/') != paths.lower_bound(std::string(path) + '0');
+}
+
+auto select_paths(const auto& paths) {
+  return [&paths](std::string_view path, bool is_directory) {
+    return is_selected(paths, path, is_directory);
+  };
 }
 
 FileVersion find_file(const git::ObjectSource& objects, const git::ObjectId& tree,
@@ -58,18 +70,14 @@ class StoredHistory final : public git::ObjectSource {
 
   bool has_commit(const git::ObjectId& id) const;
 
-  struct DatedCommit {
-    git::ObjectId id;
-    int64_t commit_time = 0;
-  };
-
   // The commits that `included` reach and `excluded` do not, children before parents. Ids that are
   // not stored commits are ignored.
-  std::vector<DatedCommit> list_commits(std::span<const git::ObjectId> included,
-                                        std::span<const git::ObjectId> excluded) const;
+  CommitIds list_commits(std::span<const git::ObjectId> included,
+                         std::span<const git::ObjectId> excluded) const;
 
-  // Those of the stored `commits` that are no ancestor of another of them.
-  std::vector<git::ObjectId> list_independent_commits(std::span<const git::ObjectId> commits) const;
+  // The commits that both `commits` and `other_commits` reach, except for ancestors of others.
+  CommitIds list_merge_bases(std::span<const git::ObjectId> commits,
+                             std::span<const git::ObjectId> other_commits) const;
 
   // Visits the edits by `commits` that put one of `blobs` at a path where no parent has it. It
   // scans the change lists, and reads only the directories of such edits. It misses changes of the
@@ -82,6 +90,8 @@ class StoredHistory final : public git::ObjectSource {
   graph::CommitList get_positions(std::span<const git::ObjectId> ids) const;
 
  private:
+  CommitIds get_ids(const graph::CommitList& positions) const;
+
   const storage::ObjectReader& reader_;
   graph::HistoryIndex& history_;
 };

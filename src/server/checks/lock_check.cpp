@@ -1,10 +1,11 @@
 #include "server/checks/lock_check.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <utility>
 
 #include "replication/model/refs.h"
-#include "server/checks/version_origins.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -36,6 +37,11 @@ git::ObjectId find_previous_value(const PushContext& context, const CheckedUpdat
   }
   const std::vector<git::ObjectId> boundary = new_commits.list_boundary(tip);
   return boundary.empty() ? update.old_value : boundary.front();
+}
+
+CommitIds concatenate(CommitIds commits, const CommitIds& other_commits) {
+  commits.insert(commits.end(), other_commits.begin(), other_commits.end());
+  return commits;
 }
 
 }  // namespace
@@ -70,263 +76,254 @@ void LockCheck::check_scope(const std::string& scope, const UpdateList& updates,
                             bool are_branches) {
   scope_ = scope;
   scopes_.insert(scope);
-  own_edited_paths_.clear();
+  edits_by_commit_.clear();
   if (!select_path("", /*is_directory=*/true)) {
     return;
   }
   NewCommits new_commits(context_, updates, are_branches ? "refs/heads/" : "refs/");
-  new_commits.refuse_violations([&](const git::ObjectId& id) { return check_commit(id); });
-  if (!are_branches) {
-    mark_edited_locks(own_edited_paths_);
-    return;
-  }
+  new_commits.refuse_violations(
+      [&](const git::ObjectId& id) { return check_commit(id, are_branches); });
   for (CheckedUpdate* checked : updates) {
-    if (checked->refusal.empty()) {
-      checked->refusal = check_net_change(*checked, new_commits);
-    }
-    if (checked->refusal.empty()) {
-      record_locked_edits(*checked, new_commits);
-    }
-  }
-}
-
-std::string LockCheck::check_commit(const git::ObjectId& commit) {
-  std::string refusal;
-  visit_commit_edits(context_.objects, commit, std::bind_front(&LockCheck::select_path, this),
-                     [&](std::string_view path, const FileVersion& /*version*/) {
-                       const std::optional<LockRecord> lock = record_edit(path);
-                       if (lock && refusal.empty()) {
-                         refusal = describe_violation(*lock);
-                       }
-                     });
-  return refusal;
-}
-
-std::string LockCheck::check_net_change(const CheckedUpdate& checked, NewCommits& new_commits) {
-  const std::string scope_branch = get_scope_branch(context_.state, context_.repository, scope_);
-  const bool is_scope_branch = checked.update.name == scope_branch;
-  const git::ObjectId old_value =
-      find_previous_value(context_, checked, is_scope_branch, new_commits);
-  // The log refuses an old value that is not stored.
-  if (!context_.stored.has_commit(old_value)) {
-    return "";
-  }
-  const git::ObjectId scope_tip = is_scope_branch ? old_value : context_.find_tip(scope_branch);
-  const git::ObjectId old_tree = git::peel_to_tree(context_.objects, old_value);
-  const std::vector<git::ObjectId> tips = new_commits.list_stored_tips(checked.get_tip());
-  VersionLists candidates =
-      list_foreign_versions(context_.stored.list_commits(tips, {{old_value, scope_tip}}));
-  VersionMap versions;
-  visit_edits(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
-              {{old_tree}}, std::bind_front(&LockCheck::select_path, this),
-              [&](std::string_view path, const FileVersion& version) {
-                if (record_edit(path)) {
-                  versions.emplace(path, version);
-                }
-              });
-  if (versions.empty()) {
-    return check_discarded_versions(checked, candidates);
-  }
-  const VersionOrigins origins =
-      find_version_origins(context_.stored, versions, tips, old_value, scope_tip);
-  VersionMap replaced_versions;
-  for (const std::string& path : origins.merged) {
-    replaced_versions.emplace(path, find_file(context_.objects, old_tree, path));
-    versions.erase(path);
-  }
-  PathsByOwner unmerged_paths;
-  for (const std::string& path : origins.unmerged) {
-    if (versions.contains(path)) {
-      unmerged_paths[record_edit(path)->owner].insert(path);
-    }
-  }
-  const LatestVersions latest = find_latest_versions(context_, scope_, unmerged_paths);
-  for (const auto& [path, version] : versions) {
-    if (const auto match = latest.find(path);
-        match == latest.end() || match->second.version != version) {
-      return describe_violation(*record_edit(path));
-    }
-  }
-  for (const std::string& path :
-       find_version_origins(context_.stored, replaced_versions, {{old_value}}, scope_tip, scope_tip)
-           .unmerged) {
-    candidates[path].push_back({old_value, replaced_versions.at(path)});
-  }
-  return check_discarded_versions(checked, candidates);
-}
-
-std::string LockCheck::check_discarded_versions(const CheckedUpdate& checked,
-                                                const VersionLists& candidates) {
-  const auto describe_discard = [&](const std::string& path) {
-    return describe_violation(*record_edit(path)) +
-           "; the push would discard the owner's latest version";
-  };
-  PathsByOwner paths;
-  for (const auto& [path, versions] : candidates) {
-    const FileVersion new_version = find_version(checked.get_tip(), path);
-    if (std::cmp_equal(std::ranges::count(versions, new_version, &UnmergedVersion::version),
-                       versions.size())) {
-      continue;
-    }
-    if (discards_recorded_edit(path, versions, new_version)) {
-      return describe_discard(path);
-    }
-    paths[record_edit(path)->owner].insert(path);
-  }
-  // The branch of the latest version may have been deleted.
-  for (const auto& [path, latest] : find_latest_versions(context_, scope_, paths)) {
-    if (latest.change_id > record_edit(path)->id &&
-        latest.version != find_version(checked.get_tip(), path) &&
-        std::ranges::count(candidates.at(path), latest.version, &UnmergedVersion::version) > 0) {
-      return describe_discard(path);
-    }
-  }
-  return "";
-}
-
-bool LockCheck::discards_recorded_edit(std::string_view path,
-                                       std::span<const UnmergedVersion> versions,
-                                       const FileVersion& new_version) const {
-  const auto is_discarded = [&](const std::string& branch) {
-    const git::ObjectId tip = context_.find_tip(branch);
-    if (tip.is_zero()) {
-      return false;
-    }
-    const auto is_successor = [&](const UnmergedVersion& other) {
-      return other.version == new_version &&
-             !context_.stored.list_commits({{other.commit}}, {{tip}}).empty();
-    };
-    const FileVersion version = find_version(tip, path);
-    return version != new_version &&
-           std::ranges::count(versions, version, &UnmergedVersion::version) > 0 &&
-           std::ranges::none_of(versions, is_successor);
-  };
-  return std::ranges::any_of(
-      list_edit_branches(context_.state, context_.repository.id, scope_, path), is_discarded);
-}
-
-LockCheck::VersionLists LockCheck::list_foreign_versions(
-    std::span<const StoredHistory::DatedCommit> commits) {
-  VersionLists versions;
-  for (const StoredHistory::DatedCommit& commit : commits) {
-    visit_commit_edits(context_.objects, commit.id, std::bind_front(&LockCheck::select_path, this),
-                       [&](std::string_view path, const FileVersion& version) {
-                         if (record_edit(path)) {
-                           versions[std::string(path)].push_back({commit.id, version});
-                         }
-                       });
-  }
-  return versions;
-}
-
-void LockCheck::record_locked_edits(const CheckedUpdate& checked, const NewCommits& new_commits) {
-  const std::string scope_branch = get_scope_branch(context_.state, context_.repository, scope_);
-  const bool is_scope_branch = checked.update.name == scope_branch;
-  const git::ObjectId scope_tip = context_.find_tip(scope_branch);
-  const git::ObjectId base =
-      checked.update.old_value.is_zero() ? scope_tip : checked.update.old_value;
-  // A new branch may copy commits that are published, and that no check has read.
-  if (checked.update.old_value.is_zero() && context_.stored.has_commit(scope_tip) &&
-      !context_.stored.list_commits(new_commits.list_stored_tips(checked.get_tip()), {{scope_tip}})
-           .empty()) {
-    visit_edits(context_.objects, git::peel_to_tree(context_.objects, checked.get_tip()),
-                {{git::peel_to_tree(context_.objects, scope_tip)}},
-                std::bind_front(&LockCheck::select_path, this),
-                [&](std::string_view path, const FileVersion& /*version*/) { record_edit(path); });
-  }
-  if (own_edited_paths_.empty()) {
-    return;
-  }
-  // A branch that only merges the scope's branch, or is behind it, has no edit of its own.
-  const PathSet paths =
-      list_own_edits(list_commits(checked.get_tip(), {{base, scope_tip}}, new_commits));
-  mark_edited_locks(paths);
-  // A merge that keeps the branch's own version changes nothing from `base`.
-  PathSet changed_paths;
-  for (const git::ObjectId& other : {base, scope_tip}) {
-    if (context_.stored.has_commit(other)) {
-      changed_paths.merge(list_differing_paths(context_.objects, paths, checked.get_tip(), other));
-    }
-  }
-  const size_t first_index = locked_edits_.size();
-  for (const std::string& path : changed_paths) {
-    if (!is_scope_branch ||
-        !list_edit_branches(context_.state, context_.repository.id, scope_, path).empty()) {
-      proto::LockedEdit& edit = locked_edits_.emplace_back();
-      edit.set_scope(scope_);
-      edit.set_path(path);
-      edit.set_branch(checked.update.name);
-      edit.set_is_scope_branch(is_scope_branch);
-    }
-  }
-  add_obsolete_branches(checked, new_commits, std::span(locked_edits_).subspan(first_index));
-}
-
-// A record ends when its edit reaches the scope's branch, or when the owner pushes an independent
-// one. A copy, an older version and a descendant on another branch all leave it.
-void LockCheck::add_obsolete_branches(const CheckedUpdate& checked, const NewCommits& new_commits,
-                                      std::span<proto::LockedEdit> edits) const {
-  std::map<std::string, std::vector<proto::LockedEdit*>> edits_by_branch;
-  for (proto::LockedEdit& edit : edits) {
-    for (const std::string& branch :
-         list_edit_branches(context_.state, context_.repository.id, scope_, edit.path())) {
-      edits_by_branch[branch].push_back(&edit);
-    }
-  }
-  edits_by_branch.erase(checked.update.name);
-  const git::ObjectId& tip = checked.get_tip();
-  const git::ObjectId scope_tip =
-      context_.find_tip(get_scope_branch(context_.state, context_.repository, scope_));
-  for (const auto& [branch, branch_edits] : edits_by_branch) {
-    const git::ObjectId other_tip = context_.find_tip(branch);
-    std::vector<git::ObjectId> reached = new_commits.list_stored_tips(tip);
-    reached.push_back(scope_tip);
-    const PathSet lacked = list_own_edits(list_commits(other_tip, reached, new_commits));
-    const PathSet added = list_own_edits(list_commits(tip, {{other_tip, scope_tip}}, new_commits));
-    for (proto::LockedEdit* edit : branch_edits) {
-      const std::string& path = edit->path();
-      const bool has_other_edit =
-          lacked.contains(path) && find_version(other_tip, path) != find_version(tip, path);
-      if (other_tip.is_zero() ||
-          (has_other_edit ? added.contains(path) : edit->is_scope_branch())) {
-        edit->add_obsolete_branches(branch);
+    // The log refuses an old value that is not stored.
+    const git::ObjectId& old_value = checked->update.old_value;
+    if (are_branches && checked->refusal.empty() &&
+        (old_value.is_zero() || context_.stored.has_commit(old_value))) {
+      const BranchChange change = read_branch_change(*checked, new_commits);
+      checked->refusal = check_branch_change(change);
+      if (checked->refusal.empty()) {
+        record_locked_edits(change);
       }
     }
   }
 }
 
-PathSet LockCheck::list_own_edits(std::span<const git::ObjectId> commits) const {
-  PathSet paths;
-  for (const git::ObjectId& commit : commits) {
+const VersionMap& LockCheck::read_edits(const git::ObjectId& commit) {
+  const auto [entry, is_new] = edits_by_commit_.try_emplace(commit);
+  VersionMap& edits = entry->second;
+  if (is_new) {
     visit_commit_edits(
-        context_.objects, commit,
-        [&](std::string_view path, bool is_directory) {
-          return is_selected(own_edited_paths_, path, is_directory);
-        },
-        [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
+        context_.objects, commit, std::bind_front(&LockCheck::select_path, this),
+        [&](std::string_view path, const FileVersion& version) { edits.emplace(path, version); });
+  }
+  return edits;
+}
+
+std::string LockCheck::check_commit(const git::ObjectId& commit, bool is_on_branch) {
+  for (const auto& [path, version] : read_edits(commit)) {
+    const LockRecord lock = get_lock(path);
+    if (lock.owner != context_.author) {
+      return describe_violation(path);
+    }
+    if (!is_on_branch) {
+      edited_own_lock_ids_.insert(lock.id);
+    }
+  }
+  return "";
+}
+
+LockCheck::BranchChange LockCheck::read_branch_change(const CheckedUpdate& checked,
+                                                      NewCommits& new_commits) {
+  const std::string trunk_name = get_scope_branch(context_.state, context_.repository, scope_);
+  const git::ObjectId& tip = checked.get_tip();
+  const auto list_if_stored = [&](const git::ObjectId& id) {
+    return context_.stored.has_commit(id) ? CommitIds{id} : CommitIds();
+  };
+  BranchChange change{.name = checked.update.name, .is_trunk = checked.update.name == trunk_name};
+  change.old_tips =
+      list_if_stored(find_previous_value(context_, checked, change.is_trunk, new_commits));
+  const CommitIds trunk_tips = list_if_stored(context_.find_tip(trunk_name));
+  change.trunk =
+      MergeSide::from_stored(trunk_tips.empty() && change.is_trunk ? change.old_tips : trunk_tips);
+  change.result = {
+      {tip}, new_commits.list_stored_tips(tip), new_commits.list_unstored_members(tip)};
+
+  change.changed_paths = list_changed_paths({tip}, change.old_tips);
+  if (!change.is_trunk) {
+    compare_with_trunk(change, /*is_creation=*/checked.update.old_value.is_zero());
+  }
+
+  const CommitIds gained_commits =
+      concatenate(change.result.unstored_commits,
+                  context_.stored.list_commits(change.result.stored_tips,
+                                               concatenate(change.old_tips, change.trunk.tips)));
+  const VersionMap versions = comparison_.read_versions({tip}, change.changed_paths);
+  for (const git::ObjectId& commit : gained_commits) {
+    for (const auto& [path, version] : read_edits(commit)) {
+      change.edited_paths.insert(path);
+      if (has_version(versions, path, version)) {
+        change.made_paths.insert(path);
+      }
+    }
+  }
+  return change;
+}
+
+void LockCheck::compare_with_trunk(BranchChange& change, bool is_creation) {
+  const CommitIds old_bases = context_.stored.list_merge_bases(change.old_tips, change.trunk.tips);
+  const CommitIds new_bases =
+      context_.stored.list_merge_bases(change.result.stored_tips, change.trunk.tips);
+  if (is_creation) {
+    change.copied_paths = comparison_.list_missing_paths(
+        change.trunk, change.result, list_changed_paths(change.result.tips, new_bases));
+  }
+  change.dropped_paths = comparison_.list_updated_paths(old_bases, new_bases,
+                                                        list_changed_paths(new_bases, old_bases));
+  change.trunk_paths =
+      comparison_.list_equal_paths(change.result.tips, new_bases, change.dropped_paths);
+  erase_paths(change.dropped_paths, change.trunk_paths);
+  if (!context_.stored.list_commits(old_bases, new_bases).empty()) {
+    change.trunk_paths.clear();
+  }
+}
+
+PathSet LockCheck::list_changed_paths(const CommitIds& commits, const CommitIds& bases) {
+  if (commits == bases) {
+    return {};
+  }
+  const auto list_trees = [&](const CommitIds& ids) {
+    std::vector<git::ObjectId> trees;
+    for (const git::ObjectId& id : ids) {
+      trees.push_back(git::peel_to_tree(context_.objects, id));
+    }
+    return ids.empty() ? std::vector{git::ObjectId(context_.repository.hash_algorithm)} : trees;
+  };
+  PathSet paths;
+  for (const git::ObjectId& tree : list_trees(commits)) {
+    for (const git::ObjectId& base : list_trees(bases)) {
+      visit_edits(
+          context_.objects, tree, {{base}}, std::bind_front(&LockCheck::select_path, this),
+          [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
+    }
   }
   return paths;
 }
 
-std::vector<git::ObjectId> LockCheck::list_commits(const git::ObjectId& tip,
-                                                   std::span<const git::ObjectId> excluded,
-                                                   const NewCommits& new_commits) const {
-  std::vector<git::ObjectId> commits = new_commits.list_unstored_members(tip);
-  for (const auto& commit :
-       context_.stored.list_commits(new_commits.list_stored_tips(tip), excluded)) {
-    commits.push_back(commit.id);
+std::string LockCheck::check_branch_change(const BranchChange& change) const {
+  PathSet paths = unite_paths(
+      {change.changed_paths, change.edited_paths, change.dropped_paths, change.copied_paths});
+  erase_paths(paths, list_own_paths(paths));
+  std::vector<EditBranch> branches =
+      read_edit_branches(context_.state, context_.repository, scope_, paths);
+
+  // The paths that must end at their latest version. A deleted edit branch is one again if it is
+  // created again.
+  PathSet replaced_paths = intersect_paths(change.changed_paths, paths);
+  erase_paths(replaced_paths, change.trunk_paths);
+  PathSet recreated_paths;
+  for (const EditBranch& branch : branches) {
+    if (branch.name == change.name) {
+      recreated_paths = intersect_paths(branch.paths, change.copied_paths);
+    }
   }
-  return commits;
+  erase_merged_paths(comparison_, change.trunk, branches);
+  // The gained edit may be the original of one that the trunk has as a copy.
+  PathSet discarded_paths = intersect_paths(change.edited_paths, paths);
+  erase_paths(discarded_paths, change.changed_paths);
+  erase_paths(discarded_paths,
+              comparison_.list_equal_paths(change.result.tips, change.trunk.tips, discarded_paths));
+  discarded_paths.merge(intersect_paths(change.dropped_paths, paths));
+  for (const EditBranch& branch : branches) {
+    discarded_paths.merge(list_discarded_paths(change, branch));
+  }
+
+  PathSet stale_paths = unite_paths({replaced_paths, recreated_paths, discarded_paths});
+  PathSet latest_paths =
+      list_latest_paths(comparison_, change.trunk, std::move(branches), change.result, stale_paths);
+  erase_paths(replaced_paths, change.made_paths);
+  erase_paths(latest_paths, replaced_paths);
+  erase_paths(stale_paths, latest_paths);
+  if (stale_paths.empty()) {
+    return "";
+  }
+  const std::string& path = *stale_paths.begin();
+  return fmt::format(
+      "{}; the push would {}. Merge the latest version and keep it, or ask the owner to push",
+      describe_violation(path),
+      discarded_paths.contains(path) ? "discard the owner's latest version"
+                                     : "change it to a version other than the latest");
 }
 
-FileVersion LockCheck::find_version(const git::ObjectId& commit, std::string_view path) const {
-  return find_file(context_.objects, git::peel_to_tree(context_.objects, commit), path);
+PathSet LockCheck::list_discarded_paths(const BranchChange& change,
+                                        const EditBranch& branch) const {
+  const PathSet changed_paths = intersect_paths(branch.paths, change.changed_paths);
+  const PathSet paths =
+      unite_paths({changed_paths, intersect_paths(branch.paths, change.edited_paths)});
+  if (paths.empty()) {
+    return {};
+  }
+  // What the trunk has merged counts as merged everywhere.
+  const auto list_bases = [&](const CommitIds& tips) {
+    return context_.stored.list_merge_bases(concatenate(tips, change.trunk.tips), {{branch.tip}});
+  };
+  const auto list_unequal_paths = [&](const CommitIds& commits, PathSet kept_paths) {
+    erase_paths(kept_paths, comparison_.list_equal_paths(change.result.tips, commits, kept_paths));
+    return kept_paths;
+  };
+  const CommitIds old_bases = list_bases(change.old_tips);
+  const CommitIds new_bases = list_bases(change.result.stored_tips);
+  return unite_paths(
+      {list_unequal_paths(new_bases, comparison_.list_updated_paths(old_bases, new_bases, paths)),
+       list_unequal_paths({branch.tip},
+                          comparison_.list_equal_paths(old_bases, {branch.tip}, changed_paths))});
 }
 
-void LockCheck::mark_edited_locks(const PathSet& paths) {
-  for (const std::string& path : paths) {
-    edited_own_lock_ids_.insert(
-        find_lock(context_.state, context_.repository.id, path, scope_)->id);
+PathSet LockCheck::list_kept_paths(const BranchChange& change, const EditBranch& branch) const {
+  if (branch.is_deleted || branch.name == change.name) {
+    return {};
+  }
+  const MergeSide side = branch.get_side();
+  const PathSet unmerged_paths = comparison_.list_missing_paths(change.trunk, side, branch.paths);
+  const PathSet missing_paths = comparison_.list_missing_paths(change.result, side, unmerged_paths);
+  PathSet kept_paths = change.is_trunk ? missing_paths : unmerged_paths;
+  const PathSet independent_paths = comparison_.list_missing_paths(
+      side, change.result, intersect_paths(missing_paths, change.made_paths));
+  if (!independent_paths.empty()) {
+    // If the merge bases conflict, either version may be the newer one.
+    const CommitIds bases = context_.stored.list_merge_bases(change.result.stored_tips, side.tips);
+    for (const auto& [path, version] : comparison_.read_versions(bases, independent_paths)) {
+      kept_paths.erase(path);
+    }
+  }
+  return kept_paths;
+}
+
+void LockCheck::record_locked_edits(const BranchChange& change) {
+  for (const std::string& path :
+       list_own_paths(unite_paths({change.edited_paths, change.copied_paths}))) {
+    edited_own_lock_ids_.insert(get_lock(path).id);
+  }
+  PathSet paths = list_own_paths(unite_paths({change.changed_paths, change.edited_paths}));
+  if (!change.is_trunk) {
+    paths = comparison_.list_missing_paths(change.trunk, change.result, paths);
+  }
+  std::map<std::string, proto::LockedEdit> edits;
+  for (const EditBranch& branch :
+       read_edit_branches(context_.state, context_.repository, scope_, paths)) {
+    const PathSet kept_paths = list_kept_paths(change, branch);
+    for (const std::string& path : branch.paths) {
+      proto::LockedEdit& edit = edits[path];
+      if (!kept_paths.contains(path)) {
+        edit.add_obsolete_branches(branch.name);
+      }
+    }
+  }
+  if (!change.is_trunk) {
+    for (const EditBranch& branch : read_edit_branches(context_.state, context_.repository, scope_,
+                                                       list_own_paths(change.copied_paths))) {
+      if (!branch.tip.is_zero()) {
+        paths.merge(comparison_.list_equal_paths(change.result.tips, {branch.tip}, branch.paths));
+      }
+    }
+    for (const std::string& path : paths) {
+      edits.try_emplace(path);
+    }
+  }
+  for (auto& [path, edit] : edits) {
+    edit.set_scope(scope_);
+    edit.set_path(path);
+    edit.set_branch(change.name);
+    edit.set_is_scope_branch(change.is_trunk);
+    locked_edits_.push_back(std::move(edit));
   }
 }
 
@@ -340,18 +337,19 @@ bool LockCheck::select_path(std::string_view path, bool is_directory) {
   return !is_directory && find_lock(context_.state, repository_id, path, scope_);
 }
 
-std::optional<LockRecord> LockCheck::record_edit(std::string_view path) {
-  std::optional<LockRecord> lock = find_lock(context_.state, context_.repository.id, path, scope_);
-  if (lock->owner != context_.author) {
-    return lock;
-  }
-  own_edited_paths_.emplace(path);
-  return std::nullopt;
+LockRecord LockCheck::get_lock(std::string_view path) const {
+  return *find_lock(context_.state, context_.repository.id, path, scope_);
 }
 
-std::string LockCheck::describe_violation(const LockRecord& lock) const {
-  return fmt::format("{} is locked by {}, and you are {}", quote_text(lock.path),
-                     escape_text(lock.owner), escape_text(context_.author));
+PathSet LockCheck::list_own_paths(PathSet paths) const {
+  std::erase_if(paths,
+                [&](const std::string& path) { return get_lock(path).owner != context_.author; });
+  return paths;
+}
+
+std::string LockCheck::describe_violation(std::string_view path) const {
+  return fmt::format("{} is locked by {}, and you are {}", quote_text(path),
+                     escape_text(get_lock(path).owner), escape_text(context_.author));
 }
 
 void LockCheck::add_to_command(replication::CommitPush& command) const {

@@ -1,28 +1,27 @@
-// Enforces locks on a push. For a path that someone else has locked in the ref's scope:
+// Enforces locks on a push, by the rules of docs/users/locks.md. The trunk is the scope's branch.
+// For a path that someone else has locked in the ref's scope:
 //
 //   1. No commit that the update publishes may edit the path. A commit is published on a branch if
 //      no branch reaches it yet, and on any other ref if no ref does.
-//   2. A branch may change to another version only if one of the commits that it gains made that
-//      version, and either the scope's branch has that commit, or the version is the owner's
-//      latest. So others can merge the trunk or the owner's work, but cannot replace that work.
-//   3. A branch that has or gains an unmerged version that is protected must end at that version.
-//      Protected is the latest one, if it was pushed under the current lock. So is the one at the
-//      tip of each recorded edit branch, unless the update ends at a gained edit that this tip
-//      lacks. So no merge by others discards the owner's work.
+//   2. A branch may change only to the version that it gains from the trunk, or to the latest
+//      version, if a commit that it gains made that.
+//   3. A branch that merges a version from the trunk or an edit branch must end at that version or
+//      the latest. One that gains any edit and does not change must have the trunk's or the latest.
+//   4. A branch that has merged an edit branch's current version may change only to the latest.
 //
-// For 2 and 3, a new branch starts at the nearest published commit that it reaches.
-//
-// It reads only the changed directories that have a lock below them, so its cost follows the size
-// of the push and not the number of locks.
+// For the author's own locks it records the edit branches. tests/support/lock_model.py is the
+// reference. It reads only the changed directories that have a lock below them, so its cost follows
+// the size of the push and not the number of locks.
 
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
 #include <set>
 
 #include "replication/model/commit_push.h"
+#include "server/checks/edit_branches.h"
 #include "server/checks/new_commits.h"
 #include "server/checks/push_options.h"
 
@@ -32,7 +31,8 @@ namespace weir::server {
 class LockCheck {
  public:
   // `context` must outlive it.
-  explicit LockCheck(const PushContext& context) : context_(context) {}
+  explicit LockCheck(const PushContext& context)
+      : context_(context), comparison_(context.stored, context.objects) {}
 
   void check_updates(std::span<CheckedUpdate> updates);
 
@@ -42,47 +42,54 @@ class LockCheck {
   std::vector<uint64_t> list_released_locks(const ParsedPushOptions& options) const;
 
  private:
-  struct UnmergedVersion {
-    git::ObjectId commit;  // It has made the version, or is the branch's old value.
-    FileVersion version;
+  // What an update of a branch does to locked paths.
+  struct BranchChange {
+    std::string name;
+    bool is_trunk = false;
+    MergeSide trunk;
+    CommitIds old_tips;  // One, or none for a new root.
+    MergeSide result;
+    PathSet changed_paths;  // Their versions differ between `old_tips` and `result`.
+    PathSet edited_paths;   // By a commit that the branch gains and the trunk lacks.
+    PathSet made_paths;     // They change to a version that such a commit made.
+    PathSet trunk_paths;    // It has the version that it gains from the trunk.
+    PathSet dropped_paths;  // It has another version than the one that it gains from the trunk.
+    PathSet copied_paths;   // A new branch has a version that the trunk does not include.
   };
-  using VersionLists = std::map<std::string, std::vector<UnmergedVersion>>;  // By path.
 
   void check_scope(const std::string& scope, const UpdateList& updates, bool are_branches);
-  // These return the refusal, or an empty string.
-  std::string check_commit(const git::ObjectId& commit);
-  std::string check_net_change(const CheckedUpdate& checked, NewCommits& new_commits);
-  std::string check_discarded_versions(const CheckedUpdate& checked,
-                                       const VersionLists& candidates);
-  bool discards_recorded_edit(std::string_view path, std::span<const UnmergedVersion> versions,
-                              const FileVersion& new_version) const;
-  // The versions of others' locked files that `commits` have made.
-  VersionLists list_foreign_versions(std::span<const StoredHistory::DatedCommit> commits);
+  // The versions of locked paths that `commit` makes. Valid until the next call.
+  const VersionMap& read_edits(const git::ObjectId& commit);
+  BranchChange read_branch_change(const CheckedUpdate& checked, NewCommits& new_commits);
+  void compare_with_trunk(BranchChange& change, bool is_creation);
+  // The locked paths that differ between one of `commits` and one of `bases`, or the empty tree.
+  PathSet list_changed_paths(const CommitIds& commits, const CommitIds& bases);
 
-  void record_locked_edits(const CheckedUpdate& checked, const NewCommits& new_commits);
-  // Names in `edits`, which `checked` makes, the recorded branches that no longer need a record.
-  void add_obsolete_branches(const CheckedUpdate& checked, const NewCommits& new_commits,
-                             std::span<proto::LockedEdit> edits) const;
-  // Those of `own_edited_paths_` that one of `commits` edits.
-  PathSet list_own_edits(std::span<const git::ObjectId> commits) const;
-  // The commits that `tip`, which may be unstored, reaches and `excluded` do not.
-  std::vector<git::ObjectId> list_commits(const git::ObjectId& tip,
-                                          std::span<const git::ObjectId> excluded,
-                                          const NewCommits& new_commits) const;
-  FileVersion find_version(const git::ObjectId& commit, std::string_view path) const;
-  void mark_edited_locks(const PathSet& paths);
+  // These return the refusal, or an empty string.
+  std::string check_commit(const git::ObjectId& commit, bool is_on_branch);
+  std::string check_branch_change(const BranchChange& change) const;
+
+  // The paths of `branch` that `change` may not leave at a version other than the latest.
+  PathSet list_discarded_paths(const BranchChange& change, const EditBranch& branch) const;
+
+  // The paths for which `branch` stays an edit branch when their owner pushes `change`: its version
+  // is unmerged, and no independent edit supersedes it.
+  PathSet list_kept_paths(const BranchChange& change, const EditBranch& branch) const;
+  void record_locked_edits(const BranchChange& change);
 
   // A PathSelector that also records `path` for the fence.
   bool select_path(std::string_view path, bool is_directory);
-  // Returns the lock on the edited `path` if it is someone else's.
-  std::optional<replication::LockRecord> record_edit(std::string_view path);
-  std::string describe_violation(const replication::LockRecord& lock) const;
+  // `path` must be locked.
+  replication::LockRecord get_lock(std::string_view path) const;
+  PathSet list_own_paths(PathSet paths) const;
+  std::string describe_violation(std::string_view path) const;
 
   const PushContext& context_;
+  const VersionComparison comparison_;
 
   // Of the current call of check_scope().
   std::string scope_;
-  PathSet own_edited_paths_;
+  absl::flat_hash_map<git::ObjectId, VersionMap> edits_by_commit_;
 
   std::set<std::string> scopes_;
   absl::flat_hash_set<uint64_t> path_hashes_;

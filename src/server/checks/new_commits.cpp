@@ -63,11 +63,8 @@ void NewCommits::add_stored_commits() {
     is_exact_ = true;
     return;
   }
-  absl::flat_hash_set<git::ObjectId> ids;
-  for (const StoredHistory::DatedCommit& commit : commits) {
-    ids.insert(commit.id);
-    stored_members_.push_back(commit.id);
-  }
+  const absl::flat_hash_set<git::ObjectId> ids(commits.begin(), commits.end());
+  stored_members_.insert(stored_members_.end(), commits.begin(), commits.end());
   add_commits(stored_tips_, [&](const git::ObjectId& id) { return !ids.contains(id); });
 }
 

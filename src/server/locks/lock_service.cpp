@@ -6,6 +6,7 @@
 
 #include "replication/model/refs.h"
 #include "replication/model/rules.h"
+#include "server/checks/edit_branches.h"
 #include "server/checks/portable_names.h"
 #include "server/locks/lock_paths.h"
 #include "util/text.h"
@@ -25,12 +26,17 @@ class WorkspaceCheck {
                  const std::string& branch, std::vector<git::ObjectId> bases)
       : snapshot_(std::move(snapshot)),
         history_(snapshot_.objects, repository.get_history()),
+        comparison_(history_, history_),
         paths_(paths),
         branch_(branch),
         scope_(get_lock_scope(snapshot_, branch)),
         scope_branch_(get_scope_branch(*snapshot_.state, snapshot_.record, scope_)),
         bases_(std::move(bases)) {
     std::erase_if(bases_, [&](const git::ObjectId& id) { return !history_.has_commit(id); });
+    workspace_ = MergeSide::from_stored(history_.list_merge_bases(bases_, bases_));
+    missing_branches_ = read_edit_branches(*snapshot_.state, snapshot_.record, scope_, paths_);
+    erase_merged_paths(comparison_, workspace_, missing_branches_);
+    erase_merged_paths(comparison_, get_side(scope_branch_), missing_branches_);
   }
 
   void check_paths() const {
@@ -45,18 +51,19 @@ class WorkspaceCheck {
 
   void check_latest_edits() const {
     std::map<std::string, std::string> lines_by_path;
-    for (const auto& [name, paths] : list_relevant_branches()) {
-      const auto ref = find_ref(*snapshot_.state, snapshot_.record.id, name);
-      if (!ref) {
-        continue;
+    const auto add_lines = [&](const std::string& name, const PathSet& paths) {
+      for (const std::string& path : paths) {
+        lines_by_path.try_emplace(
+            path, fmt::format("\n  {} in commit {:.12} on branch {}", quote_text(path),
+                              get_side(name).tips.front(),
+                              escape_text(name.substr(kBranchPrefix.size()))));
       }
-      for (const MissingEdit& edit : find_missing_edits(history_, paths, ref->value, bases_)) {
-        std::string& line = lines_by_path[edit.path];
-        if (line.empty() || name == scope_branch_) {
-          line = fmt::format("\n  {} in commit {:.12} on branch {}", quote_text(edit.path),
-                             edit.commit, escape_text(name.substr(kBranchPrefix.size())));
-        }
-      }
+    };
+    for (const std::string& name : {scope_branch_, branch_}) {
+      add_lines(name, comparison_.list_missing_paths(workspace_, get_side(name), paths_));
+    }
+    for (const EditBranch& branch : missing_branches_) {
+      add_lines(branch.name, branch.is_deleted ? PathSet() : branch.paths);
     }
     if (lines_by_path.empty()) {
       return;
@@ -71,29 +78,49 @@ class WorkspaceCheck {
                 lines_by_path.size(), list);
   }
 
- private:
-  // The branches whose edits count, with the paths for which they do.
-  std::map<std::string, PathSet> list_relevant_branches() const {
-    std::map<std::string, PathSet> paths_by_branch = {{scope_branch_, paths_}};
-    if (branch_.starts_with(kBranchPrefix)) {
-      paths_by_branch.try_emplace(branch_, paths_);
-    }
+  // After the grant, others may bring in the version of an edit branch. So one that the workspace
+  // lacks, because it is deleted or the lock is forced, ceases to be one. The workspace's own
+  // branch becomes one if its version is newer than that of the scope's branch.
+  void add_acquired_paths(proto::LockChange& change) const {
+    const MergeSide trunk = get_side(scope_branch_);
+    const MergeSide side = get_side(branch_);
+    PathSet unmerged_paths = comparison_.list_missing_paths(trunk, side, paths_);
+    erase_paths(unmerged_paths, comparison_.list_missing_paths(side, trunk, unmerged_paths));
+    std::map<std::string_view, proto::LockPath*> acquired_paths;
     for (const std::string& path : paths_) {
-      for (const std::string& name :
-           list_edit_branches(*snapshot_.state, snapshot_.record.id, scope_, path)) {
-        paths_by_branch[name].insert(path);
+      proto::LockPath* acquired = acquired_paths[path] = change.add_acquired_paths();
+      acquired->set_path(path);
+      acquired->set_folded_path(fold_name(path));
+      if (unmerged_paths.contains(path)) {
+        acquired->add_edit_branches(branch_);
       }
     }
-    return paths_by_branch;
+    for (const EditBranch& branch : missing_branches_) {
+      for (const std::string& path : branch.paths) {
+        acquired_paths.at(path)->add_obsolete_branches(branch.name);
+      }
+    }
+  }
+
+ private:
+  // It has no tip unless `name` is a branch that exists.
+  MergeSide get_side(const std::string& name) const {
+    const auto ref = find_ref(*snapshot_.state, snapshot_.record.id, name);
+    return ref && name.starts_with(kBranchPrefix) ? MergeSide::from_stored({ref->value})
+                                                  : MergeSide();
   }
 
   const Snapshot snapshot_;
   const StoredHistory history_;
+  const VersionComparison comparison_;
   const PathSet& paths_;
   const std::string& branch_;
   const std::string scope_;
   const std::string scope_branch_;
   std::vector<git::ObjectId> bases_;
+  MergeSide workspace_;
+  // With the paths whose versions neither the workspace nor the scope's branch includes.
+  std::vector<EditBranch> missing_branches_;
 };
 
 }  // namespace
@@ -123,11 +150,7 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   check.check_paths();
   replication::ChangeLocks command = make_command();
   command.change.set_scope(get_lock_scope(snapshot, branch));
-  for (const std::string& path : paths) {
-    proto::LockPath& acquired = *command.change.add_acquired_paths();
-    acquired.set_path(path);
-    acquired.set_folded_path(fold_name(path));
-  }
+  check.add_acquired_paths(command.change);
   if (std::vector<LockRecord> conflicts = command.find_conflicts(*snapshot.state);
       !conflicts.empty()) {
     record_refusal();

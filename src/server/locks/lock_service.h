@@ -4,8 +4,8 @@
 
 #include "net/exchange.h"
 #include "replication/model/lock_changes.h"
+#include "server/checks/file_edits.h"
 #include "server/http/admission.h"
-#include "server/locks/latest_edits.h"
 #include "server/repository/repository.h"
 
 namespace weir::server {

@@ -322,11 +322,7 @@ void BatchBuilder::record_landing(const ObjectId& submitted_id, const ObjectId& 
 
 BatchBuilder::IdList BatchBuilder::list_commits(const ObjectId& included,
                                                 const IdList& excluded) const {
-  IdList ids;
-  for (const StoredHistory::DatedCommit& commit : stored_.list_commits({{included}}, excluded)) {
-    ids.push_back(commit.id);
-  }
-  return ids;
+  return stored_.list_commits({{included}}, excluded);
 }
 
 BatchBuilder::IdList BatchBuilder::list_parents(const ObjectId& commit) const {
