@@ -267,6 +267,24 @@ In the last run, three more machines synced a real and a virtual workspace 1,584
 file with its id. After each of their 24 power losses, both workspaces passed `weir verify`. In 37 of these 48 cases the
 last sync had finished, and its commit and files were intact. A file that had been saved with `fsync` was never lost.
 
+## All mutations, for 0.3.0
+
+The 29 patches had only been run a few at a time. They were now all run on `42a83d2`, in four batches on 8 cores, at load averages of 160 to 390.
+Two of them have both a fault run and a simulation, so there were 31 checks. 27 detected their defect, and four did not:
+
+| Mutation | Result | Cause | Change |
+|---|---|---|---|
+| `delete-without-revocation` | Did not compile, which ended the script without a message | It left a private field unused | The patch is repaired, and the simulation finds it at seed 21. The script reports a failed build and goes on |
+| `evict-unverified-upload` | Found by the simulation, and not by the fault run | Since [checked copies](checked-copies.md), a voter reads the object again before it evicts, so no client sees a loss | The simulation keeps this patch. The fault run gets `evict-without-any-check`, which removes both checks |
+| `ignore-pins` | No violation | The starved pinning client pinned twice, 7 s apart, with a retention period of 10 s | The fault `pinned-deletion` lasts until a pin has been a commit's only root for three periods: 8 and 6 violations in two runs |
+| `trust-stale-tokens` | No violation | It needs a token that is granted before a partition, revoked in it, and used on the isolated node 4 s later. The starved client replaced its token every 11 s | The fault `revocation-in-partition` takes those steps in order: 1 violation in each of two runs |
+
+The last two had been missed before, and the fix then only improved the odds. A check that a random client reaches by chance is silently absent
+on a loaded machine, and the run still reports no violation. Both faults are now default faults, and a group of the test suite, which the unchanged build passes.
+
+With these changes all 30 patches are detected. The narrowest results were `trust-unsynced-journal-name`, at seed 8,132 of 30,000, and `skip-read-barrier`,
+with 4 violations. The fault runs of `skip-read-barrier`, `skip-lock-check`, `forget-submits` and `ignore-retention` still rely on the random clients.
+
 ## The last runs of 0.3.0
 
 All on `a896e8a`, the last change to the code, with the options above. The local runs shared the machine with the test suite.

@@ -17,6 +17,7 @@ FAULT_GROUPS = {
     "network": ["partition", "partition-outgoing", "slow-link", "clock-jump"],
     "disks": ["empty-disk", "old-disk-majority", "empty-disk-majority", "flipped-bits"],
     "long-operations": ["slow-push", "slow-restore", "client-power-loss"],
+    "expiry": ["revocation-in-partition", "pinned-deletion"],
     "history": ["recovery", "cloned-cluster"],
     "store": ["store-down", "store-wrong-reads", "store-wrong-writes", "store-off-and-on"],
     "store-stalls": ["store-hung", "store-cuts"],

@@ -6,7 +6,7 @@ from fault.checker.violation import Guarantee, Violation
 from fault.record import Kind, Outcome, Record
 
 # From docs/operators/security.md.
-_MAX_REVOCATION_SECONDS = 4.0
+MAX_REVOCATION_SECONDS = 4.0
 
 
 def check_revocations(record: Record) -> Iterator[Violation]:
@@ -15,7 +15,7 @@ def check_revocations(record: Record) -> Iterator[Violation]:
     for event in record.select(Kind.FETCH):
         revocation = revocations.get(event.client)
         if revocation and event.outcome in (Outcome.OK, Outcome.EXPIRED):
-            if (delay_seconds := event.start - revocation.end) > _MAX_REVOCATION_SECONDS:
+            if (delay_seconds := event.start - revocation.end) > MAX_REVOCATION_SECONDS:
                 message = f"a token was accepted {delay_seconds:.1f} s after its revocation"
                 yield Violation(Guarantee.TOKENS, message, [revocation, event])
 

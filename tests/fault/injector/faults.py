@@ -5,6 +5,7 @@ from fault.injector import (
     clock_faults,
     compound_faults,
     disk_faults,
+    expiry_faults,
     history_faults,
     long_operations,
     network_faults,
@@ -71,6 +72,8 @@ FAULTS: dict[str, Fault] = {
     "backup": operations.back_up_and_restore,
     "slow-push": long_operations.push_across_disk_losses,
     "slow-restore": long_operations.restore_across_disk_losses,
+    "revocation-in-partition": expiry_faults.revoke_token_in_partition,
+    "pinned-deletion": expiry_faults.pin_deleted_branch,
     "overload": overload.overload_cluster,
     **STORE_FAULTS,
 }

@@ -9,7 +9,7 @@ from fault.workload.light_client import LightClient
 from fault.workload.weir_client import WeirClient
 
 # Long enough for garbage collection to delete the commit if it were not pinned.
-_RETENTION_PERIODS_PER_COMMIT = 3
+RETENTION_PERIODS_PER_COMMIT = 3
 
 
 class PinClient(WeirClient):
@@ -27,8 +27,11 @@ class PinClient(WeirClient):
         if now > self._replacement_time and (commit_id := self.sync_shared_ref(SHARED_REFS[0])):
             self._commit_id = commit_id
             retention_seconds = self.context.options.retention_seconds
-            self._replacement_time = now + _RETENTION_PERIODS_PER_COMMIT * retention_seconds
+            self._replacement_time = now + RETENTION_PERIODS_PER_COMMIT * retention_seconds
         if self._commit_id:
-            with self.record(Kind.PIN, action="pin", root_id=self._commit_id):
-                self.run_weir("pin", self._commit_id)
-            self._reader.fetch_objects(self._commit_id, self._commit_id)
+            self.renew_pin_and_fetch(self._commit_id)
+
+    def renew_pin_and_fetch(self, commit_id: str) -> None:
+        with self.record(Kind.PIN, action="pin", root_id=commit_id):
+            self.run_weir("pin", commit_id)
+        self._reader.fetch_objects(commit_id, commit_id)
