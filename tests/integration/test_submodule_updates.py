@@ -5,8 +5,10 @@ import shutil
 from pathlib import Path
 
 import pytest
-from support import run_weir
-from support.workspaces import Workspace, make_link, make_submodule
+from support.fault_points import kill_after_trace_lines
+from support.git import Git, find_git_program
+from support.programs import run_command, run_weir
+from support.workspaces import Origin, Workspace, make_link, make_submodule
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -205,3 +207,158 @@ def test_a_forced_sync_spares_a_mount_in_a_deinitialized_submodule(
         assert "is mounted at" in get_conflict_message(workspace, "sync", "--force", *options)
     assert (inner_path / "file").read_text() == "edited"
     run_weir("unmount", inner_path)
+
+
+@pytest.fixture
+def successor(git, cluster, tmp_path):
+    """A repository that shares no commit with `library`."""
+    (tmp_path / "successor").mkdir()
+    return Origin(git, tmp_path / "successor", cluster.get_url(cluster.create_repository()))
+
+
+@pytest.mark.parametrize("options", [(), ("--force",)], ids=["unforced", "forced"])
+@pytest.mark.parametrize("was_removed", [False, True])
+def test_a_sync_follows_a_new_url(origin, workspace, submodule, successor, options, was_removed):
+    submodule.run("branch", "mine")
+    if was_removed:
+        origin.commit({".gitmodules": None, "lib": None})
+        workspace.run_weir("sync", "--force")
+    gitlink = make_submodule(successor.commit({"file": "successor"}))
+    origin.commit({".gitmodules": format_module("lib", "lib", successor.url), "lib": gitlink})
+    workspace.run_weir("sync", *options)
+    assert (submodule.path / "file").read_text() == "successor"
+    assert submodule.get_output("remote", "get-url", "origin") == successor.url
+    assert submodule.get_output("show", "mine:file") == "1"
+
+
+def test_a_failed_sync_keeps_the_users_url(origin, workspace, submodule, successor):
+    workspace.run("config", "submodule.lib.url", successor.url)
+    submodule.run("remote", "set-url", "origin", successor.url)
+    origin.commit({"lib": make_submodule("1" * 40)})
+    get_conflict_message(workspace, "sync")
+    assert workspace.get_output("config", "submodule.lib.url") == successor.url
+    assert submodule.get_output("remote", "get-url", "origin") == successor.url
+
+
+def test_a_forced_sync_resets_an_inactive_submodule(workspace, submodule):
+    workspace.run("config", "submodule.lib.active", "false")
+    (submodule.path / "file").write_text("edited")
+    workspace.run_weir("sync", "--force")
+    assert (submodule.path / "file").read_text() == "1"
+    assert workspace.get_output("config", "submodule.lib.active") == "false"
+
+
+def test_a_forced_sync_resets_a_submodule_with_a_split_index(workspace, submodule):
+    expected_mode = (submodule.path / "file").stat().st_mode
+    submodule.run("config", "core.splitIndex", "true")
+    submodule.run("update-index", "--split-index")
+    (submodule.path / "file").chmod(0o400)
+    os.mkfifo(submodule.path / "pipe")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert sorted(os.listdir(submodule.path)) == [".git", "file"]
+    assert (submodule.path / "file").stat().st_mode == expected_mode
+
+
+def test_clean_empties_a_gitlink_that_is_not_listed(origin, workspace, submodule):
+    origin.commit({".gitmodules": None})
+    workspace.run_weir("sync", "--force", "--clean")
+    assert os.listdir(submodule.path) == []
+
+
+def test_a_forced_sync_populates_a_directory_with_an_ignored_file(origin, library, kind):
+    origin.commit({"lib": make_submodule(library.commit({".gitignore": "*.o"}))})
+    workspace = origin.clone(*kind)
+    (workspace.path / "lib/main.o").write_text("output")
+    workspace.run_weir("sync", "--force", "--clean", "--recurse-submodules")
+    assert sorted(os.listdir(workspace.path / "lib")) == [".git", ".gitignore", "file", "main.o"]
+
+
+def test_a_file_does_not_replace_an_edited_nested_submodule(origin, library, workspace):
+    inner = make_submodule(library.source.resolve_revision("main"))
+    modules = format_module("inner", "inner", library.url)
+    origin.commit({"lib": make_submodule(library.commit({".gitmodules": modules, "inner": inner}))})
+    workspace.run_weir("sync", "--recurse-submodules")
+    (workspace.path / "lib/inner/file").write_text("edited")
+    origin.commit({"lib": make_submodule(library.commit({".gitmodules": None, "inner": "file"}))})
+    assert "lib/inner" in get_conflict_message(workspace, "sync")
+    assert (workspace.path / "lib/inner/file").read_text() == "edited"
+
+
+def test_a_forced_sync_keeps_the_repository_that_it_replaces(workspace, submodule):
+    git_directory = Path(submodule.get_output("rev-parse", "--absolute-git-dir"))
+    commit = submodule.commit_files({"file": "mine"})
+    (git_directory / "HEAD").write_text("")
+    get_conflict_message(workspace, "sync")
+    assert "weir-replaced-submodules" in workspace.run_weir("sync", "--force").stderr
+    assert (submodule.path / "file").read_text() == "1"
+    assert list(git_directory.parents[1].glob(f"weir-replaced-submodules/*/objects/*/{commit[2:]}"))
+
+
+@pytest.mark.parametrize("has_edit", [False, True])
+def test_a_clone_that_is_killed_in_a_submodule_resumes(origin, library, kind, tmp_path, has_edit):
+    files = {".gitattributes": "z filter=kill", "a": "complete", "b": "truncated", "z": "last"}
+    origin.commit({"lib": make_submodule(library.commit(files))})
+    origin.clone(*kind, name="starts-the-daemon")
+    (tmp_path / "config").write_text('[filter "kill"]\nsmudge = kill -KILL 0\n')
+    root = tmp_path / "workspace"
+    command = ["weir", "clone", "--recurse-submodules", *kind, origin.url, root]
+    environment = {"GIT_CONFIG_GLOBAL": str(tmp_path / "config")}
+    assert run_command(["setsid", "--wait", *command], env=environment, check=False).returncode != 0
+    assert not (root / "lib/z").exists()
+    (root / "lib/b").write_text("edited" if has_edit else "trunc")
+    assert run_command(command, check=False).returncode == (3 if has_edit else 0)
+    if has_edit:
+        assert (root / "lib/b").read_text() == "edited"
+        (root / "lib/b").unlink()
+        run_command(command)
+    assert (root / "lib/b").read_text() == "truncated"
+    run_weir("verify", "--clean", cwd=root)
+    assert "already exists" in run_command(command, check=False).stderr
+
+
+@pytest.mark.parametrize("line_count", range(1, 60, 4))
+def test_a_clone_resumes_after_a_kill_at_any_git_command(origin, library, tmp_path, line_count):
+    arguments = ["clone", "--recurse-submodules", origin.url, "workspace"]
+    kill_after_trace_lines(arguments, tmp_path, tmp_path / "trace", line_count)
+    root = tmp_path / "workspace"
+    if not root.exists() or (root / ".git/weir-unfinished-clone").exists():
+        run_weir(*arguments, cwd=tmp_path)
+    assert (root / "lib/file").read_text() == "1"
+    run_weir("verify", "--clean", cwd=root)
+
+
+@pytest.mark.parametrize("version", ["packaged", "newest"])
+def test_a_copy_of_a_mount_cannot_reach_a_submodule_that_git_initialized(origin, library, version):
+    git = Git(str(find_git_program(version)))
+    workspace = Workspace(git, origin.clone("--virtual").path)
+    workspace.run("submodule", "update", "--init")
+    (workspace.path / "lib/file").write_text("edited")
+    copy = workspace.path.with_name("copy")
+    run_command(["cp", "-a", workspace.path, copy])
+    assert git.run("-C", copy / "lib", "reset", "--hard", check=False).returncode == 128
+    assert (workspace.path / "lib/file").read_text() == "edited"
+    workspace.run("mv", "lib", "moved")
+    assert "-parent/" in (workspace.path / "moved/.git").read_text()
+    assert workspace.get_output("-C", "moved", "diff", "--name-only") == "file"
+
+
+@pytest.mark.parametrize("path", ["art/lib", "art/lib/file"])
+def test_clean_removes_a_submodule_that_files_replace_outside_the_profile(
+    origin, library, kind, path
+):
+    gitlink = make_submodule(library.source.resolve_revision("main"))
+    modules = format_module("lib", "art/lib", library.url)
+    origin.commit({".gitmodules": modules, "lib": None, "art/lib": gitlink, "src/file": "1"})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    workspace.run_weir("sync", "--sparse-file", origin.write_sparse_file("src"))
+    origin.commit({".gitmodules": None, "art": None, path: "plain"})
+    workspace.run_weir("sync", check=False)
+    workspace.run_weir("sync", "--force", "--clean")
+    assert not (workspace.path / "art/lib").exists()
+
+
+def test_plain_files_do_not_enter_a_removed_submodule(origin, workspace):
+    origin.commit({".gitmodules": None, "lib": None})
+    workspace.run_weir("sync")
+    origin.commit({"lib/file": "1"})
+    assert "delete that directory" in get_conflict_message(workspace, "sync")

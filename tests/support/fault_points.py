@@ -3,16 +3,19 @@
 WEIR_FAULT_POINTS sets how many calls are sampled; 1000 covers all.
 """
 
+import contextlib
 import os
 import random
+import select
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Sequence
 
 from support.git import GitRepository
-from support.programs import Argument, inject_faults, run_weir
+from support.programs import Argument, find_program, inject_faults, make_environment, run_weir
 
 POINT_COUNT = int(os.environ.get("WEIR_FAULT_POINTS", "12"))
 EXIT_CODES = {"WEIR_KILL_AT": {-signal.SIGKILL}, "WEIR_DISK_FULL_AT": {9}}
@@ -62,6 +65,27 @@ def try_fault_points(
         interrupted_count = sum(pool.map(try_point, points))
     print(f"{fault}: interrupted at {interrupted_count} of {call_count} calls")
     assert interrupted_count > len(points) / 2
+
+
+def kill_after_trace_lines(
+    arguments: Sequence[Argument], directory: Path, fifo: Path, line_count: int
+) -> None:
+    """Kills `weir` and all its Git processes once those have traced `line_count` lines."""
+    os.mkfifo(fifo)
+    with open(fifo, "r+b", buffering=0) as trace:
+        process = subprocess.Popen(
+            [find_program("weir"), *arguments],
+            cwd=directory,
+            env=make_environment({"GIT_TRACE": str(fifo)}),
+            start_new_session=True,
+        )
+        while line_count > 0 and process.poll() is None:
+            if select.select([trace], [], [], 0.01)[0]:
+                line_count -= trace.read(1 << 16).count(b"\n")
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+    fifo.unlink()
 
 
 def list_temporary_files(workspace: GitRepository) -> list[Path]:

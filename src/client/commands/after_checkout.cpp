@@ -2,22 +2,22 @@
 
 #include <sys/file.h>
 
+#include "client/commands/clone_builder.h"
 #include "client/commands/maintenance.h"
-#include "client/commands/submodules.h"
 #include "client/host_store/host_store.h"
+#include "client/store/lock_file.h"
 #include "client/store/staged_file.h"
+#include "client/submodules/submodules.h"
 #include "client/virtual/output_directories.h"
 #include "client/virtual/state/layout.h"
-#include "client/virtual/submodule_links.h"
 
 namespace weir::client {
 namespace {
 
-// It also covers the submodules that the user has initialized with Git.
+// An output directory in a submodule is created once that is populated.
 void adapt_submodules_to_mount(const LocalRepository& repository) {
   const GitDirectory& directory = repository.get_directory();
   if (is_virtual_workspace(directory) && exists(directory.git_dir / "modules")) {
-    repair_submodule_links(directory.work_tree, directory.git_dir);
     create_output_directories(repository);
   }
 }
@@ -53,8 +53,12 @@ void sync_submodules(const LocalRepository& repository, const CheckoutResult& re
                       {.initializes = recurses_submodules == true,
                        .is_forced = options.is_forced,
                        .clean_mode = options.clean_mode,
-                       .cone = result.sparse.cone},
+                       .cone = result.sparse.cone,
+                       .gitlink_paths = result.gitlink_paths},
                       progress);
+  }
+  if (recurses_submodules == true) {
+    mark_clone_finished(repository.get_directory().git_dir);
   }
   adapt_submodules_to_mount(repository);
 }
@@ -77,22 +81,30 @@ void run_sync_hooks(const LocalRepository& repository, const CheckoutResult& res
 
 void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules,
                   Progress& progress) {
+  const GitDirectory& directory = repository.get_directory();
+  const std::optional<git::ObjectId> commit = repository.read_head().commit;
+  const bool populates_submodules = commit && follows_submodules(repository, recurses_submodules);
+  if (!populates_submodules) {
+    mark_clone_finished(directory.git_dir);
+  }
   // The packs have moved, and the host store may only point to them.
   if (const auto host_store =
           HostStore::open(repository.get_config(), repository.get_remote_url())) {
-    host_store->update_packs({}, ObjectStore(repository.get_directory().get_objects_directory(),
-                                             repository.get_algorithm()));
+    host_store->update_packs(
+        {}, ObjectStore(directory.get_objects_directory(), repository.get_algorithm()));
   }
   start_due_path_filters(repository, progress);
-  if (const std::optional<git::ObjectId> commit = repository.read_head().commit) {
+  if (commit) {
     run_post_checkout(repository, std::nullopt, *commit);
-    if (follows_submodules(repository, recurses_submodules)) {
-      const File workspace_lock = lock_directory(repository.get_directory().git_dir, LOCK_EX);
-      update_config(repository.get_directory(), {{"submodule.active", {"."}}});
-      const SparseState sparse = read_sparse_state(repository).value_or(SparseState());
-      update_submodules(repository, {.initializes = true, .cone = sparse.cone}, progress);
-      adapt_submodules_to_mount(repository);
-    }
+  }
+  if (populates_submodules) {
+    const File workspace_lock = lock_directory(directory.git_dir, LOCK_EX);
+    remove_abandoned_git_locks(directory);  // Of a killed run of this clone.
+    update_config(directory, {{"submodule.active", {"."}}});
+    const SparseState sparse = read_sparse_state(repository).value_or(SparseState());
+    update_submodules(repository, {.initializes = true, .cone = sparse.cone}, progress);
+    adapt_submodules_to_mount(repository);
+    mark_clone_finished(directory.git_dir);
   }
 }
 

@@ -17,7 +17,8 @@ void sync_submodules(const LocalRepository& repository, const CheckoutResult& re
 void run_sync_hooks(const LocalRepository& repository, const CheckoutResult& result,
                     const SyncOptions& options);
 
-// Both steps for a clone. The caller has released the WorkspaceLock.
+// Both steps for a clone, which stays resumable until its submodules are complete. The caller has
+// released the WorkspaceLock.
 void finish_clone(const LocalRepository& repository, std::optional<bool> recurses_submodules,
                   Progress& progress);
 

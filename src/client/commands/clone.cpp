@@ -127,7 +127,9 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
   if (!destination.has_filename()) {
     destination = destination.parent_path();
   }
-  const bool is_unfinished = holds_unfinished_clone(destination / ".git", options);
+  // A mount would hide the files of a real checkout.
+  const bool is_unfinished = holds_unfinished_clone(destination / ".git", options) &&
+                             !(options.is_virtual && fs::exists(destination / ".git/index"));
   const bool exists = fs::exists(fs::symlink_status(destination));
   if (exists && !is_unfinished && !is_unused_directory(destination)) {
     throw Error(ErrorCode::conflict, "{} already exists and is not an empty directory",
@@ -159,7 +161,6 @@ CloneResult clone(const CloneOptions& options, Progress& progress) {
                  progress);
     return result;
   }
-  mark_clone_finished(destination / ".git");
   finish_clone(LocalRepository({.work_tree = destination,
                                 .git_dir = destination / ".git",
                                 .common_dir = destination / ".git",

@@ -26,7 +26,6 @@ void check_out_first_commit(const Path& work_tree, const CloneOptions& options, 
         VirtualWorkingTree(repository, fetcher).check_out({target}, {options.selection});
     result.statistics += fetcher.get_remote_statistics();
   }
-  mark_clone_finished(repository.get_directory().git_dir);
 }
 
 // The destination may be a dead mount, whose path cannot be resolved.

@@ -202,6 +202,20 @@ std::string get_parent_link_name(std::string_view git_directory_name) {
   return fmt::format("{}-parent", git_directory_name);
 }
 
+std::optional<std::string> route_through_parent_link(ByteView content,
+                                                     std::string_view git_directory_name) {
+  constexpr std::string_view kParent = "../";
+  if (!content.starts_with(format_git_file_prefix("..")) || !content.ends_with('\n')) {
+    return std::nullopt;
+  }
+  const size_t offset = content.find(fmt::format("{}{}/", kParent, git_directory_name));
+  if (offset == ByteView::npos) {
+    return std::nullopt;
+  }
+  return fmt::format("{}{}/{}", content.substr(0, offset), get_parent_link_name(git_directory_name),
+                     content.substr(offset + kParent.size()));
+}
+
 std::string get_outer_git_directory_pattern() {
   std::string pattern(kNamePrefix);
   for (size_t index = 0; index < 2 * kNameRandomBytes; ++index) {

@@ -23,6 +23,11 @@ inline constexpr std::string_view kMarkerLink = "weir-virtual/marker";
 // repository. It has the random `git_directory_name` in it, so it hides no tracked file.
 std::string get_parent_link_name(std::string_view git_directory_name);
 
+// Returns the .git file `content` with the parent link in place of its last "..", or nullopt unless
+// it has a relative path into the Git directory `git_directory_name` beside the mount.
+std::optional<std::string> route_through_parent_link(ByteView content,
+                                                     std::string_view git_directory_name);
+
 // A virtual workspace as one command sees it. It is valid until something is renamed.
 struct VirtualWorkspace {
   Path work_tree;

@@ -1,7 +1,7 @@
 // Git links a submodule's files and its repository by two relative paths, and in a mount both pass
 // through the workspace's parent. The repository's core.worktree therefore has the workspace's
-// name, which a rename outdates, and the .git file in a copy of the mount would lead to the
-// original.
+// name, which a rename outdates. The .git file in a copy of the mount would lead to the original;
+// the mount prevents that for a new one, but an earlier release did not.
 
 #pragma once
 

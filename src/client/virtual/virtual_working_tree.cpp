@@ -425,7 +425,9 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     fetcher_.get_progress().finish_phase("clean");
   }
   create_output_directories(repository_);
-  return tree_switch.get_result();
+  CheckoutResult result = tree_switch.get_result();
+  result.gitlink_paths.assign(response.gitlink_paths().begin(), response.gitlink_paths().end());
+  return result;
 }
 
 void VirtualWorkingTree::complete_interrupted_checkout() {

@@ -34,6 +34,8 @@ struct CheckoutResult {
   uint64_t written_count = 0;
   uint64_t removed_count = 0;
   uint64_t fetched_blob_count = 0;
+  // If the checkout has cleaned: at least the gitlinks whose directories have files.
+  std::vector<std::string> gitlink_paths;
 };
 
 // The files of a workspace, real or virtual, with the index that describes them. It runs no hooks

@@ -11,6 +11,7 @@ namespace weir::client {
 
 struct TreeSessionState {
   FileTree& tree;
+  const std::string git_directory_name;
   const std::string parent_link_name;
   MoveGuard move_guard;
   WatcherNotifier notifier;
@@ -219,10 +220,22 @@ void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset,
   });
 }
 
+// Git writes the .git file of a submodule with one call, and its path would lead from a copy of the
+// mount to the original's repository. The kernel caches neither the size after a write nor the part
+// of a new page, so the next read returns the replacement.
+std::optional<std::string> replace_git_file(fuse_req_t request, fuse_ino_t id, ByteView data) {
+  TreeSessionState& state = get_state(request);
+  std::optional<std::string> content = route_through_parent_link(data, state.git_directory_name);
+  return content && state.tree.has_name(id, ".git") && state.tree.get_status(id).st_size == 0
+             ? content
+             : std::nullopt;
+}
+
 void write_file(fuse_req_t request, fuse_ino_t id, const char* data, size_t size, off_t offset,
                 fuse_file_info* file) {
   serve(request, [&](FileTree& tree) {
-    tree.write_file(id, offset, {data, size},
+    const auto git_file = offset == 0 ? replace_git_file(request, id, {data, size}) : std::nullopt;
+    tree.write_file(id, offset, git_file ? ByteView(*git_file) : ByteView(data, size),
                     file->writepage != 0 ? WriteOrigin::mapping : WriteOrigin::system_call);
     fuse_reply_write(request, size);
   });
@@ -312,7 +325,8 @@ constexpr fuse_lowlevel_ops kOperations = {
 
 TreeFileSystem::TreeFileSystem(FileTree& tree, const std::function<Path()>& locate,
                                std::string_view source)
-    : state_(*new TreeSessionState{tree, get_parent_link_name(source), MoveGuard(locate)}) {
+    : state_(*new TreeSessionState{tree, std::string(source), get_parent_link_name(source),
+                                   MoveGuard(locate)}) {
   const Path mount_point = locate();
   FuseArguments arguments(source, kTreeFileSystemType, "default_permissions");
   session_ = fuse_session_new(arguments.get(), &kOperations, sizeof(kOperations), &state_);

@@ -49,6 +49,13 @@ struct stat FileTree::change_status(NodeId id, const StatusChange& change) {
   });
 }
 
+bool FileTree::has_name(NodeId id, std::string_view name) {
+  return nodes_.run_locked([&] {
+    const auto& links = nodes_.get_node(id).links;
+    return !links.empty() && links.front().name == name;
+  });
+}
+
 std::string FileTree::read_link(NodeId id) {
   if (const std::optional<MountedBlob> blob = find_blob(id)) {
     if (blob->size >= PATH_MAX) {

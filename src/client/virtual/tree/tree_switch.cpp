@@ -332,6 +332,9 @@ class SwitchPlanner {
       entry.old_tree = {};
       return replace_name(entry);
     }
+    if (is_forced_ && entry.new_file.is_submodule()) {
+      plan_.response.add_gitlink_paths(entry.path);
+    }
     const bool is_in_the_way = writes_file(entry) && !entry.new_file.is_submodule();
     const bool loses_submodule = entry.removes_file() && entry.old_file.is_submodule();
     if (is_forced_ && (is_in_the_way || loses_submodule)) {

@@ -18,26 +18,31 @@ void check_head_may_move(const GitDirectory& directory, const CheckoutIntent& in
   }
 }
 
-// The files of a directory that replaces a populated submodule would belong to both repositories,
-// and a later checkout would remove them from the submodule.
+// The files of a new directory that is a submodule's working tree, also a former one's, would
+// belong to both repositories, and a later checkout would remove them from the submodule.
 void check_no_submodule_replaced(LocalRepository& repository, ObjectFetcher& fetcher,
                                  const git::ObjectId& old_tree, const git::ObjectId& new_tree,
                                  const git::SparseProfile& cone) {
   const FetchingReader trees(repository, fetcher);
   git::diff_trees(trees, old_tree, new_tree, [&](const git::TreeChange& change) {
-    if (change.old_entry == nullptr || cone.get_coverage(change.path) == git::Coverage::none) {
+    if (change.new_entry == nullptr || !change.is_tree()) {
       return false;
     }
-    if (change.old_entry->mode == git::kModeGitlink && change.new_entry == nullptr &&
-        git::find_path(trees, new_tree, change.path).value_or(git::PathEntry{0}).mode ==
-            git::kModeTree &&
-        exists(repository.get_directory().work_tree / change.path / ".git")) {
+    if (change.old_entry != nullptr && cone.get_coverage(change.path) != git::Coverage::none) {
+      return true;
+    }
+    const Path directory = repository.get_directory().work_tree / change.path;
+    std::error_code absent;
+    if (!is_directory(symlink_status(directory, absent))) {
+      return false;
+    }
+    if (change.old_entry == nullptr && exists(directory / ".git", absent)) {
       throw Error(ErrorCode::conflict,
                   "nothing was changed, because plain files replace the submodule {0}; run 'git "
-                  "submodule deinit {0}', then run the command again",
+                  "submodule deinit {0}' or delete that directory, then run the command again",
                   quote_text(change.path));
     }
-    return change.new_entry != nullptr;
+    return true;
   });
 }
 

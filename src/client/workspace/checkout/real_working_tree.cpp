@@ -20,9 +20,11 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
   }
   CheckoutResult result = client::check_out(repository_, fetcher_, target, options);
   if (options.clean_mode != CleanMode::none) {
-    remove_untracked_files(
-        repository_.get_directory(), options.clean_mode, result.sparse.cone,
-        EncodedIndex::read(repository_.get_index_path(), repository_.get_algorithm()));
+    const auto index =
+        EncodedIndex::read(repository_.get_index_path(), repository_.get_algorithm());
+    remove_untracked_files(repository_.get_directory(), options.clean_mode, result.sparse.cone,
+                           index);
+    result.gitlink_paths = index.list_gitlink_paths();
     fetcher_.get_progress().finish_phase("clean");
   }
   return result;

@@ -144,6 +144,16 @@ std::vector<std::string> EncodedIndex::list_unmerged_paths() const {
   return paths;
 }
 
+std::vector<std::string> EncodedIndex::list_gitlink_paths() const {
+  std::vector<std::string> paths;
+  for (const IndexRecord& record : records) {
+    if (record.get_mode() == git::kModeGitlink) {
+      paths.emplace_back(record.get_path());
+    }
+  }
+  return paths;
+}
+
 std::pmr::memory_resource& EncodedIndex::add_memory() {
   const auto memory = std::make_shared<std::pmr::monotonic_buffer_resource>();
   storage.push_back(memory);

@@ -56,6 +56,7 @@ struct EncodedIndex {
   // Returns the first record of `path`, or null.
   const IndexRecord* find(std::string_view path) const;
   std::vector<std::string> list_unmerged_paths() const;
+  std::vector<std::string> list_gitlink_paths() const;
   // Returns new memory for IndexRecord::create(), for one thread, which lives as long as the index.
   std::pmr::memory_resource& add_memory();
 };
