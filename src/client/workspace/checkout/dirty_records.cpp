@@ -30,8 +30,11 @@ bool reset_permissions(const Directory& directory, const char* name, const struc
 void reset_directory_permissions(const Directory& root, EncodedIndex& index) {
   const std::vector<std::string_view> prefixes =
       list_ancestors(std::span(index.records), std::not_fn(&IndexRecord::skips_worktree));
+  std::optional<Directory> parent;
   for (const std::string_view prefix : std::views::reverse(prefixes) | std::views::drop(1)) {
-    const std::optional<Directory> parent = root.open_below(get_parent_prefix(prefix));
+    if (!parent || parent->get_prefix() != get_parent_prefix(prefix)) {
+      parent = root.open_below(get_parent_prefix(prefix));
+    }
     const std::string name(get_base_name(prefix));
     const auto status = parent ? parent->get_status(name.c_str()) : std::nullopt;
     if (status && S_ISDIR(status->st_mode)) {

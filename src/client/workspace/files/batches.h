@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "client/store/paths.h"
@@ -63,11 +65,14 @@ void for_each_batch(std::span<Item> items, Predicate is_selected, Function proce
 template <typename Item, typename Predicate>
 std::vector<std::string_view> list_ancestors(std::span<Item> items, Predicate is_selected) {
   std::set<std::string_view, std::greater<>> prefixes;
+  std::optional<std::string_view> previous_prefix;
   for (Item& item : items) {
     if (std::invoke(is_selected, item)) {
       std::string_view prefix = get_parent_prefix(item.get_path());
-      while (prefixes.insert(prefix).second) {
-        prefix = get_parent_prefix(prefix);
+      if (std::exchange(previous_prefix, prefix) != prefix) {
+        while (prefixes.insert(prefix).second) {
+          prefix = get_parent_prefix(prefix);
+        }
       }
     }
   }
