@@ -1,6 +1,5 @@
 #include "client/workspace/files/directory.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -30,6 +29,15 @@ FileDescriptor try_open_in_one_call(int parent, std::string_view prefix) {
   const std::string path(prefix.empty() ? "." : prefix);
   return FileDescriptor(
       static_cast<int>(::syscall(SYS_openat2, parent, path.c_str(), &how, sizeof(how))));
+}
+
+// Updating the access time costs as much as reading a small file. Only the owner may skip it.
+FileDescriptor try_open_without_access_time(int parent, const char* path, int flags) {
+  FileDescriptor descriptor(::openat(parent, path, flags | O_NOATIME));
+  if (!descriptor.is_open() && errno == EPERM) {
+    descriptor = FileDescriptor(::openat(parent, path, flags));
+  }
+  return descriptor;
 }
 
 }  // namespace
@@ -110,11 +118,7 @@ std::optional<File> Directory::open_file(const char* name, int flags) const {
 
 std::optional<File> Directory::try_open_for_reading(const char* path) const {
   constexpr int kFlags = O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
-  // Updating the access time costs as much as reading a small file. Only the owner may skip it.
-  FileDescriptor descriptor(::openat(get_descriptor(), path, kFlags | O_NOATIME));
-  if (!descriptor.is_open() && errno == EPERM) {
-    descriptor = FileDescriptor(::openat(get_descriptor(), path, kFlags));
-  }
+  FileDescriptor descriptor = try_open_without_access_time(get_descriptor(), path, kFlags);
   return descriptor.is_open() ? std::optional(File(std::move(descriptor), Path())) : std::nullopt;
 }
 
@@ -128,19 +132,27 @@ std::string Directory::read_link(const char* name) const {
 }
 
 std::vector<std::string> Directory::list_names() const {
-  DIR* stream = ::fdopendir(::openat(get_descriptor(), ".", kDirectoryFlags));
-  if (stream == nullptr) {
-    fail("list", ".");
-  }
-  const absl::Cleanup close_stream = [&] { ::closedir(stream); };
+  const FileDescriptor stream =
+      try_open_without_access_time(get_descriptor(), ".", kDirectoryFlags);
+  alignas(dirent64) char buffer[16 * kKibibyte];
   std::vector<std::string> names;
-  while (const dirent* entry = ::readdir(stream)) {
-    const std::string_view name = entry->d_name;
-    if (name != "." && name != "..") {
-      names.emplace_back(name);
+  while (true) {
+    const ssize_t size = stream.is_open() ? ::getdents64(stream.get(), buffer, sizeof(buffer)) : -1;
+    // A directory that has been removed gives ENOENT.
+    if (size == 0 || (size < 0 && errno == ENOENT)) {
+      return names;
+    }
+    if (size < 0) {
+      fail("list", ".");
+    }
+    for (ssize_t offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer + offset);
+      offset += entry->d_reclen;
+      if (const std::string_view name = entry->d_name; name != "." && name != "..") {
+        names.emplace_back(name);
+      }
     }
   }
-  return names;
 }
 
 std::optional<struct stat> Directory::get_status_below(std::string_view path) const {

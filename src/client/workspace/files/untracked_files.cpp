@@ -223,22 +223,34 @@ std::vector<std::string> list_unindexed_paths(const Path& work_tree, const Encod
     const std::scoped_lock lock(mutex);
     paths.emplace_back(path);
   };
-  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
-  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
-    const std::string_view prefix = prefixes[prefix_index];
-    std::error_code error;
-    for (fs::directory_iterator entry(work_tree / prefix, error); !error && entry != end(entry);
-         entry.increment(error)) {
-      const std::string path = std::string(prefix).append(get_base_name(entry->path().native()));
-      const IndexRecord* record = index.find(path);
-      if (record != nullptr ? record->skips_worktree()
-                            : path != ".git" && !std::ranges::binary_search(prefixes, path + '/',
-                                                                            std::greater<>())) {
-        add_path(path);
+  const Directory root = Directory::open_root(work_tree);
+  const auto add_unindexed_entries = [&](const Directory& directory) {
+    const std::string& prefix = directory.get_prefix();
+    const std::span<const IndexRecord> records = find_records_below(index.records, prefix);
+    const auto get_relative_path = [&](const IndexRecord& record) {
+      return record.get_path().substr(prefix.size());
+    };
+    for (const std::string& name : directory.list_names()) {
+      const auto record = std::ranges::lower_bound(records, name, {}, get_relative_path);
+      if (record != records.end() && get_relative_path(*record) == name
+              ? record->skips_worktree()
+              : prefix + name != ".git" &&
+                    !std::ranges::binary_search(prefixes, prefix + name + '/', std::greater<>())) {
+        add_path(prefix + name);
       }
     }
-    if (error) {
-      add_path(strip_trailing_slash(prefix));
+  };
+  const size_t thread_count = choose_thread_count(index.records.size(), kListedFilesPerThread);
+  run_on_threads(prefixes.size(), thread_count, [&](size_t prefix_index) {
+    const std::string_view path = strip_trailing_slash(prefixes[prefix_index]);
+    try {
+      if (const std::optional<Directory> directory = root.open_below(prefixes[prefix_index])) {
+        add_unindexed_entries(*directory);
+      } else if (root.get_status_below(path)) {
+        add_path(path);
+      }
+    } catch (const Error&) {
+      add_path(path);
     }
   });
   return paths;
