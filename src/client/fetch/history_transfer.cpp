@@ -1,5 +1,7 @@
 #include "client/fetch/history_transfer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/fetch/workers.h"
@@ -10,9 +12,9 @@ namespace {
 
 constexpr uint64_t kMaxSmallTransferBytes = 8 * kMebibyte;
 constexpr size_t kLargeBlobThreadCount = 8;
-// Above what a slice of tree deltas usually builds. Growing the buffer would fault in each page
-// twice, and unused capacity costs only address space.
-constexpr size_t kTreeRunReservedBytes = 8 * kMebibyte;
+// Above what a slice usually holds or builds. Growing a buffer would fault in each page twice, and
+// unused capacity costs only address space.
+constexpr size_t kSliceReservedBytes = 8 * kMebibyte;
 
 constexpr size_t kMinEntryBytes = 9;  // A header, and the zlib stream of nothing.
 
@@ -28,6 +30,23 @@ uint64_t count_objects(const wire::HistoryPlan& plan, std::optional<wire::SliceK
 }
 
 }  // namespace
+
+HistoryTransfer::BufferPool::BufferPool() : free_buffers_(get_core_count()) {}
+
+Bytes HistoryTransfer::BufferPool::acquire_buffer() {
+  std::unique_lock lock(mutex_);
+  released_.wait(lock, [this] { return !free_buffers_.empty(); });
+  Bytes buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  buffer.clear();
+  return buffer;
+}
+
+void HistoryTransfer::BufferPool::release_buffer(Bytes buffer) {
+  const std::scoped_lock lock(mutex_);
+  free_buffers_.push_back(std::move(buffer));
+  released_.notify_one();
+}
 
 HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
                                  const wire::HistoryRequest& request, const wire::HistoryPlan& plan,
@@ -159,9 +178,16 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
   Summary summary;
   EntryRun& run = summary.run;
   run.entries.reserve(std::min<uint64_t>(slice.object_count, data.size() / kMinEntryBytes));
-  if (is_encoded_again) {
-    run.data.reserve(kTreeRunReservedBytes);
+  const bool has_buffer = is_encoded_again;
+  if (has_buffer) {
+    run.data = run_buffers_.acquire_buffer();
   }
+  const absl::Cleanup release_buffer = [&] {
+    if (has_buffer) {
+      run_buffers_.release_buffer(std::move(run.data));
+    }
+  };
+  run.data.reserve(has_buffer ? kSliceReservedBytes : 0);
   resolve_history_slice(
       store_.get_algorithm(), slice, data,
       [&](const git::ObjectId& id) { return read_base_tree(id); },
