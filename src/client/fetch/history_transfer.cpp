@@ -159,6 +159,7 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
       reread_slice(index, pack);
       return;
     }
+    buffer.reserve(kSliceReservedBytes);
     download_history_slice(slice_remote_, plan_.slices[index], end - begin > 1,
                            estimate_bytes(plan_), buffer,
                            [&](ByteView data) { receive_slice(index, pack, data); });
