@@ -91,6 +91,27 @@ def test_shallow_clones_and_syncs_encode_only_trees_that_no_earlier_one_had(wide
         check_all_trees(workspace)
 
 
+@pytest.mark.parametrize(
+    ("options", "padding_size", "is_compressed"),
+    [(["--depth=1"], 0, False), (["--depth=1"], 200, True), ([], 0, True)],
+)
+def test_a_shallow_clone_stores_trees_uncompressed_unless_that_doubles_their_size(
+    git, lone_cluster, tmp_path, options, padding_size, is_compressed
+):
+    origin = Origin(git, tmp_path, lone_cluster.get_url(lone_cluster.create_repository()))
+    files = make_edits(0, file_count=20)
+    origin.commit({path + "x" * padding_size: content for path, content in files.items()})
+    target = origin.commit({"README": "1"})
+    workspace = origin.clone(*options)
+
+    query = "--batch-check=%(objectsize) %(objectsize:disk)"
+    sizes = workspace.run("cat-file", query, stdin="HEAD:a0/m0/src").stdout
+    content_bytes, stored_bytes = map(int, sizes.split())
+    assert (stored_bytes < content_bytes) == is_compressed
+    origin.check_workspace(workspace, target)
+    check_all_trees(workspace)
+
+
 @pytest.mark.parametrize("module_count", [0, 1, 150])
 def test_agent_that_returns_to_a_branch_gets_only_changed_trees(wide, lone_cluster, module_count):
     fork = wide.source.resolve_revision("main")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/fetch/entry_run.h"
 #include "client/fetch/workers.h"
 #include "client/large_files/download.h"
 
@@ -15,6 +16,9 @@ constexpr size_t kLargeBlobThreadCount = 8;
 // Above what a slice usually holds or builds. Growing a buffer would fault in each page twice, and
 // unused capacity costs only address space.
 constexpr size_t kSliceReservedBytes = 8 * kMebibyte;
+
+// Trees that would grow by more than this factor stay compressed.
+constexpr size_t kMaxTreeExpansionFactor = 2;
 
 constexpr size_t kMinEntryBytes = 9;  // A header, and the zlib stream of nothing.
 
@@ -174,11 +178,13 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
 void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView data) {
   const wire::HistorySlice& slice = plan_.slices[index];
   // A pack on disk must hold the bases of its deltas, so these trees are stored whole. Trees are
-  // mostly ids, and compressing them would save an eighth.
-  const bool is_encoded_again = slice.is_thin();
+  // mostly ids, and compressing them would save an eighth. So a shallow fetch also stores a slice
+  // of whole trees uncompressed: they are the bases of the next syncs (journal/agent-cost.md).
+  bool is_encoded_again =
+      slice.is_thin() || (!boundary_.empty() && slice.kind == wire::SliceKind::history);
   Summary summary;
-  EntryRun& run = summary.run;
-  run.entries.reserve(std::min<uint64_t>(slice.object_count, data.size() / kMinEntryBytes));
+  EntryRun run;
+  summary.entries.reserve(std::min<uint64_t>(slice.object_count, data.size() / kMinEntryBytes));
   const bool has_buffer = is_encoded_again;
   if (has_buffer) {
     run.data = run_buffers_.acquire_buffer();
@@ -194,16 +200,24 @@ void HistoryTransfer::receive_slice(size_t index, IncomingPack& pack, ByteView d
       [&](const git::ObjectId& id) { return read_base_tree(id); },
       [&](const git::ResolvedObject& object) {
         summarize(object, summary);
+        if (!slice.is_thin()) {
+          summary.entries.push_back(
+              {object.id, git::compute_entry_crc(object.entry), object.offset});
+          is_encoded_again &=
+              object.header.type == git::EntryType::tree &&
+              run.data.size() + object.content.size() <= kMaxTreeExpansionFactor * data.size();
+        }
         if (is_encoded_again) {
           const uint64_t offset = run.data.size();
           git::append_object_entry(run.data, object.type, object.content, git::kNoCompression);
           run.finish_entry(object.id, offset);
-        } else {
-          run.entries.push_back({object.id, git::compute_entry_crc(object.entry), object.offset});
         }
       });
-  const ByteView entries = is_encoded_again ? run.data : data;
-  pack.ranges[index - pack.slices.begin] = {pack.writer->append_run(entries, run.entries),
+  if (is_encoded_again) {
+    summary.entries = std::move(run.entries);
+  }
+  const ByteView entries = is_encoded_again ? ByteView(run.data) : data;
+  pack.ranges[index - pack.slices.begin] = {pack.writer->append_run(entries, summary.entries),
                                             entries.size()};
   record_summary(summary, index, data.size());
 }
@@ -224,7 +238,7 @@ void HistoryTransfer::reread_slice(size_t index, const IncomingPack& pack) {
           throw Error(ErrorCode::corruption, "{} is damaged", file.get_path().string());
         }
         summarize(object, summary);
-        summary.run.entries.push_back({.id = object.id});
+        summary.entries.push_back({.id = object.id});
       });
   record_summary(summary, index, 0);
 }
@@ -252,7 +266,7 @@ void HistoryTransfer::summarize(const git::ResolvedObject& object, Summary& summ
 }
 
 void HistoryTransfer::record_summary(Summary& summary, size_t index, uint64_t byte_count) {
-  reference_check_.add_objects(summary.run.entries, summary.references);
+  reference_check_.add_objects(summary.entries, summary.references);
   if (commit_graph_ && plan_.slices[index].kind == commit_slice_kind_) {
     commit_graph_->add_commits(summary.commits);
     if (--pending_commit_slice_count_ == 0) {
@@ -260,9 +274,9 @@ void HistoryTransfer::record_summary(Summary& summary, size_t index, uint64_t by
           std::launch::async, [this] { return commit_graph_->stage(store_.get_directory()); });
     }
   }
-  object_count_ += summary.run.entries.size();
+  object_count_ += summary.entries.size();
   byte_count_ += byte_count;
-  progress_.add_received(TransferPhase::history, summary.run.entries.size(), byte_count);
+  progress_.add_received(TransferPhase::history, summary.entries.size(), byte_count);
 }
 
 // A blob refers to nothing, so it can be visible at once.

@@ -6,7 +6,6 @@
 #include <deque>
 #include <future>
 
-#include "client/fetch/entry_run.h"
 #include "client/fetch/history_fetch.h"
 #include "client/fetch/history_slices.h"
 #include "client/fetch/incoming_packs.h"
@@ -48,7 +47,7 @@ class HistoryTransfer {
 
   // What is kept of the objects of a slice.
   struct Summary {
-    EntryRun run;      // Its data is empty unless the entries had to be encoded again.
+    std::vector<git::PackIndexEntry> entries;
     Bytes references;  // Raw ids.
     std::vector<std::pair<git::ObjectId, Bytes>> commits;
   };
