@@ -154,3 +154,79 @@ The last column is judged, not measured, and puts this design's limit near 0.15 
 | Direct I/O for the tree pack | The checkout reads it next |
 | Declare the blob pack's entry count | It is not known, and a second pack costs four `fsync` calls |
 | Compress the stored trees | It saves an eighth of 4.8 MB |
+
+## A shallow agent at the studio's width
+In [the studio's storm](studio-storm.md) a real agent took 1.6 CPU-seconds, so the agents' cores alone needed 12 s. `bench/run agent-sync` reproduces one agent: 2 million files,
+a profile of 57,725 files in 3,480 directories, and a sync across 500 commits and a 40,000-file merge. It receives 1.6 MB, rewrites 1,664 files and builds 37 MB of trees.
+
+All figures are CPU-seconds of the command on two cores of a 32-core VM, over loopback without TLS. The load was 100 to 600 and the VM has no instruction counter, so
+equal runs differ by up to a third. Page faults repeat within about 10%. No wall time was taken, and **the fleet was not measured again**.
+
+### The limit
+| Necessary work | CPU-seconds | Source |
+|---|---|---|
+| SHA-1 of the trees, of their pack, and of the old and the new index | 0.07 | `openssl speed`: 1.0 GB/s for 800 bytes, 1.4 GB/s in bulk |
+| `fstatat` of each file, for `--force` | 0.15 to 0.22 | Two profiles |
+| `getdents64` of each directory, for `--clean` | 0.06 | The same |
+| Writing the pack, the index and the files to the page cache | 0.13 to 0.22 | The same; most of it is the first touch of pages |
+| Sum | 0.41 to 0.57 | |
+
+The first profile had 1.39. Of that, 0.25 was inflating, nearly all of it base trees. That is about 5 µs for each, three tenths of it to build Huffman tables, and compression saves 15% of their bytes.
+
+### Changes
+Each pair alternated five times. After each sync the workspace went back to its base, and the new packs were deleted.
+
+| Change, by itself | Without | With | Verdict |
+|---|---|---|---|
+| Look up a directory's prefix once and not for each file, and keep the parent open while checking modes | 1.53, 1.22, 1.25, 1.07, 1.20 | 1.57, 1.11, 1.19, 1.02, 1.15 | Kept: 0.05 to 0.1 in four pairs |
+| List a directory with `getdents64` and `O_NOATIME`, and search only its own records | The same runs | 1.14, 1.01, 1.14, 0.99, 1.03 | Kept: 0.08 to 0.2, without the first pair |
+| Build slices in one buffer for each core, and not in a new one for each slice | 1.48, 1.18, 1.14, 1.35, 1.21 | 1.50, 1.06, 1.23, 1.02, 1.34 | Kept: page faults fell from 15,500 to 8,800. The time is within the noise; those buffers' faults were 0.08 in the first profile |
+| **The clone stores its trees uncompressed**; both sides have the row above | 1.35, 1.31, 1.03, 1.35, 1.24 | 1.10, 0.99, 1.01, 1.08, 0.97 | Kept: 0.26 in the median pair |
+| Write the tree pack with `O_DIRECT` | As in the third row | 1.26, 1.07, 1.35, 1.35, 1.33 | Rejected. The plan reads the profile's trees, and readahead then reads 36 of the 37 MB back |
+
+A slice stays as it came unless it has only whole trees, the fetch is shallow, and the trees grow at most twofold. So a history's deltas are never expanded.
+Under 256 trees, the server sends them in the commit's slice, and they stay compressed.
+
+**Uncompressed trees cost the clone** 15 MB of disk (95 against 80 MB of tree packs) and about 0.1 CPU-seconds. The first large merge repays that twice. An agent that clones for each job and never syncs
+only pays. Virtual workspaces show it with less noise, since they create no files; the mount's own process is not counted:
+
+| Virtual, four alternating runs | Clone | First merge | One commit | Second merge |
+|---|---|---|---|---|
+| Compressed trees | 1.63, 1.50, 1.61, 1.86 | 0.56, 0.69, 0.70, 0.79 | 0.06 to 0.07 | 0.63, 0.56, 0.59, 0.78 |
+| Uncompressed trees | 1.53, 1.77, 1.71, 2.09 | 0.41, 0.46, 0.56, 0.60 | 0.05 to 0.08 | 0.53, 0.46, 0.59, 0.67 |
+| Before all changes | 1.76, 1.53, 1.62, 1.88 | 0.77, 0.77, 0.73, 0.88 | 0.07 to 0.08 | 0.66, 0.60, 0.74, 0.79 |
+| After all changes | 1.83, 1.61, 1.88, 2.00 | 0.42, 0.45, 0.49, 0.53 | 0.07 to 0.08 | 0.45, 0.47, 0.58, 0.55 |
+
+### Result
+`bench/run agent-sync --old-bin DIRECTORY` with Git 2.39, against a build of 42a83d2. Three alternating runs, each with a fresh clone:
+
+| Real files | Before | After | User time alone, medians | Written MB, medians |
+|---|---|---|---|---|
+| Sync across the first merge | 1.73, 1.45, 1.56 | **0.93, 1.05, 0.96** | 0.90 to 0.46 | 73 to 60 |
+| Sync across one commit | 0.74, 0.69, 0.60 | 0.47, 0.54, 0.49 | 0.30 to 0.18 | 6.8 to 6.7 |
+| Sync across a second merge | 1.75, 1.61, 1.55 | 0.98, 1.21, 1.01 | 0.85 to 0.56 | 65 to 65 |
+| `git ls-tree -rd HEAD` afterwards | 1.18, 1.19, 1.11 | 0.67, 0.76, 0.91 | 0.89 to 0.61 | |
+| Clone | 7.5, 12.4, 6.2 | 7.1, 10.3, 7.8 | 2.0 to 2.2 | 412 to 434 |
+
+The sync takes 1.4 to 1.9 times less, and is about twice its limit. The single changes add up to about 0.5, against 0.6 here. The 13 MB are probably the
+directories' inodes, whose access times the first listing updated. The 37 MB of trees are written as before. Beyond the limit's rows, the last profile has 0.17 in applying edits with their
+bases and hashes, 0.1 in opening directories and files, and 0.16 in an `fsync` of each file, which replaces `syncfs` while other programs have dirty data. `tree:0` was not measured; only the first two changes apply to it.
+
+| Reasoned about only | Why not |
+|---|---|
+| Store each tree as a delta, after a copy of its base | The base's entry alone is 85% of the tree, and Git reads no base from another pack |
+| Write the trees outside the profile after the command returns | The next job would pay, and a commit would be visible without its trees. `tree:0` is the opt-in for that |
+| Direct I/O, and no readahead for this sync's reads | The next merge reads a third of those trees at random, so nearly every page. It would move the cost, and add the disk's |
+| Skip the listing of a directory whose ctime is unchanged | It saves 0.1, but `--clean` would then trust a cache |
+
+### The fresh clone
+A real clone of that profile took 4.1 to 12.4 CPU-seconds, and writes 380 to 440 MB. A profile of 7.4 has 3.8 in creating and writing 57,725 files and their directories, 0.8 in inflating,
+0.8 in page faults, 0.5 in writing the tree packs and 0.2 in pack index lookups. Across those, 2.2 are the allocation and first touch of pages. **It did not get faster.**
+
+| Tried on the virtual clone | Page faults | CPU-seconds | Verdict |
+|---|---|---|---|
+| Reserve each thread's download buffer | 46,900 to 41,200 | 1.63, 1.50, 1.61, 1.86 to 1.23, 1.45, 1.60, 2.20 | Kept: one line, and the blobs' buffers do the same |
+| Reserve 8 MiB for the body bytes that libcurl delivers together with the header | 43,900 to 31,700 | 2.21, 2.40, 1.74, 1.61 to 2.07, 1.58, 2.26, 1.72 | Not kept: within the noise, and every transfer of the nodes would reserve it too |
+
+What is left needs another format. One slice's 4.2 MB of trees are 3.0 MB under `zstd -1` as one stream, against 3.5 MB deflated one by one, and need no Huffman table for each.
+The client now encodes them again anyway, so that would save bytes and much of the inflating. The server would have to cache compressed slices. It was not built.

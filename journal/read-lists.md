@@ -43,7 +43,7 @@ Separate VMs, whose traffic goes through tunnels and whose processors differ by 
 Two more runs of Git failed verification. They were the two that started while the mirrors' branch was being moved to the merge.
 
 **Both targets are missed**: 1.8 times 0.2.0 against 2, and 3.9 times Git against 6. The list takes the job from 10.6 to 3.2 s, which is its time near the server. The rest is the
-clone, at 2.0 to 6.2 s for 3.5 MB; 0.2.0 takes 2.4 to 3.9 s. The cause of that spread was not found. The list had every file of the job, since the generator's merge adds none that it reads.
+clone, at 2.0 to 6.2 s for 3.5 MB; 0.2.0 takes 2.4 to 3.9 s. [One slice](#why-the-clone-takes-seconds-at-80-ms) causes much of that. The list had every file of the job, since the generator's merge adds none that it reads.
 
 Nearby, in **one storm** for each release, the sync and the job took:
 
@@ -63,3 +63,25 @@ fresh mounts, which followed the branch for 30 s:
 
 **The target of 10 times is missed**, at 7.2 in the worst storm. The job is bound by the agent's two cores, which need 2.4 to 3.0 s of the 3.0 that the target allows. Following brings only the
 changed files, so the job still downloads the unchanged ones that it reads.
+
+## Why the clone takes seconds at 80 ms
+
+Three voters with TLS ran in one network namespace, and `weir clone --depth 1 --virtual` of 100,000 files in another. A relay between two TUN devices delayed each packet by 40 ms and logged it.
+The MTU was 1,500 and the congestion control BBR. The machine's load was 360, so the times include waits for a core. Ten clones took 2.4 to 3.5 s; six of them lost 0.2% of their packets, which made no visible difference.
+
+| Step | Seconds |
+|---|---|
+| Until the plan has arrived: TCP, TLS, the node list, the probe of distances, the refs and the plan, each after the other | 0.8 to 1.1 |
+| **One slice of 3.56 MB**, which is nine tenths of the bytes | 0.8 to 1.9 |
+| Indexing, starting the mount and the switch, with no wait for the network | 0.6 to 1.0, and once 1.9 |
+
+The server cuts a tree slice at 4 MiB, so nearly all of this clone comes over one connection, in slow start. That needs at least 9 round trips. Each slice goes to a random node, so the large one
+got the open connection in six clones and a new one, for two more round trips, in the other four. One of those also made a seventh request. The 6 s of the separate VMs were not reproduced; their tunnels may add to that one flow's time.
+
+Nothing was changed. By arithmetic, the floor of this design is about 18 round trips, or 1.5 s:
+
+| Reasoned about only | Saves |
+|---|---|
+| Slices of 1 MiB | Two round trips of slow start, which the new connections' handshakes take back |
+| Give the largest slice the open connection | Two round trips in four clones of ten |
+| Probe the distances beside the first requests | Two round trips |
