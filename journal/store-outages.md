@@ -64,3 +64,15 @@ Asking STS or an instance's metadata service was rejected: each provider has its
   waited in vain. It now looks for its own bytes in the voters' files. With parking removed, the ref read in it times out.
 - On MinIO, one run of the test of two clones never resumed deleting. A listing of writer tokens from before `adopt` was judged after it,
   and stopped deletion again. The listing is now repeated if an adoption overlaps it.
+
+## Keepalives in the middle of a native response
+
+`weir` abandoned a response after 10 s of silence, and none of its formats has a keepalive message.
+
+| Option | Verdict |
+|---|---|
+| A keepalive record in each format | Three formats, one of them plain pack entries, and no help for released clients |
+| Frames around every body | A second decoder on the hottest path, and again a new client |
+| **Hold back the latest 1 KiB, and send one byte of it each 750 ms** | No format changes. The reserve goes out with the next write, in the same system call without TLS |
+
+Sending the reserve during any silence would keep a client on a node whose disk hangs, so it is sent only during a remote read.

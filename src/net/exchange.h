@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 
@@ -55,6 +56,9 @@ class Response {
   Headers headers;
   // Optional. Called with the size of each piece of the body, also after the handler has returned.
   std::function<void(size_t)> on_body_sent;
+  // Set while the handler waits for bytes from another node or the object store. A body without
+  // keepalive messages then gets keepalives too, if the client has sent kAcceptDelayHeader.
+  mutable std::atomic<bool> is_waiting_for_source = false;
 
   virtual void send(std::string_view content_type, ByteView body) = 0;
 

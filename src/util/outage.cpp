@@ -23,7 +23,9 @@ void retry_during_outage(absl::FunctionRef<void()> read) {
     return;
   }
   handler->read_start_time_ = Clock::now();
+  handler->set_reading(true);
   const absl::Cleanup end_read = [&] {
+    handler->set_reading(false);
     handler->read_start_time_ = Clock::time_point::max();
     current_handler = handler;
   };

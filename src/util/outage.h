@@ -42,6 +42,8 @@ class OutageHandler {
 
   // Returns when the next attempt is due, or throws to end the read.
   virtual void wait_for_retry(const Error& outage) = 0;
+  // Called at the start and at the end of the outermost retry_during_outage().
+  virtual void set_reading(bool /*is_reading*/) {}
 
   std::atomic<Clock::time_point> read_start_time_ = Clock::time_point::max();
 };

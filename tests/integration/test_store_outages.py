@@ -1,8 +1,10 @@
 """A store that throttles, hangs or refuses delays only what needs it, and is reported."""
 
 import contextlib
+import http.client
 import json
 import random
+import re
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -10,9 +12,11 @@ from urllib.parse import urlsplit
 
 import pytest
 from support import run_weir, wait_until
+from support.http import send_request
 from support.tiered_project import FILE_BYTES, MEBIBYTE
 from support.upload_pack import encode_command, parse_reply, post_upload_pack
 from support.voters import start_new_voter
+from test_security import append_checksum
 
 WAITING_METRIC = "weir_outage_waiting_requests"
 KEEPALIVE = b"0005\x01"
@@ -91,6 +95,37 @@ def test_weir_outlasts_an_outage(start_project):
         clone.result()
 
     assert (project.path / "workspace/file").read_bytes() == blob.content
+
+
+def encode_chunk_request(url, blob_id):
+    """Returns the id list of all chunks of a large blob."""
+    blob_list = send_request("GET", f"{url}/weir/v1/manifest/{blob_id}").body
+    varint = rb"[\x80-\xff]*[\x00-\x7f]"
+    chunks = re.fullmatch(rb"(?s).{23}" + varint + rb".{6}(.*).{8}", blob_list)[1]
+    ids = re.findall(rb"(?s)(.{20})" + varint, chunks)
+    return append_checksum(bytes([1, 1, len(ids)]) + b"".join(ids))
+
+
+def test_a_native_stream_has_keepalives_during_an_outage_that_begins_in_its_middle(start_project):
+    project = start_project(voters=1)
+    node, url = project.cluster.nodes[0], project.cluster.get_url(project.name)
+    request = encode_chunk_request(url, project.offload_file()[2].id)
+    project.clear_store_caches()
+    project.proxy.max_read_bytes = project.proxy.read_bytes + 3 * MEBIBYTE
+
+    # The timeout is the silence after which weir abandons a response.
+    parts = urlsplit(f"{url}/weir/v1/chunks")
+    with contextlib.closing(http.client.HTTPConnection(parts.netloc, timeout=10)) as connection:
+        connection.request("POST", parts.path, request, {"Weir-Accept-Delay": "1"})
+        response, body = connection.getresponse(), b""
+        while node.get_metric("weir_object_store_outage_seconds") < 15:
+            body += response.read1(MEBIBYTE)
+        assert len(body) < FILE_BYTES
+        project.proxy.max_read_bytes = sys.maxsize
+        body += response.read()
+
+    expected = send_request("POST", parts.geturl(), request).body
+    assert len(expected) > FILE_BYTES and body.endswith(expected)
 
 
 def test_responses_that_the_store_cuts_are_resumed(start_project):

@@ -12,6 +12,9 @@ constexpr size_t kBufferBytes = 256 * kKibibyte;
 constexpr Milliseconds kKeepaliveInterval{750};
 // A writable socket takes this much without blocking.
 constexpr size_t kMaxKeepaliveBytes = kKibibyte;
+// A stream holds back this many of its latest bytes, and sends one as each keepalive. They last for
+// 12 minutes.
+constexpr size_t kReserveBytes = kKibibyte;
 constexpr std::chrono::seconds kDefaultRetryDelay{1};
 
 Headers make_error_headers(const Error& error) {
@@ -93,7 +96,7 @@ void ResponseWriter::finish() {
   if (std::exchange(is_finished_, true)) {
     return;
   }
-  transmit_pending_body();
+  transmit_pending_body(pending_body_.size(), stall_timeout_);
   if (content_length_ && body_size_ != *content_length_) {
     throw Error(ErrorCode::internal, "the response body has {} bytes, but Content-Length is {}",
                 body_size_, *content_length_);
@@ -148,26 +151,27 @@ void ResponseWriter::write(ByteView data) {
   }
   body_size_ += data.size();
   filler_.clear();
-  const bool is_large = data.size() >= kBufferBytes / 2;
-  if (!pending_body_.empty() && (is_large || pending_body_.size() + data.size() > kBufferBytes)) {
-    transmit_pending_body();
+  if (data.size() >= kBufferBytes / 2) {
+    const size_t sent_size = data.size() - get_reserve_bytes();
+    transmit_body(pending_body_, data.substr(0, sent_size), stall_timeout_);
+    pending_body_.assign(data.substr(sent_size));
+    return;
   }
-  if (is_large) {
-    transmit_body(data, stall_timeout_);
-  } else {
-    pending_body_.append(data);
+  if (pending_body_.size() + data.size() > kBufferBytes) {
+    transmit_pending_body(pending_body_.size() - get_reserve_bytes(), stall_timeout_);
   }
+  pending_body_.append(data);
 }
 
 void ResponseWriter::flush() {
   const std::scoped_lock lock(mutex_);
-  transmit_pending_body();
+  transmit_pending_body(pending_body_.size(), stall_timeout_);
 }
 
 void ResponseWriter::send_filler() {
   const bool is_body_open = header_state_ == HeaderState::sent || !filler_.empty();
-  const bool has_bytes =
-      is_body_open ? !pending_body_.empty() || !filler_.empty() : is_delay_allowed_;
+  const size_t pending_size = count_keepalive_bytes();
+  const bool has_bytes = is_body_open ? pending_size > 0 || !filler_.empty() : is_delay_allowed_;
   if (!has_bytes || !socket_.is_writable()) {
     return;
   }
@@ -176,39 +180,52 @@ void ResponseWriter::send_filler() {
                             {"Cache-Control", "no-store"},
                             {"X-Accel-Buffering", "no"}};
     const bool is_first = std::exchange(header_state_, HeaderState::delayed) == HeaderState::unsent;
-    transmit(is_first ? make_header(200, fields, std::nullopt) : Bytes(), kDelayKeepalive, {});
-  } else if (pending_body_.empty()) {
-    transmit_body(filler_, {});
+    transmit(is_first ? make_header(200, fields, std::nullopt) : Bytes(), {}, kDelayKeepalive, {});
+  } else if (pending_size == 0) {
+    transmit_body({}, filler_, {});
   } else {
-    transmit_body(ByteView(pending_body_).substr(0, kMaxKeepaliveBytes), {});
-    pending_body_.erase(0, kMaxKeepaliveBytes);
+    transmit_pending_body(pending_size, {});
   }
 }
 
-void ResponseWriter::transmit_body(ByteView data, Milliseconds timeout) {
+size_t ResponseWriter::get_reserve_bytes() const {
+  return is_delay_allowed_ && !content_length_ && filler_.empty() ? kReserveBytes : 0;
+}
+
+// A handler that is silent for another cause, such as a disk that hangs, gets no byte of the
+// reserve, so that its client moves to another node.
+size_t ResponseWriter::count_keepalive_bytes() const {
+  if (pending_body_.size() > get_reserve_bytes()) {
+    return std::min(pending_body_.size() - get_reserve_bytes(), kMaxKeepaliveBytes);
+  }
+  return is_waiting_for_source && !pending_body_.empty() ? 1 : 0;
+}
+
+void ResponseWriter::transmit_body(ByteView prefix, ByteView data, Milliseconds timeout) {
   if (on_body_sent) {
-    on_body_sent(data.size());
+    on_body_sent(prefix.size() + data.size());
   }
   const HeaderState previous_state = std::exchange(header_state_, HeaderState::sent);
   if (previous_state == HeaderState::delayed) {
-    transmit({}, DelayedHeader{status, headers}.encode(), timeout);
+    transmit({}, {}, DelayedHeader{status, headers}.encode(), timeout);
   }
   transmit(previous_state == HeaderState::unsent ? make_header(status, headers, content_length_)
                                                  : Bytes(),
-           data, timeout);
+           prefix, data, timeout);
 }
 
-void ResponseWriter::transmit_pending_body() {
-  transmit_body(pending_body_, stall_timeout_);
-  pending_body_.clear();
+void ResponseWriter::transmit_pending_body(size_t size, Milliseconds timeout) {
+  transmit_body({}, ByteView(pending_body_).substr(0, size), timeout);
+  pending_body_.erase(0, size);
 }
 
-void ResponseWriter::transmit(Bytes header, ByteView data, Milliseconds timeout) {
-  const bool is_chunk = is_chunked_ && !data.empty();
+void ResponseWriter::transmit(Bytes header, ByteView prefix, ByteView data, Milliseconds timeout) {
+  const size_t size = prefix.size() + data.size();
+  const bool is_chunk = is_chunked_ && size > 0;
   if (is_chunk) {
-    header += fmt::format("{:x}\r\n", data.size());
+    header += fmt::format("{:x}\r\n", size);
   }
-  socket_.write({header, data, is_chunk ? "\r\n" : ""}, timeout);
+  socket_.write({header, prefix, data, is_chunk ? "\r\n" : ""}, timeout);
   transmit_time_ = Clock::now();
 }
 

@@ -47,10 +47,15 @@ class ResponseWriter final : public Response, private Sink {
 
   // These require `mutex_`.
   void send_filler();
-  // Sends `data` as a part of the body, preceded by the header if that is still unsent.
-  void transmit_body(ByteView data, Milliseconds timeout);
-  void transmit_pending_body();
-  void transmit(Bytes header, ByteView data, Milliseconds timeout);
+  // How many of the latest bytes stay in `pending_body_`, to serve as keepalives.
+  size_t get_reserve_bytes() const;
+  // How many bytes of `pending_body_` the next keepalive sends.
+  size_t count_keepalive_bytes() const;
+  // Sends `prefix` and `data` as a part of the body, preceded by the header if that is still
+  // unsent.
+  void transmit_body(ByteView prefix, ByteView data, Milliseconds timeout);
+  void transmit_pending_body(size_t size, Milliseconds timeout);
+  void transmit(Bytes header, ByteView prefix, ByteView data, Milliseconds timeout);
   // Also decides how the body is framed.
   Bytes make_header(int header_status, const Headers& fields, std::optional<uint64_t> length);
 

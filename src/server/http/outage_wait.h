@@ -35,6 +35,7 @@ class OutageWait final : public OutageHandler {
 
  private:
   void wait_for_retry(const Error& outage) override;
+  void set_reading(bool is_reading) override { response_.is_waiting_for_source = is_reading; }
   bool may_begin_waiting(const Error& outage) const;
 
   OutageBudget& budget_;
