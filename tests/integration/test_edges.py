@@ -138,7 +138,7 @@ def test_edge_repeats_a_push_whose_voter_fails(start_cluster, git, fault):
 
 def test_delayed_push_is_rejected_after_its_retry_was_rejected(start_cluster, git):
     cluster = start_cluster(edges=1)
-    name = cluster.create_repository()
+    name = cluster.create_repository(default_branch="main")
     url = cluster.edges[0].get_repository_url(name)
     topic = "refs/heads/topic"
     first_id = push_change(url, topic, b"first")[0].id
@@ -154,7 +154,7 @@ def test_delayed_push_is_rejected_after_its_retry_was_rejected(start_cluster, gi
 @pytest.mark.parametrize("is_copy", [True, False])
 def test_delayed_push_recreates_a_deleted_branch_unless_it_is_a_retry(start_cluster, git, is_copy):
     cluster = start_cluster(edges=1)
-    name = cluster.create_repository()
+    name = cluster.create_repository(default_branch="main")
     url = cluster.edges[0].get_repository_url(name)
     objects = make_change(CONTENT)
     body = encode_push([(ZERO_ID, objects[0].id, "refs/heads/topic")], encode_pack(objects))
@@ -198,7 +198,7 @@ def test_scattered_reads_cause_no_read_ahead(start_cluster):
 
 def test_voter_keeps_a_collected_segment_while_an_edge_reads_it(start_cluster):
     cluster = start_cluster(voters=1, edges=1, retention="1s")
-    name = cluster.create_repository()
+    name = cluster.create_repository(default_branch="main")
     voter, edge = cluster.nodes
     wait_until(lambda: len(voter.call_admin("GET", "status")["nodes"]) == 2, "the edge has joined")
     # More than the socket buffers and the read-ahead hold.
@@ -239,7 +239,7 @@ def list_wait_channels(node):
 
 def test_edge_reports_a_collected_segment_as_in_use_while_loading_it(start_cluster):
     cluster = start_cluster(voters=1, edges=1, retention="1s")
-    name = cluster.create_repository()
+    name = cluster.create_repository(default_branch="main")
     voter, edge = cluster.nodes
     if list_wait_channels(edge) <= {"0"}:
         pytest.skip("this kernel does not show where a thread sleeps")

@@ -223,7 +223,7 @@ def test_deletions_wait_while_the_leader_misses_a_segment_of_their_repository(st
         return key
 
     postponed_key = schedule_deletion()
-    project.name = project.cluster.create_repository()
+    project.name = project.cluster.create_repository(default_branch="main")
     later_key = schedule_deletion()
     # The scrubber takes the object of the first push for damaged. Its order is random, and it
     # spreads a pass over the interval.

@@ -26,18 +26,25 @@ def source(git, cluster, repository, tmp_path):
     return local
 
 
-def test_pushes_warn_until_a_repository_without_main_has_a_default_branch(
+def test_head_covers_every_branch_until_the_default_branch_is_set(
     git, cluster, repository, run_admin, tmp_path
 ):
     url, local = cluster.get_url(repository), git.init(tmp_path / "source")
-    local.commit_files({"file": "1"})
-    assert "no default branch" in local.run("push", url, "HEAD:refs/heads/trunk").stderr
+    for content in "12":  # The steps of an import.
+        local.commit_files({"file": content})
+        refspecs = [f"HEAD:refs/heads/{name}" for name in ("step", "topic", "trunk")]
+        assert "no default branch" in local.run("push", url, *refspecs).stderr
     rows = run_weir("admin", "--url", cluster.nodes[0].url, "repo", "list").stdout.splitlines()
     assert any(row.startswith(f"{repository} ") and "(not set)" in row for row in rows)
+    for refspec in ("+HEAD~:trunk", ":trunk", ":topic"):
+        assert "like every branch until" in local.run("push", url, refspec, check=False).stderr
+    local.run("push", "-o", "import", url, ":step")
+    run_admin("rule", "set", "push", "HEAD", "ada")
+    assert "rule 'push HEAD'" in local.run("push", url, "HEAD:refs/heads/new", check=False).stderr
+    run_admin("rule", "remove", "push", "HEAD")
 
     run_admin("repo", "set-default-branch", "trunk")
-    local.commit_files({"file": "2"})
-    assert "no default branch" not in local.run("push", url, "HEAD:trunk").stderr
+    assert "no default branch" not in local.run("push", url, ":topic").stderr
     assert "protected" in local.run("push", "--force", url, "HEAD~:trunk", check=False).stderr
 
 

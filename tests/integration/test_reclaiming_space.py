@@ -137,7 +137,7 @@ def test_a_merge_leaves_a_nearly_full_disk_to_pushes(small_disk_cluster):
 
 def test_full_disks_recover_while_dead_objects_are_revived(git, small_disk_cluster, tmp_path):
     cluster = small_disk_cluster
-    name = cluster.create_repository()
+    name = cluster.create_repository(default_branch="main")
     url = cluster.get_url(name)
     small_blobs = make_blobs(-1, 2000, size=20)
     dead_updates = push_branches(url, {"small": small_blobs})[1]

@@ -218,16 +218,23 @@ class Cluster:
             self._process = None
 
     def create_repository(
-        self, name: Optional[str] = None, object_format: str = "sha1", allows_any_path: bool = True
+        self,
+        name: Optional[str] = None,
+        object_format: str = "sha1",
+        allows_any_path: bool = True,
+        default_branch: Optional[str] = None,
     ) -> str:
         """Creates a repository through the first running node and returns its name.
 
-        `allows_any_path` removes the rule portable-paths, which a new repository has.
+        `allows_any_path` removes the rule portable-paths, which a new repository has. Without
+        `default_branch`, every branch is protected until main or master is pushed.
         """
         self._repository_count += 1
         name = name or f"repository-{self._repository_count}"
         node = next(node for node in self.nodes if node.pid is not None)
-        node.call_admin("POST", "repositories", {"name": name, "object_format": object_format})
+        body = {"name": name, "object_format": object_format}
+        body |= {"default_branch": default_branch} if default_branch else {}
+        node.call_admin("POST", "repositories", body)
         if allows_any_path:
             path = f"/admin/v1/repositories/{name}/rules"
             node.send_request("DELETE", path, body=b'{"kind": "portable-paths"}')

@@ -26,7 +26,7 @@ class TieredProject:
         self.cluster = cluster
         self.proxy = proxy
         self.path = path
-        self.name = cluster.create_repository()
+        self.name = cluster.create_repository(default_branch="main")
         self.clone_count = 0
 
     def run_admin(self, *arguments: Argument, **options: Any) -> subprocess.CompletedProcess:

@@ -40,13 +40,6 @@ std::vector<std::string> list_protection_patterns(const State& state, Repository
       .value_or(std::vector{std::string(kDefaultBranchPattern)});
 }
 
-bool is_ref_protected(const State& state, const RepositoryRecord& repository,
-                      std::string_view name) {
-  return std::ranges::any_of(
-      list_protection_patterns(state, repository.id),
-      [&](const std::string& pattern) { return match_ref_pattern(repository, pattern, name); });
-}
-
 Empty SetProtection::apply(State& state) const {
   check_ref_pattern(pattern);
   std::vector<std::string> patterns =

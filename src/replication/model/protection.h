@@ -20,9 +20,6 @@ void check_ref_pattern(std::string_view pattern);
 
 std::vector<std::string> list_protection_patterns(const State& state, RepositoryId repository_id);
 
-bool is_ref_protected(const State& state, const RepositoryRecord& repository,
-                      std::string_view name);
-
 // Adds or removes one pattern. Throws invalid_input for a pattern that can match no ref, and
 // not_found for the removal of a pattern that is not listed.
 struct SetProtection {

@@ -17,7 +17,7 @@ void PushChecks::check_updates(std::span<CheckedUpdate> updates) {
                        is_submit ? Rule::SUBMIT : Rule::PUSH, context_.author, checked.update.name);
     }
     if (checked.refusal.empty() && !is_submit) {
-      checked.refusal = check_protection(context_, checked.update);
+      checked.refusal = check_protection(context_, checked.update, options_.is_import);
     }
   }
   if (!options_.is_import) {

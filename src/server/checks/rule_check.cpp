@@ -21,10 +21,18 @@ bool is_member(const replication::State& state, const Rule& rule, std::string_vi
   });
 }
 
+// Until the default branch is set any branch may be the trunk, so a restriction on HEAD covers all.
+bool is_restricted_by(const replication::RepositoryRecord& repository, std::string_view pattern,
+                      std::string_view name) {
+  return pattern == replication::kDefaultBranchPattern && !repository.is_default_branch_final
+             ? name.starts_with("refs/heads/")
+             : match_ref_pattern(repository, pattern, name);
+}
+
 bool has_rule_for_ref(const replication::RepositoryRecord& repository, const proto::RuleSet& rules,
                       Rule::Kind kind, std::string_view name) {
   return std::ranges::any_of(rules.rules(), [&](const Rule& rule) {
-    return rule.kind() == kind && match_ref_pattern(repository, rule.pattern(), name);
+    return rule.kind() == kind && is_restricted_by(repository, rule.pattern(), name);
   });
 }
 
@@ -87,7 +95,7 @@ std::string check_access(const replication::State& state,
     kind = Rule::PUSH;
   }
   for (const Rule& rule : rules.rules()) {
-    if (rule.kind() == kind && match_ref_pattern(repository, rule.pattern(), name) &&
+    if (rule.kind() == kind && is_restricted_by(repository, rule.pattern(), name) &&
         !is_member(state, rule, author)) {
       const bool may_submit =
           kind == Rule::PUSH && has_rule_for_ref(repository, rules, Rule::SUBMIT, name) &&
@@ -100,9 +108,20 @@ std::string check_access(const replication::State& state,
   return "";
 }
 
-std::string check_protection(const PushContext& context, const replication::RefUpdate& update) {
-  if (update.old_value.is_zero() || update.old_value == update.new_value ||
-      !is_ref_protected(context.state, context.repository, update.name)) {
+std::string check_protection(const PushContext& context, const replication::RefUpdate& update,
+                             bool is_import) {
+  if (update.old_value.is_zero() || update.old_value == update.new_value) {
+    return "";
+  }
+  const std::vector<std::string> patterns =
+      list_protection_patterns(context.state, context.repository.id);
+  const auto has_pattern = [&](auto matches) {
+    return std::ranges::any_of(patterns, [&](const std::string& pattern) {
+      return matches(context.repository, pattern, update.name);
+    });
+  };
+  const bool is_named = has_pattern(replication::match_ref_pattern);
+  if (!is_named && (is_import || !has_pattern(is_restricted_by))) {
     return "";
   }
   const bool is_tag = update.name.starts_with("refs/tags/");
@@ -110,8 +129,10 @@ std::string check_protection(const PushContext& context, const replication::RefU
     return "";
   }
   const std::string_view change = is_tag ? "being moved" : "force-pushes";
-  return fmt::format("the ref is protected against {}; see 'weir admin ref unprotect'",
-                     update.new_value.is_zero() ? "deletion" : change);
+  return fmt::format("the ref is protected against {}{}",
+                     update.new_value.is_zero() ? "deletion" : change,
+                     is_named ? "; see 'weir admin ref unprotect'"
+                              : ", like every branch until 'weir admin repo set-default-branch'");
 }
 
 const Rule* find_rule(const proto::RuleSet& rules, Rule::Kind kind) {

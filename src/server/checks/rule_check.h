@@ -15,7 +15,9 @@ std::string check_access(const replication::State& state,
 
 // Returns the refusal if the update deletes a protected ref, moves a protected tag or rewrites a
 // protected branch, or else an empty string. The log then ensures that the old value is the ref's.
-std::string check_protection(const PushContext& context, const replication::RefUpdate& update);
+// While the default branch is not set, the pattern HEAD protects every branch, except in an import.
+std::string check_protection(const PushContext& context, const replication::RefUpdate& update,
+                             bool is_import);
 
 // Returns nullptr unless the repository has a rule of `kind`, which must be one with no pattern.
 const proto::Rule* find_rule(const proto::RuleSet& rules, proto::Rule::Kind kind);

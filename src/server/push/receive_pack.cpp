@@ -111,7 +111,7 @@ void warn_of_unset_default_branch(Repository& repository, PushReporter& reporter
   if (record && !record->is_default_branch_final &&
       find_ref(*state, record->id, get_head_branch(*state, *record))) {
     reporter.add_warning(
-        "the repository has no default branch, so the protection and rules for HEAD cover no "
+        "the repository has no default branch, so the protection and rules for HEAD cover every "
         "branch; push main or master, or run 'weir admin repo set-default-branch'");
   }
 }
