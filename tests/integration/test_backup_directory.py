@@ -212,3 +212,21 @@ def test_a_copy_without_the_lock_file_is_continued(source, tmp_path):
     create_backup(source.nodes[0], tmp_path)
     (tmp_path / "backup.lock").unlink()
     assert create_backup(source.nodes[0], tmp_path)["snapshot"] == 2
+
+
+def test_the_list_shows_a_repaired_snapshot_as_complete(source, tmp_path):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    content = random.Random(1).randbytes(6 << 20)
+    push_change(source.get_url(source.create_repository("game")), MAIN, content)
+    segment = find_largest_file(node.list_segment_files())
+
+    def list_incomplete_repositories():
+        snapshots = json.loads(run_backup(node, "list", directory).stdout)["snapshots"]
+        return [snapshot["incomplete_repositories"] for snapshot in snapshots]
+
+    flip_bit(segment, 3 << 20)
+    run_backup(node, "create", directory, check=False)
+    assert list_incomplete_repositories() == [["game"]]
+    flip_bit(segment, 3 << 20)
+    create_backup(node, directory)
+    assert list_incomplete_repositories() == [[], []]

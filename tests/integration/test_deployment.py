@@ -124,3 +124,11 @@ def test_init_gives_later_nodes_the_aliases_of_earlier_runs(tmp_path):
     run_command([*command, "--edge", "b=b.example.com"])
     certificate = ssl.PEM_cert_to_DER_cert((tmp_path / "b" / "node.pem").read_text())
     assert b"git.example.com" in certificate
+
+
+@pytest.mark.parametrize("node", [["--voter", "b=host"], ["--edge", "b=host:7444"]])
+def test_init_refuses_a_later_node_on_a_port_of_an_earlier_one(tmp_path, node):
+    command = [find_program("weir-server"), "init", "--dir", tmp_path]
+    run_command([*command, "--voter", "a=host"])
+    assert "share a port with node 'a'" in run_command([*command, *node], check=False).stderr
+    assert not (tmp_path / "b").exists()

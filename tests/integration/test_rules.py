@@ -121,3 +121,23 @@ def test_a_scope_option_takes_several_repositories(cluster):
     group = json.loads(run_weir("admin", "--url", cluster.nodes[0].url, *arguments).stdout)
     assert group["members"] == ["ada"]
     assert {grant["repository"] for grant in group["grants"]} == set(names)
+
+
+def test_a_list_with_commas_is_no_identity(cluster, repository, run_admin):
+    group = ["admin", "--url", cluster.nodes[0].url, "group", "create", f"list-{repository}"]
+    assert "not by commas" in run_weir(*group, "ada,bob", check=False).stderr
+    assert "cannot be a member" in run_weir(*group, "@leads", check=False).stderr
+    assert "not by commas" in run_admin("rule", "set", "push", "v*", "a,b", check=False).stderr
+
+    run_weir("admin", "--url", cluster.nodes[0].url, "token", "create", "Lovelace, Ada")
+    run_weir(*group, "Lovelace, Ada")
+
+
+def test_a_group_that_a_rule_names_is_not_deleted(cluster, repository, run_admin):
+    command, name = ["admin", "--url", cluster.nodes[0].url, "group"], f"named-{repository}"
+    run_weir(*command, "create", name, "ada")
+    run_admin("rule", "set", "push", "HEAD", f"@{name}")
+    assert f"'push HEAD' of {repository}" in run_weir(*command, "delete", name, check=False).stderr
+
+    run_admin("rule", "remove", "push", "HEAD")
+    run_weir(*command, "delete", name)

@@ -40,18 +40,34 @@ Member parse_node(std::string_view text, Role role) {
   return member;
 }
 
-std::vector<Member> list_existing_voters(const Path& directory) {
-  std::vector<Member> voters;
+std::vector<Member> list_existing_nodes(const Path& directory) {
+  std::vector<Member> nodes;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (const Path path = entry.path() / kConfigFileName; std::filesystem::exists(path)) {
-      const Member member = server::load_node_config(path).replica.self;
-      if (member.role == Role::voter) {
-        voters.push_back(member);
-      }
+      nodes.push_back(server::load_node_config(path).replica.self);
     }
   }
-  std::ranges::sort(voters, {}, &Member::name);
-  return voters;
+  std::ranges::sort(nodes, {}, &Member::name);
+  return nodes;
+}
+
+void check_distinct_urls(std::vector<Member> nodes, const std::vector<Member>& new_nodes,
+                         const Path& directory) {
+  const auto has_url = [](const Member& node, const std::string& url) {
+    return !url.empty() && (url == node.url || url == node.etcd_peer_url);
+  };
+  for (const Member& node : new_nodes) {
+    for (const Member& other : nodes) {
+      if (has_url(other, node.url) || has_url(other, node.etcd_peer_url)) {
+        throw Error(ErrorCode::conflict,
+                    "node {} at {} would share a port with node {}; if that node is no longer a "
+                    "member, delete {}",
+                    quote_text(node.name), node.url, quote_text(other.name),
+                    quote_text((directory / other.name).string()));
+      }
+    }
+    nodes.push_back(node);
+  }
 }
 
 // Returns the text of the node's file, after checking that the server accepts it.
@@ -107,7 +123,8 @@ void init_cluster(const InitOptions& options) {
   const Path directory = options.directory;
   const std::vector<Member> nodes = parse_new_nodes(options);
   create_directories_durably(directory);
-  std::vector<Member> voters = list_existing_voters(directory);
+  const std::vector<Member> existing_nodes = list_existing_nodes(directory);
+  std::vector<Member> voters = replication::Membership{.members = existing_nodes}.list_voters();
   if (voters.empty()) {
     voters.assign(nodes.begin(), nodes.begin() + std::ssize(options.voters));
   }
@@ -119,6 +136,7 @@ void init_cluster(const InitOptions& options) {
   for (const Member& node : nodes) {
     config_texts.push_back(make_config_text(node, voters, options));
   }
+  check_distinct_urls(existing_nodes, nodes, directory);
 
   const std::set<std::string> aliases = list_aliases(options);
   const net::CertificateAuthority authority(directory);

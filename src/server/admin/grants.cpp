@@ -1,5 +1,7 @@
 #include "server/admin/grants.h"
 
+#include <algorithm>
+
 #include "replication/model/repositories.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -55,6 +57,16 @@ std::vector<replication::Grant> parse_grants(replication::Replica& replica,
     grants.push_back({parse_grant_repository(*state, get_string_field(item, "repository")), scope});
   }
   return grants;
+}
+
+void check_member_identity(const replication::State& state, std::string_view identity) {
+  const bool is_group = identity.starts_with('@');
+  if ((is_group || identity.find(',') != std::string_view::npos) &&
+      std::ranges::count(list_tokens(state), identity, &replication::Token::identity) == 0) {
+    throw Error(ErrorCode::invalid_input, "no token has the identity {}: {}", quote_text(identity),
+                is_group ? "a group cannot be a member of a group"
+                         : "separate identities by spaces, not by commas");
+  }
 }
 
 nlohmann::json describe_grants(const replication::State& state,

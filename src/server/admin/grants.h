@@ -19,6 +19,9 @@ std::vector<replication::RepositoryId> get_granted_repository_ids(
 std::vector<replication::Grant> parse_grants(replication::Replica& replica,
                                              const nlohmann::json& body);
 
+// Throws invalid_input if `identity` looks like a list or a group, and no token has it.
+void check_member_identity(const replication::State& state, std::string_view identity);
+
 // Marks the grants on deleted repositories, and leaves out those on erased ones.
 nlohmann::json describe_grants(const replication::State& state,
                                const std::vector<replication::Grant>& grants);

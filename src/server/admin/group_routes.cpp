@@ -1,8 +1,12 @@
 #include "server/admin/group_routes.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "replication/model/groups.h"
+#include "replication/model/rules.h"
 #include "server/admin/grants.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -29,7 +33,9 @@ void list_groups(Replica& replica, net::Request& /*request*/, net::Response& res
 
 // Reads the optional fields added_members, removed_members, grants and revoked_repositories.
 void parse_change(Replica& replica, const nlohmann::json& body, proto::GroupChange& change) {
+  const replication::StatePtr state = replica.read_current_state();
   for (const std::string& identity : get_string_list_field(body, "added_members")) {
+    check_member_identity(*state, identity);
     change.add_added_members(identity);
   }
   for (const std::string& identity : get_string_list_field(body, "removed_members")) {
@@ -41,7 +47,6 @@ void parse_change(Replica& replica, const nlohmann::json& body, proto::GroupChan
     added.set_scope(static_cast<uint32_t>(grant.scope));
   }
   for (const std::string& name : get_string_list_field(body, "revoked_repositories")) {
-    const replication::StatePtr state = replica.read_current_state();
     const auto grants = replication::list_grants(get_group(*state, change.name()));
     for (const replication::RepositoryId id : get_granted_repository_ids(*state, grants, name)) {
       change.add_revoked_repository_ids(id);
@@ -62,7 +67,27 @@ void change_group(Replica& replica, net::Request& request, net::Response& respon
   send_json(response, describe_group(*state, get_group(*state, command.change.name())));
 }
 
+// Such a rule would admit nobody, and then the members of any later group of that name.
+void check_no_rule_names_group(const replication::State& state, const std::string& name) {
+  std::vector<std::string> rule_names;
+  for (const replication::RepositoryRecord& repository : list_repositories(state)) {
+    const proto::RuleSet rules = get_rules(state, repository.id);
+    for (const proto::Rule& rule : rules.rules()) {
+      if (std::ranges::count(rule.members(), "@" + name) > 0 &&
+          !is_repository_deleted(state, repository.id)) {
+        rule_names.push_back(
+            fmt::format("{} of {}", replication::format_rule_name(rule), repository.name));
+      }
+    }
+  }
+  if (!rule_names.empty()) {
+    throw Error(ErrorCode::conflict, "group {} is named by these rules; change them first: {}",
+                quote_text(name), fmt::join(rule_names, ", "));
+  }
+}
+
 void delete_group(Replica& replica, net::Request& request, net::Response& response) {
+  check_no_rule_names_group(*replica.read_current_state(), request.get_parameter("name"));
   replication::ChangeGroup command;
   command.change.set_name(request.get_parameter("name"));
   command.change.set_deletes_group(true);

@@ -7,6 +7,7 @@
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "replication/model/rules.h"
+#include "server/admin/grants.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
 
@@ -70,6 +71,11 @@ void change_rule(bool is_removal, Replica& replica, net::Request& request,
   command.change.set_repository_id(get_repository_id(replica, request));
   command.change.set_is_removal(is_removal);
   const replication::RepositoryId id = command.change.repository_id();
+  for (const std::string& member : command.change.rule().members()) {
+    if (!member.starts_with('@')) {
+      check_member_identity(*replica.get_state(), member);
+    }
+  }
   const std::string& pattern = command.change.rule().pattern();
   const bool is_unmatched =
       !is_removal && !pattern.empty() && !check_new_pattern(*replica.get_state(), id, pattern);

@@ -188,6 +188,19 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
   std::vector<TableRow> rows = {{"SNAPSHOT", "TIME (UTC)", "REPOSITORIES", "SIZE", "INCOMPLETE"}};
   std::vector<uint64_t> numbers = directory.list_snapshots();
   skip_damaged_manifests(directory, console, numbers);
+  // A later run may have repaired a file that a manifest names as incomplete. Each is read once.
+  std::map<std::string, bool> is_damaged_by_name;
+  const auto is_still_incomplete = [&](const nlohmann::json& segment) {
+    if (!segment.contains("problem")) {
+      return false;
+    }
+    const auto [entry, is_new] = is_damaged_by_name.try_emplace(segment.at("file"));
+    if (is_new) {
+      wire::check_backup_file_name(entry->first);
+      entry->second = !directory.check_files({&entry->first, 1}).empty();
+    }
+    return entry->second;
+  };
   for (const uint64_t snapshot : numbers) {
     const nlohmann::json manifest = directory.read_manifest(snapshot);
     std::vector<std::string> names;
@@ -195,7 +208,7 @@ void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptio
     uint64_t size_bytes = 0;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       names.push_back(repository.at("name"));
-      if (!is_repository_complete(repository)) {
+      if (std::ranges::any_of(repository.at("segments"), is_still_incomplete)) {
         incomplete_names.push_back(names.back());
       }
       for (const nlohmann::json& file : list_repository_files(repository)) {
