@@ -43,6 +43,7 @@ nlohmann::json describe_self(const StatusRouteParts& parts) {
           {"missing_bytes", missing.size_bytes},
           {"unreferenced_bytes", parts.cleaner.get_unreferenced_bytes()},
           {"object_store_problem", describe_tier_problem(parts)},
+          {"collection_problem", parts.maintainer.describe_problems()},
           {"pending_upload_bytes",
            parts.tier != nullptr ? parts.tier->uploader.get_pending_bytes() : 0},
           {"disk_capacity_bytes", parts.disk.get_capacity_bytes()},

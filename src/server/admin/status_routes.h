@@ -4,6 +4,7 @@
 #include "server/admin/readiness_check.h"
 #include "server/durability/segment_cleaner.h"
 #include "server/http/router.h"
+#include "server/maintenance/maintainer.h"
 #include "server/peer/peer_client.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/registry.h"
@@ -21,6 +22,7 @@ struct StatusRouteParts {
   TierAccess* tier;               // Null without an object store.
   const TierWorker* tier_worker;  // Likewise.
   const ReadinessCheck& readiness;
+  const Maintainer& maintainer;
 };
 
 // Adds the route that reports on the whole cluster, and the peer route that it collects from. They

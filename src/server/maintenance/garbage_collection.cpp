@@ -1,5 +1,7 @@
 #include "server/maintenance/garbage_collection.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 
 #include "replication/model/entry_deletions.h"
@@ -62,7 +64,13 @@ class Collector {
         !checkpoint_.may_have_dead_chunks) {
       return false;
     }
-    repository_.get_history().update(snapshot.objects, stop_token);
+    try {
+      repository_.get_history().update(snapshot.objects, stop_token);
+    } catch (const Error& error) {
+      // The mark indexes what the roots reach, and fails only if that includes the lost object.
+      spdlog::info("garbage collection of {} goes on with an incomplete history index: {}",
+                   repository_.get_name(), error.what());
+    }
     live_.add_roots(snapshot.objects, checkpoint_.roots);
     if (!checkpoint_.live_objects.isSubset(live_.get_objects())) {
       segments = list_segments(*snapshot.state, snapshot.record.id);

@@ -1,5 +1,6 @@
 #include "server/maintenance/maintainer.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -116,6 +117,22 @@ MaintenanceResult Maintainer::collect_now(Repository& repository, ReclaimScope s
   return {collection, reclaim};
 }
 
+std::string Maintainer::describe_problems() const {
+  if (!is_leader()) {
+    return "";
+  }
+  const replication::StatePtr state = repositories_.get_replica().get_state();
+  std::vector<std::string> lines;
+  const std::scoped_lock lock(problem_mutex_);
+  for (const auto& [id, cause] : problems_) {
+    if (const auto record = find_repository(*state, id);
+        record && !is_repository_deleted(*state, id)) {
+      lines.push_back(fmt::format("garbage collection of {} failed: {}", record->name, cause));
+    }
+  }
+  return fmt::to_string(fmt::join(lines, "; "));
+}
+
 bool Maintainer::is_leader() const {
   return repositories_.get_replica().get_status().is_leader;
 }
@@ -211,6 +228,26 @@ void Maintainer::reclaim_if_due(Repository& repository) {
 }
 
 CollectionResult Maintainer::run_cycle(Repository& repository) {
+  const auto set_problem = [&](const std::optional<Error>& error) {
+    const std::scoped_lock lock(problem_mutex_);
+    problems_.erase(repository.get_id());
+    if (error) {
+      problems_.emplace(repository.get_id(), error->what());
+    }
+  };
+  try {
+    const CollectionResult result = execute_cycle(repository);
+    set_problem(result.chunk_mark_error);
+    return result;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::conflict) {
+      set_problem(error);
+    }
+    throw;
+  }
+}
+
+CollectionResult Maintainer::execute_cycle(Repository& repository) {
   const Deadline start = Clock::now();
   const CollectionResult result = arena_.execute([&] {
     std::unique_lock large_lock(large_worker_.mutex, std::defer_lock);

@@ -32,6 +32,9 @@ class Maintainer {
   // If the cycle could not mark chunks, it throws that error after the rewrites.
   MaintenanceResult collect_now(Repository& repository, ReclaimScope scope);
 
+  // The cause for each repository whose latest cycle has failed. Empty unless this node leads.
+  std::string describe_problems() const;
+
  private:
   // What collection remembers about one repository.
   struct Progress {
@@ -60,7 +63,9 @@ class Maintainer {
   Progress& get_progress(Repository& repository);
   void collect_if_due(Repository& repository);
   void reclaim_if_due(Repository& repository);
+  // Calls execute_cycle(), and records its outcome for describe_problems().
   CollectionResult run_cycle(Repository& repository);
+  CollectionResult execute_cycle(Repository& repository);
   ReclaimResult reclaim_space(Repository& repository, ReclaimScope scope);
 
   RepositoryRegistry& repositories_;
@@ -75,6 +80,9 @@ class Maintainer {
   prometheus::Counter& failure_count_;
   std::stop_source stop_source_;
   tbb::task_arena arena_;  // Leaves most cores to requests.
+
+  mutable std::mutex problem_mutex_;  // Guards `problems_`. No other lock is taken under it.
+  std::map<replication::RepositoryId, std::string> problems_;
 
   // Lock order: `collection_mutex_`, `large_worker_`, `small_worker_`.
   std::mutex collection_mutex_;  // Guards `progress_`.

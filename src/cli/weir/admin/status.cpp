@@ -71,7 +71,7 @@ std::string format_status(const nlohmann::json& status) {
   std::string problems;
   for (const nlohmann::json& node : status.at("nodes")) {
     rows.push_back(make_node_row(node));
-    for (const char* field : {"problem", "object_store_problem"}) {
+    for (const char* field : {"problem", "object_store_problem", "collection_problem"}) {
       if (const std::string problem = node.value(field, ""); !problem.empty()) {
         problems += escape_text(fmt::format("{}: {}", rows.back().front(), problem)) + "\n";
       }
