@@ -61,6 +61,19 @@ that position invalid.
 | Keep it for existing refs, and one id for all deleted refs | `release` also means `refs/tags/release`, which does not exist, so any deleted branch would count |
 | **Keep it for existing refs, and for each directory of deleted refs, cut to three components** | Chosen. It errs only toward exit 5 |
 
+## Old voters
+
+Two old voters that were started with their `etcd/` formed a quorum, and acknowledged pushes that step 4 of the runbook then dropped.
+
+| Question | Answer | Rejected |
+|---|---|---|
+| Which of two histories is later? | `recover` already adds 2^32 to the membership's version, and a voter's status has the membership. No message changed | A list of ancestors in the state |
+| Is a token in the bucket from a recovery, or from a staging clone? Both run `recover` | The token holds the membership. Only one that has kept a voter's URL stops the old cluster | Stopping at any token lets a clone stop production. A mark that `adopt` writes comes at the runbook's last step, too late |
+| Where is the finding kept? | In `etcd/`, which the runbook deletes and `recover` renames | The log: it needs a quorum, which would first have accepted pushes. Memory: the cluster would resume after a restart while the recovered voter is down |
+| What about a former voter that is being added, whose state is still the old one? | It has no log until it is listed, and then records the history that it joined | The listing alone: a token can be a minute old |
+
+A voter asks the others before it starts etcd, and waits up to 2 s for the bucket before it listens. So it accepts nothing if either is reachable then.
+
 ## What remains
 
 Disks that are rolled back without `recover` keep their history id. An edge that was ahead refuses for as long as the voters can compare

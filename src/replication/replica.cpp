@@ -231,6 +231,10 @@ bool Replica::has_left_history() const {
   return implementation_->has_left_history;
 }
 
+void Replica::inspect_foreign_membership(const Membership& membership, std::string_view source) {
+  implementation_->supervisor->get_history_fence().inspect_membership(membership, source);
+}
+
 void Replica::set_recovery_point(StatePtr state) {
   const std::scoped_lock lock(implementation_->store_mutex);
   implementation_->recovery_point = std::move(state);
@@ -253,6 +257,9 @@ StatePtr Replica::get_state() const {
 }
 
 StatePtr Replica::pass_read_barrier(Milliseconds timeout) {
+  if (implementation_->supervisor) {
+    implementation_->supervisor->get_history_fence().check_not_superseded();
+  }
   try {
     return implementation_->barrier.read_current_state(get_deadline_after(timeout));
   } catch (const Error&) {

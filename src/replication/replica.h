@@ -43,6 +43,10 @@ class Replica final : public ReplicatedLog {
   // the disk, and this replica passes no more barriers. Replace it, and all that depends on it.
   bool has_left_history() const;
 
+  // On a voter: stops it if `membership`, which `source` has shown, is that of a recovery of this
+  // cluster (voter/history_fence.h).
+  void inspect_foreign_membership(const Membership& membership, std::string_view source);
+
   // Keeps the state on the disk from passing `state`, unless the log is far ahead of it. A recovery
   // can then go back to catalogs whose segments this voter has (voter/absent_segments.h).
   void set_recovery_point(StatePtr state);

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from support import run_weir, wait_until
-from support.packs import push_change
+from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_push, push_change
 from support.programs import find_program, run_command
 from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
 from support.voters import wait_for_log_line
@@ -158,19 +158,78 @@ def test_an_edge_serves_new_objects_after_an_undeclared_rollback(start_cluster, 
     check_clone(git, cluster.get_url(name, 1), tmp_path / "after", second)
 
 
-def test_status_names_a_member_of_another_history(start_cluster):
-    """The other voters are started with their etcd data, against the runbook."""
-    cluster = start_cluster()
-    survivor, *others = cluster.voters
-    cluster.create_repository()
+def recover_first_voter(cluster):
     for node in cluster.voters:
         node.stop()
-    assert run_recover(survivor, "--accept-data-loss").returncode == 0
-    survivor.start()
-    for node in others:
-        node.start(wait=False)
-    others[0].wait_until_ready()
+    assert run_recover(cluster.voters[0], "--accept-data-loss").returncode == 0
 
+
+def start_old_voters(voters):
+    """Starts them with their etcd data, against the runbook."""
+    offsets = [node.log.stat().st_size for node in voters]
+    for node in voters:
+        node.start(wait=False)
+    for node, offset in zip(voters, offsets):
+        wait_for_log_line(node, "serves as voter", offset)
+
+
+def check_push_is_refused(node, name):
+    objects = make_change(node.name.encode())
+    body = encode_push([(ZERO_ID, objects[0].id, "refs/heads/late")], encode_pack(objects))
+    text = post_push(node.get_repository_url(name), body).text
+    assert "ok refs/heads/late" not in text
+    assert "'weir-server recover' has replaced the cluster" in text
+
+
+@pytest.mark.parametrize("are_old_voters_first", [False, True])
+def test_old_voters_that_reach_the_recovered_one_accept_no_push(
+    start_cluster, git, tmp_path, are_old_voters_first
+):
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    recover_first_voter(cluster)
+    if are_old_voters_first:
+        start_old_voters(others)
+        others[0].wait_until_ready()
+        survivor.start()
+        for node in others:
+            wait_for_log_line(node, "has replaced the cluster")
+    else:
+        survivor.start()
+        start_old_voters(others)
+    for node in others:
+        check_push_is_refused(node, name)
     nodes = {node["name"]: node for node in others[0].call_admin("GET", "status")["nodes"]}
     assert nodes[survivor.name]["state"] == "not_ready"
     assert "another history" in run_weir("admin", "--url", others[0].url, "status").stdout
+
+    for node in cluster.voters:
+        node.stop()
+    start_old_voters(others)
+    check_push_is_refused(others[0], name)
+
+    survivor.start()
+    for node in others:
+        node.stop()
+        assert add_former_voter(survivor, node).returncode == 0
+    tip = push_change(cluster.get_url(name, 1), MAIN, b"second", tip)[0].id
+    check_clone(git, cluster.get_url(name, 2), tmp_path / "clone", tip)
+
+
+def test_old_voters_that_reach_only_the_bucket_accept_no_push(start_project):
+    project = start_project()
+    survivor, *others = project.cluster.voters
+    project.offload_file()
+    prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
+    recover_first_voter(project.cluster)
+    old_keys = set(project.proxy.store.list_keys(prefix))
+    survivor.start()
+    wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a writer token")
+    survivor.stop()
+
+    start_old_voters(others)
+
+    for node in others:
+        check_push_is_refused(node, project.name)

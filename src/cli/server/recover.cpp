@@ -21,7 +21,7 @@ A voter that is only down is better waited for: the cluster then recovers by its
 
 constexpr std::string_view kNextSteps = R"(
 Recovered. Next:
-  1. Stop this cluster's other nodes. Old voters that keep running can form a second cluster.
+  1. Stop this cluster's other nodes. Old voters that cannot reach this one form a second cluster.
   2. Start this node.
   3. On each other voter that still exists, delete the directory etcd in its data directory and keep
      the rest. Start it, then run `weir admin member add` with its URL.

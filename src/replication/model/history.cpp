@@ -1,7 +1,6 @@
 #include "replication/model/history.h"
 
 #include "replication/model/format_level.h"
-#include "replication/model/members.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/refs.h"
 
@@ -38,6 +37,10 @@ void begin_history(State& state) {
     restart_ref_history(state, repository.id);
   }
   inherit_objects(state, generate_random_bytes(kClusterIdBytes));
+}
+
+uint64_t count_recoveries(const Membership& membership) {
+  return membership.version / kCounterGap;
 }
 
 Empty AssignHistoryId::apply(State& state) const {

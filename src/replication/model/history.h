@@ -14,6 +14,7 @@
 
 #pragma once
 
+#include "replication/model/members.h"
 #include "replication/state/command.h"
 
 namespace weir::replication {
@@ -36,6 +37,9 @@ HistoryId get_history_id(const State& state);
 // For a recovery: makes `state` the origin of a new, random history at kSupportedFormatLevel. Every
 // earlier watch position becomes invalid, and the object store's objects become inherited.
 void begin_history(State& state);
+
+// The number of begin_history() calls that precede `membership`.
+uint64_t count_recoveries(const Membership& membership);
 
 // Assigns the id of a cluster's first history. Does nothing if the history has an id.
 struct AssignHistoryId {

@@ -14,6 +14,7 @@ constexpr Milliseconds kPollInterval{50};
 constexpr Milliseconds kInitialRestartDelay{250};
 constexpr Milliseconds kMaxRestartDelay{2'000};
 constexpr Milliseconds kProbeRetryInterval{100};
+constexpr std::chrono::seconds kHistoryCheckInterval{2};
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr std::chrono::seconds kReplaceTimeout{6};
 
@@ -34,10 +35,13 @@ EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState
       applied_state_(applied_state),
       etcd_(etcd),
       peers_(peers),
+      history_fence_(options, applied_state, peers),
       controller_(options.self.name),
       marker_file_(options.runtime_directory, options.data_directory),
       probe_task_("etcd probe", kProbeRetryInterval,
-                  [this](const std::stop_token& stop_token) { probe_member(stop_token); }) {
+                  [this](const std::stop_token& stop_token) { probe_member(stop_token); }),
+      history_task_("history check", kHistoryCheckInterval,
+                    std::bind_front(&HistoryFence::inspect_voters, &history_fence_)) {
   find_etcd_program(options);
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
@@ -78,7 +82,9 @@ void EtcdSupervisor::run(const std::stop_token& stop_token) {
       if (!has_begun) {
         begin_rejoin();
         has_begun = true;
+        history_fence_.inspect_voters(stop_token);
       }
+      history_fence_.check_not_superseded();
       if (const std::optional<EtcdBootstrap> bootstrap = try_rejoin(stop_token)) {
         has_begun = false;
         run_member(*bootstrap, stop_token);
@@ -199,6 +205,7 @@ EtcdBootstrap EtcdSupervisor::replace_member(const VoterSurvey& survey,
   create_directories_durably(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   write_file_atomically(get_joining_flag_path(directory), "");
+  history_fence_.record_join(membership_);
   controller_.complete_replacement();
   return bootstrap;
 }
@@ -214,6 +221,7 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
   while (!stop_token.stop_requested() && !controller_.should_stop(process.get_run_time())) {
     lock.unlock();
     sleep_unless_stopped(stop_token, kPollInterval);
+    history_fence_.check_not_superseded();
     if (is_election_requested_.exchange(false)) {
       process.pause(kElectionTimeoutsPerPause * options_.etcd.election_timeout, stop_token);
     }

@@ -4,6 +4,7 @@
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
+#include "replication/voter/history_fence.h"
 #include "util/threads.h"
 
 namespace weir::replication {
@@ -18,6 +19,9 @@ class EtcdSupervisor {
 
   // Returns when the member has exited. Only one thread may call it.
   void stop() { thread_ = {}; }
+
+  // The member does not run once the fence has found a later history.
+  HistoryFence& get_history_fence() { return history_fence_; }
 
   // Reads the disk again. Throws unavailable until the member of an earlier process has exited.
   VoterReport get_report();
@@ -61,6 +65,7 @@ class EtcdSupervisor {
   const AppliedState& applied_state_;
   EtcdClient& etcd_;
   VoterClient& peers_;
+  HistoryFence history_fence_;
   std::atomic<bool> is_corruption_reported_ = false;
   std::atomic<bool> is_election_requested_ = false;
 
@@ -79,6 +84,7 @@ class EtcdSupervisor {
   std::string problem_ = "the etcd member has not started yet";
 
   PeriodicTask probe_task_;
+  PeriodicTask history_task_;
   std::jthread thread_;
 };
 

@@ -141,6 +141,9 @@ Node::Node(NodeConfig config)
   observe_replica(metrics_, replica_);
   observe_admission(metrics_, admission_);
   observe_storage(metrics_, repositories_, disk_, *caches_);
+  if (tier_worker_) {
+    tier_worker_->wait_for_history_check();
+  }
   server_.emplace(net::HttpServerOptions{.address = config_.listen_address,
                                          .tls = config_.replica.tls,
                                          .max_connection_count = config_.max_connection_count,

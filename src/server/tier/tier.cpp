@@ -8,6 +8,7 @@
 
 #include "server/tier/bucket_maintenance.h"
 #include "server/tier/writer_fence.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -31,9 +32,22 @@ constexpr Milliseconds kMaxDeletionGracePeriod = 24h;
 // entry and four requests.
 constexpr int kWriterTokensPerGracePeriod = 4;
 constexpr Milliseconds kMaxWriterTokenInterval = 1min;
+// A store that hangs delays the start of a node by this much.
+constexpr Milliseconds kHistoryCheckTimeout = 2s;
+constexpr Milliseconds kHistoryCheckPollInterval = 5ms;
 
 Milliseconds get_deletion_grace_period(Milliseconds retention) {
   return std::clamp(retention, kMinDeletionGracePeriod, kMaxDeletionGracePeriod);
+}
+
+Milliseconds get_writer_token_interval(Milliseconds retention) {
+  return std::min(get_deletion_grace_period(retention) / kWriterTokensPerGracePeriod,
+                  kMaxWriterTokenInterval);
+}
+
+bool is_store_in_use(const replication::State& state) {
+  const proto::Tier tier = replication::get_tier(state);
+  return tier.settings().is_enabled() || tier.segment_count() > 0;
 }
 
 }  // namespace
@@ -70,6 +84,8 @@ TierWorker::TierWorker(TierAccess& access, RepositoryRegistry& repositories,
                      [this](const std::stop_token& /*stop_token*/) { evict_segments(); }),
       scrub_task_("object scrub", kPollInterval, std::bind_front(&TierWorker::scrub_objects, this)),
       token_task_("writer token", kPollInterval, [this](const std::stop_token& /*stop_token*/) {
+        run_activity("history check", [this] { check_history(); });
+        has_tried_history_check_ = true;
         run_activity("writer token", [this] { store_writer_token(); });
       }) {
   const auto get_tier = [this] { return replication::get_tier(*replica_.get_state()); };
@@ -93,6 +109,11 @@ TierWorker::TierWorker(TierAccess& access, RepositoryRegistry& repositories,
   metrics.observe_gauge("weir_object_store_problem",
                         "1 if the store is slow, or fails this node's requests",
                         [this] { return !describe_problems().empty(); });
+}
+
+void TierWorker::wait_for_history_check() const {
+  poll_until([&] { return has_tried_history_check_.load(); }, kHistoryCheckTimeout,
+             kHistoryCheckPollInterval);
 }
 
 std::string TierWorker::describe_problems() const {
@@ -183,13 +204,16 @@ void TierWorker::remove_objects(const std::stop_token& stop_token) {
 }
 
 void TierWorker::store_writer_token() {
-  const proto::Tier tier = replication::get_tier(*replica_.get_state());
-  const bool uses_store = tier.settings().is_enabled() || tier.segment_count() > 0;
-  if (is_leader() && uses_store && Clock::now() >= next_writer_token_) {
+  if (is_leader() && is_store_in_use(*replica_.get_state()) && Clock::now() >= next_writer_token_) {
     check_sole_writer(access_.bucket, replica_);
-    next_writer_token_ = get_deadline_after(
-        std::min(get_deletion_grace_period(replica_.get_retention()) / kWriterTokensPerGracePeriod,
-                 kMaxWriterTokenInterval));
+    next_writer_token_ = get_deadline_after(get_writer_token_interval(replica_.get_retention()));
+  }
+}
+
+void TierWorker::check_history() {
+  if (is_store_in_use(*replica_.get_state()) && Clock::now() >= next_history_check_) {
+    inspect_foreign_writers(access_.bucket, replica_);
+    next_history_check_ = get_deadline_after(get_writer_token_interval(replica_.get_retention()));
   }
 }
 

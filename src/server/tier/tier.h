@@ -32,6 +32,10 @@ class TierWorker {
   TierWorker(TierAccess& access, RepositoryRegistry& repositories,
              const SegmentReplicator& replicator, ScrubRate scrub_rate, Metrics& metrics);
 
+  // Returns when the bucket has been searched once for a recovery of this cluster, or that has
+  // failed, or at a short timeout.
+  void wait_for_history_check() const;
+
   // The latest failure of each activity that has not succeeded since. Empty if there is none.
   std::string describe_problems() const;
 
@@ -41,6 +45,7 @@ class TierWorker {
   void upload_segments(const std::stop_token& stop_token);
   void remove_objects(const std::stop_token& stop_token);
   void store_writer_token();
+  void check_history();
   void evict_segments();
   void update_shortage_cause();
   void scrub_objects(const std::stop_token& stop_token);
@@ -56,8 +61,10 @@ class TierWorker {
   Deadline next_listing_;          // Used by `upload_task_` only.
   Deadline next_unmerged_search_;  // Likewise.
   Deadline next_writer_token_;     // Used by `token_task_` only.
+  Deadline next_history_check_;    // Likewise.
   Deadline next_shortage_update_;  // Used by `eviction_task_` only.
   std::atomic<size_t> unknown_object_count_ = 0;
+  std::atomic<bool> has_tried_history_check_ = false;
 
   mutable std::mutex mutex_;                     // Guards `problems_`.
   std::map<std::string, std::string> problems_;  // By activity.

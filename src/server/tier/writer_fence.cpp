@@ -11,6 +11,8 @@
 namespace weir::server {
 namespace {
 
+constexpr size_t kMaxTokenBytes = 256 * kKibibyte;
+
 std::string make_token_prefix(std::string_view key_prefix) {
   return fmt::format("writers/{}", key_prefix);
 }
@@ -80,12 +82,37 @@ bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
     }
   }
   log.submit(command);
+  const Bytes content =
+      replication::wrap_in_envelope(replication::serialize(get_membership(*state)));
   for (const std::string& key_prefix : key_prefixes) {
     const std::string key = make_token_key(key_prefix, command.arguments.token());
-    bucket.put_bytes(key, key);
+    bucket.put_bytes(key, content);
     inspect_tokens(bucket, log, key_prefix);
   }
   return !get_tier(*log.get_state()).has_second_writer();
+}
+
+void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica) {
+  const std::string key_prefix = list_key_prefixes(*replica.get_state()).back();
+  std::set<std::string> keys;
+  bucket.list_objects(make_token_prefix(key_prefix),
+                      [&](std::string_view key) { keys.emplace(key); });
+  for (const uint64_t token : list_writer_tokens(*replica.get_state())) {
+    keys.erase(make_token_key(key_prefix, token));
+  }
+  for (const std::string& key : keys) {
+    Bytes content(kMaxTokenBytes, '\0');
+    replication::Membership membership;
+    try {
+      content.resize(read_fully(*bucket.open_object(key, 0, content.size()), content));
+      membership = replication::deserialize<replication::Membership>(
+          replication::unwrap_envelope(content, "writer token"));
+    } catch (const Error& error) {
+      spdlog::debug("writer token {} has no readable membership: {}", key, error.what());
+    }
+    replica.inspect_foreign_membership(membership,
+                                       fmt::format("object {} of the object store", key));
+  }
 }
 
 void adopt_objects(Bucket& bucket, replication::ReplicatedLog& log) {

@@ -1,12 +1,13 @@
 // The object store's side of replication/model/writer_tokens.h. A token is the object
 // writers/CLUSTER/TOKEN, once for each key prefix. Those for inherited prefixes stop the deletions
-// of a cluster that still runs in the earlier history.
+// of a cluster that still runs in the earlier history. A token holds its cluster's membership, by
+// which that cluster tells its own recovery from a clone.
 //
-// Both functions are safe when several voters run them at once, and throw unavailable.
+// The functions are safe when several voters run them at once, and throw unavailable.
 
 #pragma once
 
-#include "replication/replicated_log.h"
+#include "replication/replica.h"
 #include "server/tier/bucket.h"
 
 namespace weir::server {
@@ -14,6 +15,10 @@ namespace weir::server {
 // Stores a new token, and records a second writer in the log if the bucket has a foreign one.
 // Returns whether this cluster is the only known writer. Below kHistoryFormatLevel it returns true.
 bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log);
+
+// Passes the membership in each foreign token under the current key prefix to `replica`. It needs
+// no quorum.
+void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica);
 
 // Deletes the foreign tokens under all key prefixes, and submits AdoptObjects.
 void adopt_objects(Bucket& bucket, replication::ReplicatedLog& log);

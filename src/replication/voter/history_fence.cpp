@@ -1,0 +1,84 @@
+#include "replication/voter/history_fence.h"
+
+#include <algorithm>
+
+#include "replication/etcd/etcd_process.h"
+#include "replication/etcd/workarounds/wal_reader.h"
+#include "replication/model/history.h"
+#include "util/text.h"
+
+namespace weir::replication {
+namespace {
+
+Path get_join_record_path(const ReplicaOptions& options) {
+  return get_etcd_directory(options) / "recovery-count";
+}
+
+bool is_successor(const Membership& membership, const Membership& own) {
+  const std::vector<Member> own_voters = own.list_voters();
+  return count_recoveries(membership) > count_recoveries(own) &&
+         std::ranges::any_of(membership.list_voters(), [&](const Member& voter) {
+           return std::ranges::count(own_voters, voter.url, &Member::url) > 0;
+         });
+}
+
+}  // namespace
+
+HistoryFence::HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state,
+                           VoterClient& peers)
+    : options_(options),
+      applied_state_(applied_state),
+      peers_(peers),
+      marker_path_(get_etcd_directory(options) / "superseded"),
+      evidence_(read_file_if_exists(marker_path_)) {}
+
+void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
+  std::vector<Member> voters = get_membership(*applied_state_.get()).list_voters();
+  std::erase_if(voters, [&](const Member& voter) { return voter.name == options_.self.name; });
+  for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
+    if (status) {
+      inspect_membership(status->membership, "voter " + status->report.name);
+    }
+  }
+}
+
+void HistoryFence::inspect_membership(const Membership& membership, std::string_view source) {
+  if (!is_successor(membership, get_membership(*applied_state_.get()))) {
+    return;
+  }
+  const Bytes joined_count = read_file_if_exists(get_join_record_path(options_)).value_or("");
+  if (parse_unsigned(joined_count) >= count_recoveries(membership)) {
+    return;
+  }
+  // The voters that reach only this one then find it in its status.
+  peers_.learn_membership(membership);
+  // The rejoin rules replace the etcd member of a voter that is listed, or that has no log.
+  const bool has_log = !WalReader(get_etcd_directory(options_)).refresh().is_empty();
+  if (!has_log || peers_.get_membership().find_member(options_.self.name) != nullptr) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!evidence_) {
+    evidence_ = source;
+    write_file_atomically(marker_path_, source);
+  }
+}
+
+void HistoryFence::record_join(const Membership& membership) const {
+  write_file_atomically(get_join_record_path(options_),
+                        std::to_string(count_recoveries(membership)));
+}
+
+void HistoryFence::check_not_superseded() const {
+  const std::scoped_lock lock(mutex_);
+  if (evidence_) {
+    throw Error(ErrorCode::unavailable,
+                "'weir-server recover' has replaced the cluster of voter {}, as {} shows. Stop "
+                "this voter, delete {}, start it, and run 'weir admin member add' on the recovered "
+                "cluster",
+                options_.self.name, escape_text(*evidence_),
+                quote_text(get_etcd_directory(options_).string()));
+  }
+}
+
+}  // namespace weir::replication
