@@ -46,12 +46,24 @@ because a second damaged copy may have been behind the first.
 
 We do not tell a loss from an outage. When all voters have the same bad bit, the error is `unavailable` as well, and replacing an entry that would
 have come back costs only space. So `weir push` of an edit also works while the object store is down. After one such failure a request reads
-nothing more from other nodes or the store, or it would wait once for each chunk. An evicted segment that is recorded as damaged is not read at all:
+nothing more from other nodes or the store, or it would wait once for each chunk. An evicted entry is read from the store alone:
 a cache may answer, and may be the last copy.
 
 A wrong guess: we began to forward `missing` from edges to voters, which the router already does for every POST with write scope.
 
 Refusing every push whose trees name a lost object was rejected. Each commit in that directory names it, so one lost file would stop a team.
+
+## The admitted limits
+
+Three limits had been documented in place of a fix. Each now has a test that failed on the build before.
+
+| Limit | Fix | Rejected, or cost |
+|---|---|---|
+| A push was compared with cached blocks of an object that the store had lost | The check reads the store itself, with 8 MiB of read-ahead along adjacent entries. `missing` reads evicted objects too, and only wrong bytes count as a loss there | Trusting a recently downloaded block is the window that eviction rejected. An ETag says nothing about the bytes. An edit of an evicted file now reads that file from the store; its time was not measured |
+| A rename of a lost file was accepted, although its author had the last copy | A commit that puts a known loss at a path is refused. One that inherits it is not, so the team goes on | It costs nothing while no segment is damaged. The check follows the push's replacements, so a repair is never refused for what it repairs |
+| A new voter copied nothing of a segment with one lost entry | It stores the file with zeros in the gaps, after a durable marker. An entry is a gap only if a source had wrong bytes, so an outage makes none. The scrub goes on past a lost entry, and fills what has come back | `member add` and `member remove` still fail until the repair |
+
+A lost commit or tree failed a collection even when no root reached it, since the cycle first indexed every commit. It now needs only what it marks.
 
 ## A lone voter's tables
 

@@ -47,9 +47,9 @@ on the build before it. Finding 13 needed no code.
 | 9 | Three failed passes of repair in a row end the command with their cause | A timeout: a large copy takes hours |
 | 10 | The push reads the stored entry before the comparison. Blobs are not cached, which is why the first attempt passed; a tree reproduces the loss | |
 | 11 | A removal that leaves one voter first reads all of its files. With two or more left, a loss needs damage on each voter of their majority | Reading on every removal: 40 TB for each voter, for no case outside the fault model |
-| 12 | Not fixed, and stated in object-store.md. The loss is the store's and came first, and the fault model names it | Bypassing the cache: every edit of an evicted file would read the whole file from the store again |
+| 12 | Fixed later by the rejected option ([checked-copies.md](checked-copies.md#the-admitted-limits)) | Bypassing the cache: every edit of an evicted file would read the whole file from the store again |
 | 13 | Git omits only what it can reach from a ref's value that it has, so a repository with that one commit sends it. A commit that is itself a ref's value still needs a backup | |
-| 14 | Not fixed, and stated in operations.md. The voter shows `MISSING`, and `member add` and `member remove` fail with the cause | Storing the file with holes: the mark of damage is in memory, so after a restart the holes would count as a copy |
+| 14 | Fixed later by the rejected option, with a mark on the disk | Storing the file with holes: the mark of damage is in memory, so after a restart the holes would count as a copy |
 | 15 | A directory with an intact manifest counts as a backup | |
 
 The watch checker now excuses an expiry only while the stream has no position that must be from after the recovery. The simulation
@@ -62,7 +62,7 @@ has the same summary as the detection of `keep-stalled-slots`. The fault now rep
 
 | Limit | Judgement |
 |---|---|
-| A push that only refers to a lost file is accepted | It stays. Every commit on that branch refers to the file, so a refusal would stop all pushes for one object. The push drops no bytes |
+| A push that only refers to a lost file is accepted | It stayed, since every commit on that branch refers to the file. A push that adds a path for it is now refused |
 | An edge after an undeclared rollback | A fault (6): the edge has the evidence |
 | Backups of earlier releases were never restored | No fault: those of 0.1.0 and 0.2.0 are verified, restored and continued |
 | Every runbook is a test | Not at the review; the table below has today's tests. "A lost quorum" lacked the choice of the furthest voter, the restore of step 5 and the token check, and its step 7 was tested only with one voter and no traffic. Nothing followed the replacement of the authority in security.md, or added voters after `--allow-damage` |
@@ -192,7 +192,7 @@ nobody else has reviewed its fixes. Each fix in code has a test that failed on t
 | 11 | Outage | "Repair a lost object" is refused while another user holds any lock | `test_checked_copies.py` |
 | 12 | Outage | Damage in an entry that garbage collection has deleted fails every backup until `gc --erase` | The same |
 | 13 | Outage | After 256 further pushes by a lock's owner, others cannot merge the owner's latest version. Not fixed; locks.md states it | |
-| 14 | Other | `backup list` shows a repaired snapshot as incomplete. Not fixed; backup.md states it | |
+| 14 | Other | `backup list` shows a repaired snapshot as incomplete. Fixed later | `test_backup_directory.py` |
 | 15 | Other | A restore replaces the rules of an empty repository. backup.md now says so | |
 
 Two more were only read. A submit of an older version has a later commit time, which let it supersede a newer unmerged edit; it was then
@@ -207,7 +207,7 @@ reproduced, and fixed with 4. One lost manifest probably fails each cycle that m
 | 5, 6 | A branch that has or gains the latest version, pushed under the current lock and unmerged, must end at it | A push reads the unmerged commits that it gains, in the directories with locks |
 | 7 | A later push that replaces the latest version without an edit makes its result the latest | |
 | 8 | Only commits that the branch gains and the trunk lacks release a lock | |
-| 9 | The status says that the default branch is not set, and each push warns. The first branch by name still serves clones and locks until then | Making the first pushed branch the default was built first. It failed 25 of 962 tests, which push a temporary branch before `main` as a stepwise import does: that branch became the protected default |
+| 9 | The status says that the default branch is not set, and each push warns. The first branch by name still serves clones and locks until then. Later, `HEAD` was made to restrict every branch meanwhile: protecting only the first by name would let a new branch `a` unprotect the trunk, and an import only moves forward or has `-o import` | Making the first pushed branch the default was built first. It failed 25 of 962 tests, which push a temporary branch before `main` as a stepwise import does: that branch became the protected default |
 | 10 | A segment with a problem is sent again from the next repository that has it | |
 | 11 | The runbook's commit has the files below a new directory | |
 | 12 | A segment that has deleted entries and known damage is rewritten | If a live entry is lost too, the attempt fails and is repeated with backoff |
@@ -261,7 +261,7 @@ while fixing 6 and 7. The fixes are unreviewed.
 | 8 | Wrong answer | The same if the trunk reverted the file to the version of the first side of an unpushed merge | The same |
 | 9 | Wrong answer | A backup names only a damaged base, which may be dead and in no clone, and not the live versions that are lost with it | `test_checked_copies.py` |
 | 10 | Outage | One lost manifest fails a cycle that marks chunks, and each later one. Nothing expires, and no secret can be erased | The same |
-| 11 | Outage | A lost commit or tree that the history index lacks does the same. Not fixed, since what it reaches is unknown; retention.md states it | |
+| 11 | Outage | A lost commit or tree that the history index lacks does the same. It still does while a root reaches it, since what it reaches is unknown. The status now shows it | The same |
 
 | # | Fix | Rejected, or cost |
 |---|---|---|

@@ -72,10 +72,10 @@ Refusing every data directory with any other file was rejected for the same reas
 
 | Fault | State |
 |---|---|
-| Old voters that are started against the runbook form a second cluster, whose pushes are later lost | `recover` warns of it, and the status now shows it. They cannot know of a recovery whose voter they cannot reach |
-| `group create g ada,bob` makes one member, and `@name` is accepted as an identity | Both grant nothing, and the output shows them |
-| `group delete` is silent about the rules that name the group | They then admit nobody, until a group has that name again |
-| `init` accepts a later voter with the URL of an existing one | Not followed further |
+| Old voters that are started against the runbook form a second cluster, whose pushes are later lost | Closed where they can learn of the recovery ([histories.md](histories.md#old-voters)) |
+| `group create g ada,bob` makes one member, and `@name` is accepted as an identity | Closed: refused unless a token has that identity |
+| `group delete` is silent about the rules that name the group | Closed: it is refused, and names them |
+| `init` accepts a later voter with the URL of an existing one | Closed: refused |
 | `weir locks Art` prints "No locks" when `art` has some | Paths are case-sensitive |
 
 `variants` of a profile, a list for `weir lock --stdin` and a `node.toml` gave no misread.

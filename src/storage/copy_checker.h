@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
+#include <mutex>
 
 #include "storage/object_reader.h"
 #include "util/clock.h"
@@ -20,29 +22,34 @@ class CopyChecker {
   explicit CopyChecker(DamageQuery is_segment_damaged)
       : is_segment_damaged_(std::move(is_segment_damaged)) {}
 
-  // Reads and checks the stored bytes of an entry and of its delta bases. An entry that is not on
-  // this node's disk counts as unreadable, with no read, if its segment is damaged, since a cache
-  // may be its only copy, or if such a read has been unavailable before.
+  // Reads and checks the durable bytes of an entry and of its delta bases: those on this node's
+  // disk, or else the object store's and never a cache's. Once a remote read has been unavailable,
+  // each further remote entry counts as unreadable, with no read.
   bool is_entry_readable(const EntryLocation& location);
   // The same for an object or a chunk, and for each chunk of a chunked blob.
   bool is_readable(const ObjectReader& reader, Ordinal ordinal);
 
-  // Whether the object has an unreadable entry in a damaged segment or, until `read_deadline`, on
-  // this node's disk. Of the other entries it reads only a manifest.
+  // Whether the object has an unreadable entry in a damaged segment or, until `read_deadline`, a
+  // damaged entry in any segment. After that it reads only a manifest of the other entries.
   bool is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline);
 
   // Calls `read`, which reads the entry, unless is_entry_readable() would fail without a read.
   // Returns whether it succeeded.
-  bool try_read(const EntryLocation& location, absl::FunctionRef<void()> read);
+  bool try_read(const EntryLocation& location, absl::FunctionRef<void()> read) {
+    return classify_read(location, read) == ReadResult::intact;
+  }
 
  private:
-  using EntryPredicate = absl::FunctionRef<bool(const EntryLocation&)>;
+  enum class ReadResult : uint8_t { intact, damaged, unavailable };
 
-  // Whether `is_usable` holds for the entry of `ordinal` and, if that is a manifest, its chunks.
-  bool are_entries_usable(const ObjectReader& reader, Ordinal ordinal, EntryPredicate is_usable);
+  ReadResult classify_read(const EntryLocation& location, absl::FunctionRef<void()> read);
+  ReadResult check_entry(const EntryLocation& location);
+  void check_remote_entry(const Segment& segment, EntryIndex index);
 
   const DamageQuery is_segment_damaged_;
   std::atomic<bool> is_remote_unavailable_ = false;
+  std::mutex mutex_;                              // Guards `checked_indexes_`.
+  std::map<SegmentId, Roaring> checked_indexes_;  // The remote entries that were found intact.
 };
 
 }  // namespace weir::storage

@@ -315,3 +315,125 @@ def test_the_last_voter_checks_its_copies_before_the_other_leaves(git, start_clu
         node.kill()
 
     git.clone(url, tmp_path / "clone").run("fsck", "--full")
+
+
+@pytest.mark.parametrize("client", ["git", "weir"])
+@pytest.mark.parametrize("is_edit", [False, True])
+def test_a_cached_block_does_not_hide_a_loss_in_the_store_from_a_push(
+    start_project, tmp_path, client, is_edit
+):
+    project = start_project(voters=1, cache_size="16MiB")
+    node, url = project.cluster.nodes[0], project.cluster.get_url(project.name)
+    content = project.offload_file()[2].content
+    run_weir("clone", url, tmp_path / "workspace", env={"XDG_CACHE_HOME": str(tmp_path / "cache")})
+    workspace = project.git.open(tmp_path / "workspace")
+    [key] = project.list_keys()
+    project.proxy.store.send_request("DELETE", f"/{key}")
+
+    if is_edit:
+        workspace.commit_files({"file": content + b"edit"})
+    commit = workspace.get_output("commit-tree", "-m", "again", "HEAD^{tree}")
+    if client == "git":
+        workspace.run("push", url, f"{commit}:refs/heads/again")
+    else:
+        run_weir("push", "origin", f"{commit}:refs/heads/again", cwd=workspace.path)
+
+    node.stop()
+    project.clear_store_caches()
+    options = ["--single-branch", "--branch", "again"]
+    project.git.clone(url, tmp_path / "clone", *options).run("fsck", "--full")
+
+
+@pytest.mark.parametrize("target", ["main", "HEAD:refs/submit/main"], ids=["push", "submit"])
+def test_a_push_adds_no_path_for_a_file_that_is_known_to_be_lost(
+    git, start_cluster, tmp_path, target
+):
+    project = DamagedProject(git, start_cluster(voters=1), tmp_path, 100_000)
+    assert git.run("clone", project.url, tmp_path / "failed", check=False).returncode != 0
+    workspace = project.workspace
+    workspace.commit_files({"other": "The lost file is only inherited."})
+    workspace.run("push", project.url, "main")
+
+    workspace.run("mv", "art.psd", "renamed.psd")
+    workspace.run("commit", "-m", "Rename")
+    refusal = workspace.run("push", project.url, target, check=False)
+    assert refusal.returncode != 0 and "'renamed.psd', but the cluster has lost" in refusal.stderr
+
+    workspace.run("push", project.url, f"{make_repair_commit(workspace)}:refs/heads/repair")
+    workspace.run("push", project.url, target)
+    project.check_every_node_serves_all_objects()
+
+
+def test_a_new_voter_copies_the_intact_entries_of_a_damaged_segment(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    project = DamagedProject(git, cluster, tmp_path, 6 * MEBIBYTE)
+    old_voter, voter = cluster.nodes[0], start_new_voter(cluster)
+    run_weir("admin", "--url", old_voter.url, "member", "add", voter.url, check=False)
+
+    [copy] = [path for path in voter.list_segment_files() if path.name == project.segment.name]
+    for offset in range(1000, 6 * MEBIBYTE, 2 * MEBIBYTE):
+        assert project.content[offset:][:32] in copy.read_bytes()
+
+    # The old voter's damage is now unknown to it. The new one must still know of its own.
+    cluster.stop()
+    for node in cluster.voters:
+        node.start(wait=False)
+    voter.wait_until_ready()
+    assert voter.get_metric("weir_missing_segment_bytes") > 0
+
+    project.push("git", f"{make_repair_commit(project.workspace)}:refs/heads/repair")
+    project.check_every_node_serves_all_objects()
+    wait_until(lambda: project.count_missing_bytes() == 0, "the status shows no damage")
+    wait_until(lambda: not list(copy.parent.glob(f"{copy.stem}.*")), "its files are removed")
+
+
+def lose_history_object(cluster, name, ref, kind):
+    """Pushes two commits, and returns the second and a function that damages it or its tree."""
+    node, url = cluster.nodes[0], cluster.get_url(name)
+    first = push_change(url, ref, b"first")
+    old_files = set(node.list_segment_files())
+    second = push_change(url, ref, b"second", first[0].id)
+    [segment] = set(node.list_segment_files()) - old_files
+    return second[0], lambda: damage_entry(segment, second[["commit", "tree"].index(kind)])
+
+
+@pytest.mark.parametrize("kind", ["commit", "tree"])
+def test_lost_history_fails_only_its_own_collection_until_the_repair(
+    git, start_cluster, tmp_path, kind
+):
+    cluster = start_cluster(voters=1)
+    node = cluster.nodes[0]
+    name, other_name = cluster.create_repository(), cluster.create_repository()
+    url, admin = cluster.get_url(name), ["admin", "--url", node.url]
+    commit, damage = lose_history_object(cluster, name, MAIN, kind)
+    clone = git.clone(url, tmp_path / "clone")
+    damage()
+    node.restart()
+
+    assert run_weir(*admin, "gc", name, check=False).returncode != 0
+    run_weir(*admin, "gc", other_name)
+    assert f"garbage collection of {name} failed" in run_weir(*admin, "status").stdout
+
+    if kind == "commit":  # It is the value of a ref.
+        run_weir(*admin, "ref", "restore", name, "main")
+        clone.run("push", url, "main")
+    else:
+        clone.run("push", url, f"{make_repair_commit(clone)}:refs/heads/repair")
+    run_weir(*admin, "gc", name)
+    assert "garbage collection" not in run_weir(*admin, "status").stdout
+    assert git.clone(url, tmp_path / "repaired").resolve_revision() == commit.id
+
+
+@pytest.mark.parametrize("kind", ["commit", "tree"])
+def test_lost_history_that_has_expired_is_collected(start_cluster, kind):
+    cluster = start_cluster(voters=1, retention="1s")
+    node, name = cluster.nodes[0], cluster.create_repository()
+    push_change(cluster.get_url(name), MAIN, b"main")
+    commit, damage = lose_history_object(cluster, name, "refs/heads/dead", kind)
+    damage()
+    node.restart()
+
+    send_push(cluster.get_url(name), [(commit.id, ZERO_ID, "refs/heads/dead")], b"")
+
+    wait_until(lambda: node.get_metric("weir_gc_deleted_objects_total") == 6, "a sweep")
+    wait_until(lambda: not node.get_metric("weir_missing_segment_bytes"), "the damage is gone")

@@ -9,6 +9,7 @@
 #include "replication/model/format_level.h"
 #include "replication/model/history.h"
 #include "replication/model/repository_image.h"
+#include "storage/segment/entry_check.h"
 #include "util/text.h"
 #include "wire/backup_stream.h"
 
@@ -101,18 +102,19 @@ class SegmentSalvage {
 
   // Returns nullopt if the whole segment was written.
   std::optional<Error> find_problem() const {
-    if (!error_ || lost_indexes_.isEmpty()) {
+    if (!error_ || lost_indexes_.empty()) {
       return error_;
     }
-    const Roaring indexes = list_unreadable_indexes();
+    const std::vector<storage::EntryIndex> indexes =
+        list_unreadable_entries(segment_->get_table(), lost_indexes_);
     std::vector<std::string> names;
     for (auto index = indexes.begin(); index != indexes.end() && names.size() < kMaxNamedEntryCount;
          ++index) {
       names.push_back(describe_entry(*index));
     }
-    return Error(error_->get_code(), "{} entries have no intact copy ({}{}): {}",
-                 indexes.cardinality(), fmt::join(names, ", "),
-                 indexes.cardinality() > names.size() ? ", ..." : "", error_->what());
+    return Error(error_->get_code(), "{} entries have no intact copy ({}{}): {}", indexes.size(),
+                 fmt::join(names, ", "), indexes.size() > names.size() ? ", ..." : "",
+                 error_->what());
   }
 
  private:
@@ -127,54 +129,15 @@ class SegmentSalvage {
   }
 
   void read_block(storage::EntryRange block, Bytes& buffer) {
-    const storage::EntryTable& table = segment_->get_table();
-    buffer.resize(table.get_stored_size(block));
-    try {
-      segment_->read_entries(block, buffer);
-      return;
-    } catch (const Error& error) {
-      check_error_is_damage(error, block.begin);
-    }
-    for (storage::EntryIndex index = block.begin; index < block.end; ++index) {
-      const MutableByteView bytes = MutableByteView(buffer).subspan(
-          table.get_stored_size({block.begin, index}), table.get_stored_size(index));
-      try {
-        segment_->read_entries({index, index + 1}, bytes);
-      } catch (const Error& error) {
-        check_error_is_damage(error, index);
-        std::ranges::fill(bytes, '\0');
-        add_lost_entry(index, error);
+    buffer.resize(segment_->get_table().get_stored_size(block));
+    segment_->salvage_entries(block, buffer, [&](storage::EntryIndex index, const Error& error) {
+      if (!find_segment(*repository_.get_replica().get_state(), repository_.get_id(),
+                        id_.get_bytes())) {
+        throw error;  // The following entries would fail in the same way.
       }
-    }
-  }
-
-  // Throws `error` if the following entries would fail in the same way.
-  void check_error_is_damage(const Error& error, storage::EntryIndex index) const {
-    const bool is_listed =
-        find_segment(*repository_.get_replica().get_state(), repository_.get_id(), id_.get_bytes())
-            .has_value();
-    if (!is_listed || (!segment_->is_local(index) && error.get_code() != ErrorCode::corruption)) {
-      throw error;
-    }
-  }
-
-  void add_lost_entry(storage::EntryIndex index, const Error& error) {
-    error_ = error;
-    lost_indexes_.add(index);
-  }
-
-  // The lost entries, and the deltas that need one. A base precedes its deltas.
-  Roaring list_unreadable_indexes() const {
-    const storage::EntryTable& table = segment_->get_table();
-    Roaring indexes = lost_indexes_;
-    for (storage::EntryIndex index = indexes.minimum(); index < table.get_info().history.end;
-         ++index) {
-      const storage::Entry entry = table.get_entry(index);
-      if (entry.kind == storage::EntryKind::delta && indexes.contains(entry.base_index)) {
-        indexes.add(index);
-      }
-    }
-    return indexes;
+      error_ = error;
+      lost_indexes_.push_back(index);
+    });
   }
 
   std::string describe_entry(storage::EntryIndex index) const {
@@ -188,7 +151,7 @@ class SegmentSalvage {
   const storage::SegmentId id_;
   storage::SegmentPointer segment_;
   std::optional<Error> error_;  // The latest.
-  Roaring lost_indexes_;
+  std::vector<storage::EntryIndex> lost_indexes_;
 };
 
 class BackupSender {

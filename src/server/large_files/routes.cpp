@@ -97,8 +97,7 @@ void serve_missing(const LargeFileRouteParts& parts, net::Request& request,
   for (size_t index = 0; index < objects.size(); ++index) {
     bool is_present = false;
     if (objects[index]) {
-      const storage::EntryLocation entry = reader.locate(*objects[index]);
-      const bool needs_check = may_have_damage || entry.segment->is_local(entry.index);
+      const bool needs_check = may_have_damage || Clock::now() < read_deadline;
       is_present = !needs_check || !checker.is_lost(reader, *objects[index], read_deadline);
     } else if (const std::optional<storage::Ordinal> chunk = *next_chunk++) {
       is_present = checker.is_readable(reader, *chunk);

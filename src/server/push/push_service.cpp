@@ -5,6 +5,7 @@
 #include <map>
 
 #include "replication/model/resent_pushes.h"
+#include "server/checks/loss_check.h"
 #include "server/checks/push_checks.h"
 #include "server/maintenance/entry_deletion.h"
 #include "server/push/pushed_objects.h"
@@ -100,12 +101,14 @@ class Push {
       }
       std::vector<CheckedUpdate> updates =
           validate_updates(request_.updates, *pack_, repository_.get_algorithm());
-      replication::CommitPush command = check_updates(snapshot, updates);
+      std::vector<proto::EntryDeletion> deletions = list_replaced_entries(snapshot);
+      // What the push is about to repair is not lost. The next attempt checks for other losses.
+      replication::CommitPush command =
+          check_updates(snapshot, updates, /*checks_losses=*/deletions.empty());
       if (command.push.updates.empty() && !updates.empty()) {
         return list_rejections(updates, {});
       }
-      if (std::vector<proto::EntryDeletion> deletions = list_replaced_entries(snapshot);
-          !deletions.empty()) {
+      if (!deletions.empty()) {
         replace_entries(std::move(deletions));
         continue;
       }
@@ -191,8 +194,8 @@ class Push {
   void begin_proposal() { proposal_.emplace(replicator_, repository_, SpaceUse::new_data); }
 
   // Returns the command for the updates that pass.
-  replication::CommitPush check_updates(const Snapshot& snapshot,
-                                        std::span<CheckedUpdate> updates) {
+  replication::CommitPush check_updates(const Snapshot& snapshot, std::span<CheckedUpdate> updates,
+                                        bool checks_losses) {
     const proto::RuleSet rules = get_rules(*snapshot.state, snapshot.record.id);
     const StoredHistory stored(snapshot.objects, repository_.get_history());
     const PushedObjects objects(*pack_, repository_.get_algorithm());
@@ -206,6 +209,9 @@ class Push {
         are_on_branches, request_.author};
     PushChecks checks(context, request_.options);
     if (!request_.overrides_protection) {
+      if (checks_losses && !request_.options.is_import) {
+        check_lost_files(context, repository_, snapshot.objects, updates);
+      }
       checks.check_updates(updates);
     }
     if (request_.is_atomic) {

@@ -9,6 +9,19 @@ using storage::SegmentPart;
 
 constexpr size_t kMaxParallelRepairs = 4;
 
+// One lost entry fails the download of a whole segment, and must not leave the others with fewer
+// copies.
+void copy_intact_entries(Repository& repository, const storage::SegmentId& id) {
+  try {
+    const storage::SegmentPointer segment = repository.load_segment(id);
+    if (segment->get_local_part() == SegmentPart::tail) {
+      repository.get_segment_store().install_intact_entries(*segment);
+    }
+  } catch (const Error& error) {
+    spdlog::debug("the intact entries of segment {} were not copied: {}", id, error.what());
+  }
+}
+
 }  // namespace
 
 SegmentTotals count_missing_segments(RepositoryRegistry& repositories) {
@@ -58,7 +71,16 @@ void SegmentRepair::repair_segment(Repository& repository,
     return;
   }
   const DiskSpace::Allocation allocation(disk_, segment.size_bytes, SpaceUse::maintenance);
-  repository.fetch_segment(segment.id, SegmentPart::whole);
+  try {
+    repository.fetch_segment(segment.id, SegmentPart::whole);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::io_failure) {
+      copy_intact_entries(repository, segment.id);
+    }
+    if (missing.is_still_missing(segment.id)) {
+      throw;
+    }
+  }
   missing.is_still_missing(segment.id);
   repaired_bytes_.Increment(segment.size_bytes);
 }

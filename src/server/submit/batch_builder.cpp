@@ -7,6 +7,7 @@
 #include "git/commit.h"
 #include "replication/model/refs.h"
 #include "replication/model/resent_pushes.h"
+#include "server/checks/loss_check.h"
 #include "server/checks/path_check.h"
 #include "server/checks/push_checks.h"
 #include "server/checks/rule_check.h"
@@ -50,11 +51,11 @@ std::string describe_conflicts(const ReplayConflicts& conflicts) {
 
 }  // namespace
 
-BatchBuilder::BatchBuilder(const Snapshot& snapshot, graph::HistoryIndex& history,
-                           BranchIndex& branches, const std::string& branch)
-    : snapshot_(snapshot),
-      stored_(snapshot.objects, history),
-      branches_(branches),
+BatchBuilder::BatchBuilder(Repository& repository, const Snapshot& snapshot,
+                           const std::string& branch)
+    : repository_(repository),
+      snapshot_(snapshot),
+      stored_(snapshot.objects, repository.get_history()),
       branch_(branch),
       rules_(get_rules(*snapshot.state, snapshot.record.id)),
       objects_(stored_),
@@ -164,7 +165,8 @@ void BatchBuilder::check_origins(const IdList& commits) const {
         "'git push -o {3}'",
         commit, cause, format_branch(branch_), wire::kReapplyOption);
   };
-  if (const auto match = branches_.find_protected_commit(snapshot_, branch_, commits)) {
+  if (const auto match =
+          repository_.get_branches().find_protected_commit(snapshot_, branch_, commits)) {
     throw_refusal(match->commit, "belongs to branch " + format_branch(match->branch));
   }
   // The branch had a replayed commit under another id.
@@ -176,7 +178,8 @@ void BatchBuilder::check_origins(const IdList& commits) const {
       former_ids.push_back(ObjectId::from_bytes(record->landed_id()));
     }
   }
-  if (const auto match = branches_.find_dropped_commit(snapshot_, branch_, former_ids)) {
+  if (const auto match =
+          repository_.get_branches().find_dropped_commit(snapshot_, branch_, former_ids)) {
     const auto position = std::ranges::find(former_ids, match->commit);
     throw_refusal(std::ranges::count(commits, *position) > 0 ? *position : *std::prev(position),
                   fmt::format("was removed from {}", format_branch(branch_)));
@@ -190,9 +193,10 @@ void BatchBuilder::check_merged_commits(const IdList& commits) const {
     const IdList parents = list_parents(merge);
     for (const ObjectId& parent : parents | std::views::drop(1)) {
       const IdList merged = list_commits(parent, {stored_tip_});
-      const auto match =
-          merged.empty() ? std::nullopt : branches_.find_dropped_commit(snapshot_, branch_, merged);
-      if (match && !branches_.are_on_branches(snapshot_, {{match->commit}})) {
+      const auto match = merged.empty() ? std::nullopt
+                                        : repository_.get_branches().find_dropped_commit(
+                                              snapshot_, branch_, merged);
+      if (match && !repository_.get_branches().are_on_branches(snapshot_, {{match->commit}})) {
         throw Error(ErrorCode::invalid_input,
                     "merge commit {0:.12} would land commit {1:.12}, which was removed from {2}. "
                     "Fetch, and move your commits with 'git rebase --onto origin/{2} {1:.12}'. To "
@@ -228,7 +232,7 @@ void BatchBuilder::check_merge(const ObjectId& merge, const ObjectId& base,
     const IdList merged = list_commits(parent, {base});
     const bool is_faithful = !merged.empty() && merged == list_commits(parent, {stored_tip_}) &&
                              std::ranges::find_first_of(merged, replayed_commits) == merged.end() &&
-                             branches_.are_on_branches(snapshot_, {{parent}});
+                             repository_.get_branches().are_on_branches(snapshot_, {{parent}});
     if (!is_faithful) {
       throw Error(ErrorCode::invalid_input,
                   "merge commit {:.12} cannot be replayed: only a merge of another pushed branch, "
@@ -274,7 +278,7 @@ replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& requ
     return snapshot_.objects.get_size(snapshot_.objects.get_ordinal(id));
   };
   const auto are_on_branches = [&](std::span<const ObjectId> commits) {
-    return branches_.are_on_branches(snapshot_, commits);
+    return repository_.get_branches().are_on_branches(snapshot_, commits);
   };
   const PushContext context{*snapshot_.state, snapshot_.record, rules_,           stored_, stored_,
                             get_blob_size,    are_on_branches,  request.author(), base};
@@ -283,6 +287,9 @@ replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& requ
       {request.unlocked_paths().begin(), request.unlocked_paths().end()},
       request.is_import()};
   CheckedUpdate checked{{branch_, base, ObjectId::from_bytes(request.tip())}};
+  if (!options.is_import) {
+    check_lost_files(context, repository_, snapshot_.objects, {&checked, 1});
+  }
   PushChecks checks(context, options);
   checks.check_updates({&checked, 1});
   throw_if_refused(checked.refusal);

@@ -14,8 +14,7 @@ namespace weir::server {
 class BatchBuilder {
  public:
   // `snapshot` has the objects of every submit. The references must outlive the builder.
-  BatchBuilder(const Snapshot& snapshot, graph::HistoryIndex& history, BranchIndex& branches,
-               const std::string& branch);
+  BatchBuilder(Repository& repository, const Snapshot& snapshot, const std::string& branch);
 
   // The result holds once get_command() has taken effect, or if that has no steps.
   proto::SubmitResult add_submit(const proto::SubmitRequest& request);
@@ -51,9 +50,9 @@ class BatchBuilder {
   IdList list_commits(const git::ObjectId& included, const IdList& excluded) const;
   IdList list_parents(const git::ObjectId& commit) const;
 
+  Repository& repository_;
   const Snapshot& snapshot_;
   const StoredHistory stored_;
-  BranchIndex& branches_;
   const std::string branch_;
   const proto::RuleSet rules_;
   ObjectOverlay objects_;

@@ -90,8 +90,7 @@ size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
 
 size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch) {
   const Snapshot snapshot = read_snapshot_outside_sweep(repository);
-  BatchBuilder builder(snapshot, repository.get_history(), repository.get_branches(),
-                       batch.front()->request.branch());
+  BatchBuilder builder(repository, snapshot, batch.front()->request.branch());
   size_t count = 0;
   for (; count < batch.size() && builder.get_objects().get_size_bytes() < kMaxBatchBytes; ++count) {
     batch[count]->result = builder.add_submit(batch[count]->request);

@@ -43,8 +43,7 @@ void BucketReader::read_range(const std::string& key, uint64_t object_bytes, uin
     }
     // The damage may be in the cache. Its blocks stay unless the store has better ones, because
     // they may have the last intact copy of other entries.
-    if (read_fully(*bucket_.open_object(key, offset, buffer.size()), buffer) == buffer.size() &&
-        is_intact()) {
+    if (try_read_uncached(key, offset, buffer, is_intact)) {
       for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + buffer.size();) {
         erase_block(index++);
       }
@@ -58,6 +57,13 @@ void BucketReader::read_range(const std::string& key, uint64_t object_bytes, uin
   }
   wrong_read_count_.Increment();
   throw Error(ErrorCode::corruption, "object {} of the object store {}", key, cause);
+}
+
+bool BucketReader::try_read_uncached(const std::string& key, uint64_t offset,
+                                     MutableByteView buffer, absl::FunctionRef<bool()> is_intact) {
+  const size_t length = read_fully(*bucket_.open_object(key, offset, buffer.size()), buffer);
+  read_bytes_.Increment(static_cast<double>(length));
+  return length == buffer.size() && is_intact();
 }
 
 void BucketReader::read_unchecked(const std::string& key, uint64_t object_bytes, uint64_t offset,

@@ -19,6 +19,9 @@ class BucketReader {
   // Throws corruption if the object is absent or has other bytes, and unavailable.
   void read_range(const std::string& key, uint64_t object_bytes, uint64_t offset,
                   MutableByteView buffer, absl::FunctionRef<bool()> is_intact);
+  // Fills `buffer` from the bucket alone, and returns whether it is intact. Throws like Bucket.
+  bool try_read_uncached(const std::string& key, uint64_t offset, MutableByteView buffer,
+                         absl::FunctionRef<bool()> is_intact);
 
   uint64_t get_cached_bytes() const { return cache_.get_used_bytes(); }
 

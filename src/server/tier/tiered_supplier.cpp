@@ -45,6 +45,18 @@ class TieredSupplier::RangeReader final : public storage::RemoteRangeReader {
         [&] { peers_->read_range(id, offset, buffer, is_intact); });
   }
 
+  void read_durable_range(const SegmentId& id, uint64_t offset, MutableByteView buffer,
+                          absl::FunctionRef<bool()> is_intact) override {
+    const auto read_store = [&](const std::string& key, const proto::OffloadedSegment& /*record*/) {
+      if (!supplier_.reader_.try_read_uncached(key, offset, buffer, is_intact)) {
+        throw Error(ErrorCode::corruption, "object {} has wrong bytes at offset {}", key, offset);
+      }
+    };
+    if (!supplier_.try_read_store(*supplier_.log_.get_state(), repository_id_, id, read_store)) {
+      peers_->read_range(id, offset, buffer, is_intact);
+    }
+  }
+
  private:
   TieredSupplier& supplier_;
   const RepositoryId repository_id_;

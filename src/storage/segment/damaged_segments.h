@@ -5,30 +5,30 @@
 #include <vector>
 
 #include "storage/segment/segment_id.h"
+#include "util/file.h"
 
 namespace weir::storage {
 
 // The segments whose local files have damage that could not be repaired in place. Thread-safe.
 class DamagedSegments {
  public:
-  void add(const SegmentId& id) {
-    const std::scoped_lock lock(mutex_);
-    ids_.insert(id);
-  }
-  void remove(const SegmentId& id) {
-    const std::scoped_lock lock(mutex_);
-    ids_.erase(id);
-  }
-  bool contains(const SegmentId& id) const {
-    const std::scoped_lock lock(mutex_);
-    return ids_.contains(id);
-  }
-  std::vector<SegmentId> list_ids() const {
-    const std::scoped_lock lock(mutex_);
-    return {ids_.begin(), ids_.end()};
-  }
+  // `directory` holds the segment files, and the marker files of add_durably().
+  explicit DamagedSegments(Path directory) : directory_(std::move(directory)) {}
+
+  void add(const SegmentId& id);
+  // Also creates a marker file, so that the segment counts as damaged after a restart.
+  void add_durably(const SegmentId& id);
+  // Adds the segment of `path` if that is a marker file.
+  void load_marker(const Path& path);
+  void remove(const SegmentId& id);
+
+  bool contains(const SegmentId& id) const;
+  std::vector<SegmentId> list_ids() const;
 
  private:
+  Path get_marker_path(const SegmentId& id) const;
+
+  const Path directory_;
   mutable std::mutex mutex_;
   std::set<SegmentId> ids_;
 };

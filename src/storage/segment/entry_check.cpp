@@ -24,4 +24,23 @@ std::vector<EntryIndex> find_damaged_entries(const File& file, const EntryTable&
   return damaged_indexes;
 }
 
+std::vector<EntryIndex> list_unreadable_entries(const EntryTable& table,
+                                                std::span<const EntryIndex> damaged_indexes) {
+  std::vector<bool> is_unreadable(table.get_info().history.end);
+  for (const EntryIndex index : damaged_indexes) {
+    is_unreadable[index] = true;
+  }
+  std::vector<EntryIndex> indexes;
+  // A base precedes its deltas.
+  for (EntryIndex index = 0; index < is_unreadable.size(); ++index) {
+    const Entry entry = table.get_entry(index);
+    if (is_unreadable[index] ||
+        (entry.kind == EntryKind::delta && is_unreadable[entry.base_index])) {
+      is_unreadable[index] = true;
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 }  // namespace weir::storage

@@ -9,4 +9,8 @@ namespace weir::storage {
 std::vector<EntryIndex> find_damaged_entries(const File& file, const EntryTable& table,
                                              SegmentPart part);
 
+// Returns `damaged_indexes` and the deltas that need one of those entries, in ascending order.
+std::vector<EntryIndex> list_unreadable_entries(const EntryTable& table,
+                                                std::span<const EntryIndex> damaged_indexes);
+
 }  // namespace weir::storage

@@ -16,6 +16,13 @@ class RemoteRangeReader {
   // Throws unavailable when no source has intact bytes. Thread-safe; it may block.
   virtual void read_range(const SegmentId& id, uint64_t offset, MutableByteView buffer,
                           absl::FunctionRef<bool()> is_intact) = 0;
+
+  // As read_range(), but for a segment in the object store it reads only the store's object. A
+  // cache may have the last copy of bytes that the store has lost.
+  virtual void read_durable_range(const SegmentId& id, uint64_t offset, MutableByteView buffer,
+                                  absl::FunctionRef<bool()> is_intact) {
+    read_range(id, offset, buffer, is_intact);
+  }
 };
 
 }  // namespace weir::storage

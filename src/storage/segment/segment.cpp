@@ -14,6 +14,18 @@ constexpr uint32_t kMinBlockChecksumEntryCount = 256;
 // A table with fewer entries would leave most of its two pages empty.
 constexpr uint32_t kMinPagedEntryCount = 128;
 
+// A source has answered with wrong bytes, and none with intact ones.
+class DamagedCopyError final : public Error {
+ public:
+  explicit DamagedCopyError(const Error& error) : Error(error) {}
+};
+
+// Whether a read failed for its own bytes, and not because its sources are unavailable.
+bool is_damage(const Error& error) {
+  return error.get_code() == ErrorCode::corruption ||
+         dynamic_cast<const DamagedCopyError*>(&error) != nullptr;
+}
+
 uint32_t allocate_segment_number() {
   static std::atomic<uint32_t> next_number = 0;
   return next_number++;
@@ -125,6 +137,39 @@ void Segment::read_each_entry(EntryRange range,
   });
 }
 
+void Segment::salvage_entries(EntryRange range, MutableByteView buffer,
+                              absl::FunctionRef<void(EntryIndex, const Error&)> on_lost) const {
+  try {
+    read_entries(range, buffer);
+    return;
+  } catch (const Error& error) {
+    if (!is_local(range.begin) && !is_damage(error)) {
+      throw;
+    }
+    if (range.get_count() == 1) {
+      std::ranges::fill(buffer, '\0');
+      on_lost(range.begin, error);
+      return;
+    }
+  }
+  const EntryIndex middle = range.begin + (range.get_count() / 2);
+  const uint64_t first_size = table_.get_stored_size({range.begin, middle});
+  salvage_entries({range.begin, middle}, buffer.first(first_size), on_lost);
+  salvage_entries({middle, range.end}, buffer.subspan(first_size), on_lost);
+}
+
+void Segment::check_durable_copy(EntryRange range) const {
+  Bytes bytes(table_.get_stored_size(range), '\0');
+  if (is_local(range.begin)) {
+    read_entries(range, bytes);
+    return;
+  }
+  const uint64_t offset = table_.get_offset(range.begin);
+  get_remote_reader(offset, bytes.size()).read_durable_range(get_id(), offset, bytes, [&] {
+    return is_intact(range, bytes);
+  });
+}
+
 void Segment::read_local_range(uint64_t offset, MutableByteView buffer) const {
   if (offset > get_info().size || buffer.size() > get_info().size - offset) {
     throw Error(ErrorCode::invalid_input, "segment {} has {} bytes: cannot read {} at offset {}",
@@ -168,10 +213,25 @@ bool Segment::is_fully_stored() const {
 void Segment::scrub(absl::FunctionRef<void(uint64_t)> on_progress) const {
   // A cached descriptor would hide that the file was deleted or replaced.
   get_caches().open_files.erase(file_key_);
-  read_blocks(get_entry_range(get_local_part()),
-              [&](EntryRange, ByteView bytes) { on_progress(bytes.size()); });
+  std::optional<Error> loss;
+  Bytes buffer;
+  for (EntryRange rest = get_entry_range(get_local_part()); rest.get_count() > 0;) {
+    const EntryRange block = table_.take_block(rest);
+    buffer.resize(table_.get_stored_size(block));
+    salvage_entries(block, buffer, [&](EntryIndex, const Error& error) {
+      if (!is_damage(error)) {
+        throw error;  // No other entry could be repaired either.
+      }
+      loss = error;
+    });
+    on_progress(buffer.size());
+    rest.begin = block.end;
+  }
   scrub_table();
   on_progress(get_info().size - get_info().table_offset);
+  if (loss) {
+    throw Error(*loss);
+  }
 }
 
 void Segment::scrub_table() const {
@@ -190,17 +250,22 @@ void Segment::scrub_table() const {
   table_.write(comparer);
 }
 
-void Segment::replace_file(const Path& staged_path, SegmentPart part) {
+void Segment::replace_file(const Path& staged_path, SegmentPart part, bool is_complete) {
   const Path final_path = environment_->get_path(get_id(), part);
+  if (!is_complete) {
+    environment_->damaged->add_durably(get_id());
+  }
   Path previous_path;
   {
     const std::scoped_lock lock(path_mutex_);
     rename_file(staged_path, final_path);
     previous_path = std::exchange(path_, final_path);
-    environment_->damaged->remove(get_id());
     get_caches().open_files.erase(file_key_.exchange(allocate_file_key(part)));
   }
   sync_directory(environment_->directory);
+  if (is_complete) {
+    environment_->damaged->remove(get_id());
+  }
   if (previous_path != final_path) {
     std::filesystem::remove(previous_path);
   }
@@ -287,9 +352,12 @@ void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
   };
   try {
     retry_during_outage([&] { reader.read_range(get_id(), offset, buffer, check_copy); });
-  } catch (const Error&) {
-    if (!has_damaged_copy || range.get_count() == 1) {
+  } catch (const Error& error) {
+    if (!has_damaged_copy) {
       throw;
+    }
+    if (range.get_count() == 1) {
+      throw DamagedCopyError(error);
     }
     // Every copy may be damaged in a different entry.
     const EntryIndex middle = range.begin + (range.get_count() / 2);

@@ -15,7 +15,7 @@ struct SegmentEnvironment {
   Path directory;
   std::shared_ptr<StorageCaches> caches;
   std::shared_ptr<RemoteRangeReader> remote_reader;  // Null if there are no peers.
-  std::unique_ptr<DamagedSegments> damaged = std::make_unique<DamagedSegments>();
+  std::unique_ptr<DamagedSegments> damaged = std::make_unique<DamagedSegments>(directory);
 
   Path get_path(const SegmentId& id, SegmentPart part) const;
 };
@@ -51,6 +51,13 @@ class Segment {
   // As read_blocks(), but passes each entry to `visit`.
   void read_each_entry(EntryRange range, absl::FunctionRef<void(EntryIndex, ByteView)> visit) const;
 
+  // As read_entries(), but fills each entry that has no intact copy with zeros, and passes it to
+  // `on_lost`. Throws if an entry is not local and none of its sources answers.
+  void salvage_entries(EntryRange range, MutableByteView buffer,
+                       absl::FunctionRef<void(EntryIndex, const Error&)> on_lost) const;
+  // Throws like read_entries() unless a copy of `range` outside any cache is intact.
+  void check_durable_copy(EntryRange range) const;
+
   // Serves a peer's RemoteRangeReader from the local file alone, unchecked: the peer checks.
   // Throws not_found if the range is not in the local part, and invalid_input if it is past the
   // end.
@@ -67,8 +74,8 @@ class Segment {
   bool is_fully_stored() const;
 
   // Reads and checks every local byte, and repairs damage. Calls `on_progress` with the size of
-  // each block, which lets the caller pace the work or stop it by an exception. Throws like
-  // read_entries().
+  // each block, which lets the caller pace the work or stop it by an exception. If an entry
+  // has no intact copy, it throws like read_entries() after repairing the others.
   void scrub(absl::FunctionRef<void(uint64_t)> on_progress) const;
 
   StorageCaches& get_caches() const { return *environment_->caches; }
@@ -90,7 +97,7 @@ class Segment {
   };
 
   // Renames the synced `staged_path`, which holds `part`, into place as the local file.
-  void replace_file(const Path& staged_path, SegmentPart part);
+  void replace_file(const Path& staged_path, SegmentPart part, bool is_complete = true);
   bool is_durable() const;
 
   void set_removed(bool is_removed) { is_removed_ = is_removed; }

@@ -78,6 +78,7 @@ SegmentStore::SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
     if (file.path().filename().native().starts_with(kStagedPrefix)) {
       std::filesystem::remove(file.path());
     }
+    environment_->damaged->load_marker(file.path());
   }
 }
 
@@ -156,6 +157,26 @@ SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Sour
     segment->replace_file(staged.get_file().get_path(), part);
   }
   return segment;
+}
+
+void SegmentStore::install_intact_entries(Segment& segment) {
+  const EntryTable& table = segment.get_table();
+  StagedSegmentFile staged(get_directory());
+  bool is_complete = true;
+  Bytes buffer;
+  for (EntryRange rest{0, table.get_info().history.end}; rest.get_count() > 0;) {
+    const EntryRange block = table.take_block(rest);
+    buffer.resize(table.get_stored_size(block));
+    segment.salvage_entries(block, buffer, [&](EntryIndex, const Error&) { is_complete = false; });
+    staged.write(buffer);
+    rest.begin = block.end;
+  }
+  table.write(staged);
+  staged.get_file().sync();
+  const std::scoped_lock lock(get_file_mutex(segment.get_id()));
+  if (!is_being_removed(segment.get_id()) && segment.get_local_part() == SegmentPart::tail) {
+    segment.replace_file(staged.get_file().get_path(), SegmentPart::whole, is_complete);
+  }
 }
 
 SegmentPointer SegmentStore::try_evict(const SegmentId& id, absl::FunctionRef<bool()> may_evict) {
@@ -247,7 +268,8 @@ bool SegmentStore::has_whole_file(const SegmentId& id) {
   const std::scoped_lock lock(get_file_mutex(id));
   const SegmentPointer segment = find_open_segment(id);
   std::error_code ignored;
-  return !is_being_removed(id) && (!segment || segment->is_fully_stored()) &&
+  return !is_being_removed(id) && !environment_->damaged->contains(id) &&
+         (!segment || segment->is_fully_stored()) &&
          std::filesystem::exists(environment_->get_path(id, SegmentPart::whole), ignored);
 }
 

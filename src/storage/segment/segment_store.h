@@ -62,6 +62,10 @@ class SegmentStore {
   SegmentPointer install(const SegmentId& id, SegmentPart part, Source& input,
                          bool allows_damaged_entries = false);
 
+  // Replaces the tail of `segment` by a whole file with zeros for each entry that has no intact
+  // copy. Such a file counts as damaged, also after a restart. Throws like salvage_entries().
+  void install_intact_entries(Segment& segment);
+
   // Keeps an intact second copy of the table until remove(), from which damage is repaired.
   void save_table_copy(const Segment& segment);
   bool has_table_copy(const SegmentId& id) const { return table_copies_.contains(id); }

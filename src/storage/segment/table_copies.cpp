@@ -29,6 +29,11 @@ class TableCopies::FallbackReader final : public RemoteRangeReader {
     }
   }
 
+  void read_durable_range(const SegmentId& id, uint64_t offset, MutableByteView buffer,
+                          absl::FunctionRef<bool()> is_intact) override {
+    peers_->read_durable_range(id, offset, buffer, is_intact);
+  }
+
  private:
   const TableCopies copies_;
   const std::shared_ptr<RemoteRangeReader> peers_;

@@ -58,17 +58,9 @@ bool has_readable_table(const Path& path) {
 void add_unreadable_ids(const Path& path, absl::flat_hash_set<git::ObjectId>& ids) {
   const File file = File::open(path, O_RDONLY);
   const EntryTable table = EntryTable::read(file, SegmentPart::whole);
-  std::vector<bool> is_unreadable(table.get_info().entry_count);
-  for (const storage::EntryIndex index : find_damaged_entries(file, table, SegmentPart::whole)) {
-    is_unreadable[index] = true;
-  }
-  for (storage::EntryIndex index = 0; index < is_unreadable.size(); ++index) {
-    const storage::Entry entry = table.get_entry(index);
-    if (is_unreadable[index] ||
-        (entry.kind == storage::EntryKind::delta && is_unreadable[entry.base_index])) {
-      is_unreadable[index] = true;
-      ids.insert(table.get_id(index));
-    }
+  for (const storage::EntryIndex index :
+       list_unreadable_entries(table, find_damaged_entries(file, table, SegmentPart::whole))) {
+    ids.insert(table.get_id(index));
   }
 }
 

@@ -1,0 +1,47 @@
+#include "storage/segment/damaged_segments.h"
+
+#include <fcntl.h>
+
+namespace weir::storage {
+
+void DamagedSegments::add(const SegmentId& id) {
+  const std::scoped_lock lock(mutex_);
+  ids_.insert(id);
+}
+
+void DamagedSegments::add_durably(const SegmentId& id) {
+  add(id);
+  File::open(get_marker_path(id), O_WRONLY | O_CREAT).sync();
+  sync_directory(directory_);
+}
+
+void DamagedSegments::load_marker(const Path& path) {
+  const std::optional<SegmentId> id = SegmentId::try_parse_hex(path.stem().native());
+  if (id && path == get_marker_path(*id)) {
+    add(*id);
+  }
+}
+
+void DamagedSegments::remove(const SegmentId& id) {
+  if (std::unique_lock lock(mutex_); ids_.erase(id) > 0) {
+    lock.unlock();
+    std::error_code ignored;
+    std::filesystem::remove(get_marker_path(id), ignored);
+  }
+}
+
+bool DamagedSegments::contains(const SegmentId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return ids_.contains(id);
+}
+
+std::vector<SegmentId> DamagedSegments::list_ids() const {
+  const std::scoped_lock lock(mutex_);
+  return {ids_.begin(), ids_.end()};
+}
+
+Path DamagedSegments::get_marker_path(const SegmentId& id) const {
+  return directory_ / (id.to_hex() + ".damaged");
+}
+
+}  // namespace weir::storage
