@@ -54,8 +54,12 @@ record of the original. Level 3 was in no release, and below it every command ha
 One answer still depends on bounded history. A deleted edit branch is read from its deletion in the audit log, because 0.2.0 promises that the owner's
 last version can be merged "within the retention period". Storing the tip with the name would end that, and need another record format.
 
-The source did not shrink: 741 lines came and 721 went. The comparison reads only tips and merge bases. An owner's push with 15 edit branches
-and 300 commits between them read 21,872 objects, and now reads 611.
+The source did not shrink: about 740 lines came and 720 went. The comparison reads only tips and merge bases. An owner's push with 15 edit branches
+and 300 commits between them read 21,872 objects, and now reads 600.
+
+Each comparison with an edit branch walks the commit graph down to its fork. A topic that merged 20,000 commits of the trunk, with 200 locked files that
+each had an edit branch, therefore took 1.0 CPU-s (0.98 to 1.04 in three pushes, on a loaded machine), against 0.02 before. A file that only follows the trunk now
+skips those comparisons: 0.01 to 0.02 CPU-s, and 2,233 objects read against 1,006. A push that itself changes many locked files still pays for each of their edit branches.
 
 ### Faults of the earlier rules
 
@@ -74,7 +78,7 @@ Each has a test in `test_lock_routes.py` that failed before.
 
 ### What the random tests found in the new rules
 
-The server equalled the model from the first run, which says nothing about the rules themselves. So `test_lock_model.py` also has two oracles that
+The server equalled the model from the first run (later 16,391 verdicts in 60 seeds), which says nothing about the rules themselves. So `test_lock_model.py` also has two oracles that
 do not use them. In random steps, others never give the trunk a version that the owner has not had. And if every edit is made under a lock, the
 version written last is the only one that gets the lock, no merge by others drops it, and plain merges and rebases pass. Run on the model alone, the
 second one rejected three drafts:

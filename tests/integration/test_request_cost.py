@@ -288,6 +288,25 @@ def test_push_of_a_locked_file_reads_only_the_tips_of_its_edit_branches(cluster,
         assert history.push(topic14=history.add_edits([0])) == []
 
 
+def test_merge_of_main_reads_no_edit_branch(cluster, url):
+    history = LinearHistory(url, directory_count=20)
+    assert history.push(main=history.commits[0], topic=history.commits[0]) == []
+    for index in range(20):
+        send_lock_request(url, "anonymous", "", {"path": f"{index:03}/file"})
+        main, directories = history.add_edits([index]), dict(history.directories)
+        assert history.push(main=main, **{f"art{index}": history.add_edits([index])}) == []
+        history.directories = directories
+        history.commits.append(main)
+    locks = send_request("GET", f"{url}/info/lfs/locks").parse_json()["locks"]
+    for lock in locks:
+        send_lock_request(url, "anonymous", f"/{lock['id']}/unlock", {})
+        branch = f"art{int(lock['path'][:3])}"
+        send_lock_request(url, "artist", "", {"path": lock["path"], "ref": {"name": branch}})
+
+    with limit_checked_objects(cluster, 20 * 15):
+        assert history.push(topic=main) == []
+
+
 def test_lock_skips_the_missing_commits_if_the_file_is_current(cluster, url):
     history = LinearHistory(url, directory_count=2)
     assert history.push(main=history.add_edits([1] * 300), topic=history.commits[0]) == []

@@ -177,6 +177,9 @@ class LockModel:
         is_from_trunk = version == trunk_version and (
             list_ancestors(old) & list_ancestors(trunk) <= update.tip.ancestors
         )
+        has_own_version = get_version(old, path) != get_version(list_merge_bases(old, trunk), path)
+        if is_from_trunk and not has_own_version and not gained_edits:
+            return None
         if is_changed and not is_from_trunk and not (is_latest and version in gained_edits):
             return "replace"
         is_recorded = update.ref in self.edit_branches.get(path, ())

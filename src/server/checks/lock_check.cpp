@@ -174,6 +174,8 @@ void LockCheck::compare_with_trunk(BranchChange& change, bool is_creation) {
   if (!context_.stored.list_commits(old_bases, new_bases).empty()) {
     change.trunk_paths.clear();
   }
+  change.tracked_paths =
+      comparison_.list_equal_paths(change.old_tips, old_bases, change.trunk_paths);
 }
 
 PathSet LockCheck::list_changed_paths(const CommitIds& commits, const CommitIds& bases) {
@@ -199,8 +201,10 @@ PathSet LockCheck::list_changed_paths(const CommitIds& commits, const CommitIds&
 }
 
 std::string LockCheck::check_branch_change(const BranchChange& change) const {
-  PathSet paths = unite_paths(
-      {change.changed_paths, change.edited_paths, change.dropped_paths, change.copied_paths});
+  // A merge of the trunk may change many files. Those that only follow it need no edit branch.
+  PathSet paths = unite_paths({change.changed_paths, change.dropped_paths, change.copied_paths});
+  erase_paths(paths, change.tracked_paths);
+  paths.insert(change.edited_paths.begin(), change.edited_paths.end());
   erase_paths(paths, list_own_paths(paths));
   std::vector<EditBranch> branches =
       read_edit_branches(context_.state, context_.repository, scope_, paths);

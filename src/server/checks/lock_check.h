@@ -53,6 +53,7 @@ class LockCheck {
     PathSet edited_paths;   // By a commit that the branch gains and the trunk lacks.
     PathSet made_paths;     // They change to a version that such a commit made.
     PathSet trunk_paths;    // It has the version that it gains from the trunk.
+    PathSet tracked_paths;  // Those of them whose old version was from the trunk too.
     PathSet dropped_paths;  // It has another version than the one that it gains from the trunk.
     PathSet copied_paths;   // A new branch has a version that the trunk does not include.
   };

@@ -76,6 +76,9 @@ VersionMap VersionComparison::read_versions(CommitIds commits, PathSet paths) co
 PathSet VersionComparison::list_equal_paths(const CommitIds& commits,
                                             const CommitIds& other_commits,
                                             const PathSet& paths) const {
+  if (commits.size() == 1 && commits == other_commits) {
+    return paths;
+  }
   return list_matches(read_versions(commits, paths), read_versions(other_commits, paths),
                       /*is_equal=*/true);
 }
