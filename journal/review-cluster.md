@@ -191,7 +191,7 @@ nobody else has reviewed its fixes. Each fix in code has a test that failed on t
 | 10 | Wrong answer | A backup leaves out intact bytes of a restored copy, and calls them lost, if the original has lost them in the same segment | `test_backup_directory.py` |
 | 11 | Outage | "Repair a lost object" is refused while another user holds any lock | `test_checked_copies.py` |
 | 12 | Outage | Damage in an entry that garbage collection has deleted fails every backup until `gc --erase` | The same |
-| 13 | Outage | After 256 further pushes by a lock's owner, others cannot merge the owner's latest version. Not fixed; locks.md states it | |
+| 13 | Outage | After 256 further pushes by a lock's owner, others cannot merge the owner's latest version. Fixed later, with [new rules](locks.md#the-rules) | `test_lock_routes.py` |
 | 14 | Other | `backup list` shows a repaired snapshot as incomplete. Fixed later | `test_backup_directory.py` |
 | 15 | Other | A restore replaces the rules of an empty repository. backup.md now says so | |
 
