@@ -25,10 +25,6 @@ bool is_bulk_transfer(std::span<const RemoteRequest> requests) {
          std::ranges::count(requests, wire::kChunksEndpoint, &RemoteRequest::endpoint) > 0;
 }
 
-bool is_outage(const Error& error) {
-  return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::overloaded;
-}
-
 PiecePrefetch::PiecePrefetch(std::shared_ptr<SwarmMembership> membership, const Remote& remote,
                              std::vector<RemoteRequest> requests)
     : membership_(std::move(membership)),
@@ -75,7 +71,7 @@ void PiecePrefetch::run_worker() {
     const std::scoped_lock lock(mutex_);
     items_[*index].is_finished = true;
     items_[*index].path = std::move(path);
-    if (error && is_outage(*error)) {
+    if (error && is_outage(error->get_code())) {
       outage_ = error;
     }
     changed_.notify_all();

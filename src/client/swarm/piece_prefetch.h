@@ -60,7 +60,4 @@ class PiecePrefetch {
 // Whether the links limit the transfer of `requests`, and not the cost of connections.
 bool is_bulk_transfer(std::span<const RemoteRequest> requests);
 
-// Whether `error` says that the cluster is unreachable, so that asking again would double the wait.
-bool is_outage(const Error& error);
-
 }  // namespace weir::client

@@ -140,7 +140,7 @@ class Swarm final : public PieceSource {
       membership->download_piece(remote, request, piece);
       return membership->get_piece_path(piece);
     } catch (const Error& error) {
-      if (is_outage(error)) {
+      if (is_outage(error.get_code())) {
         throw;
       }
       return std::nullopt;

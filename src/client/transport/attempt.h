@@ -5,12 +5,17 @@
 namespace weir::client {
 
 // One request to one node, and the source of its response body. It releases the node when it is
-// destroyed. Other threads may call cancel(), get_node(), is_node_busy() and the time accessors.
+// destroyed. Other threads may call cancel(), get_node(), get_redirect_token(), is_node_busy() and
+// the time accessors.
 class Remote::Attempt final : public Source {
  public:
-  // `node` was acquired from the remote's NodeSet.
-  Attempt(State& remote, NodeIndex node, Milliseconds connect_timeout)
-      : remote_(remote), node_(node), connect_timeout_(connect_timeout) {}
+  // `node` was acquired from the remote's NodeSet, after State::get_redirect_token().
+  Attempt(State& remote, NodeIndex node, std::stop_token redirect_token,
+          Milliseconds connect_timeout)
+      : remote_(remote),
+        node_(node),
+        redirect_token_(std::move(redirect_token)),
+        connect_timeout_(connect_timeout) {}
   Attempt(Attempt&&) = delete;
   ~Attempt() override { remote_.nodes.release(node_); }
 
@@ -28,6 +33,7 @@ class Remote::Attempt final : public Source {
   void cancel() { stop_source_.request_stop(); }
 
   NodeIndex get_node() const { return node_; }
+  const std::stop_token& get_redirect_token() const { return redirect_token_; }
   Clock::time_point get_start_time() const { return start_time_; }
   Clock::time_point get_last_progress_time() const { return last_progress_time_; }
   // Unlike progress, it counts keepalives.
@@ -50,6 +56,7 @@ class Remote::Attempt final : public Source {
 
   State& remote_;
   const NodeIndex node_;
+  const std::stop_token redirect_token_;
   const Milliseconds connect_timeout_;
   const Clock::time_point start_time_ = Clock::now();
   std::atomic<Clock::time_point> last_progress_time_ = start_time_;
@@ -57,6 +64,8 @@ class Remote::Attempt final : public Source {
   Milliseconds callback_delay_{0};
   std::function<void()> delay_callback_;
   std::stop_source stop_source_;
+  const std::stop_callback<std::function<void()>> redirect_callback_{redirect_token_,
+                                                                     [this] { cancel(); }};
   net::ClientRequest request_;
   std::unique_ptr<net::ResponseStream> response_;
   std::atomic<bool> is_node_busy_ = remote_.nodes.is_busy(node_);

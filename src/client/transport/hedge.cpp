@@ -79,7 +79,7 @@ void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
   while (const std::optional<NodeIndex> node = request_.needs_idle_node
                                                    ? nodes.acquire_idle(affinity, excluded_nodes_)
                                                    : nodes.acquire(affinity, excluded_nodes_)) {
-    Attempt attempt(remote_, *node, kStallTimeout);
+    Attempt attempt(remote_, *node, primary_.get_redirect_token(), kStallTimeout);
     try {
       answer_ = download_from(attempt, stop_token);
       nodes.move_to_front(*node);
@@ -90,7 +90,7 @@ void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
         answer_ = error;
         return;
       }
-      if (stop_token.stop_requested()) {
+      if (stop_token.stop_requested() || attempt.get_redirect_token().stop_requested()) {
         return;
       }
       // A refusal may be stuck in the queue of a saturated link, so a stall counts as one.

@@ -5,6 +5,7 @@
 #include "client/transport/hedge.h"
 #include "client/transport/piece_source.h"
 #include "client/transport/retry_policy.h"
+#include "client/transport/transfer_turn.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -15,11 +16,6 @@ constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
-// Parallel requests of thousands of clients overflow the nodes' queues and connection limits, and
-// the nodes then spend their time on refusals and handshakes (journal/studio-storm.md). One refusal
-// may only mean that a voter is behind.
-constexpr int kMinOverloadRefusalCount = 2;
-constexpr Milliseconds kOverloadPeriod = std::chrono::seconds(30);
 constexpr Milliseconds kFailurePenalty = std::chrono::seconds(15);
 constexpr Milliseconds kRecentContactPeriod = std::chrono::minutes(1);
 // A near node's kernel answers at once, so the first one of several gets little time.
@@ -42,10 +38,6 @@ std::vector<NodeIndex> list_excluded_nodes(const NodeSet& nodes, const RemoteReq
       excluded.push_back(node);
     }
   }
-  if (excluded.size() == urls.size()) {
-    throw Error(ErrorCode::unavailable, "this client reaches no node that can answer {}",
-                request.endpoint);
-  }
   return excluded;
 }
 
@@ -63,6 +55,23 @@ void Remote::State::record_round_trip_time(Clock::duration time) {
   }
 }
 
+std::stop_token Remote::State::get_redirect_token() {
+  const std::scoped_lock lock(redirect_mutex);
+  return redirect_source.get_token();
+}
+
+void Remote::State::follow_redirect(const Attempt& attempt) {
+  const std::scoped_lock lock(redirect_mutex);
+  if (attempt.get_redirect_token().stop_requested()) {
+    return;  // Another request has followed one since the attempt began.
+  }
+  std::exchange(redirect_source, {}).request_stop();
+  directory.follow_redirect(*attempt.get_redirect_url());
+  if (net::Authenticator* authenticator = options.http.authenticator.get()) {
+    authenticator->handle_redirect(*attempt.get_redirect_url());
+  }
+}
+
 Remote::Remote(std::string url, RemoteOptions options)
     : state_(std::make_shared<State>(std::move(url), std::move(options))) {}
 
@@ -77,12 +86,12 @@ Remote Remote::for_transfer(bool is_small) const {
       state_->nodes.has_busy_node() ? kMaxBusyNearRoundTripTime : kMaxNearRoundTripTime;
   const bool is_serial = is_small && get_round_trip_time() <= max_time;
   Remote copy = *this;
-  copy.transfer_ = state_->options.pieces ? nullptr : std::make_shared<Transfer>(is_serial);
+  copy.queue_ = state_->options.pieces ? nullptr : std::make_shared<TransferQueue>(is_serial);
   return copy;
 }
 
 bool Remote::uses_one_connection() const {
-  return transfer_ && transfer_->is_always_serial;
+  return queue_ && queue_->is_always_serial();
 }
 
 void Remote::check_not_cancelled() const {
@@ -114,18 +123,25 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
   if (request.prefers_current_node && state_->nodes.get_count() > 1) {
     first_request.emplace(request).headers.set(wire::kIfCurrentHeader, "1");
   }
-  std::unique_lock<std::mutex> turn;
+  TransferTurn turn(queue_.get());
   const auto receive = [&](Attempt& attempt) {
     const std::optional<RemoteRequest> conditional = std::exchange(first_request, std::nullopt);
     receive_hedged(conditional ? *conditional : request, attempt,
-                   /*is_spread=*/request.affinity && !turn, buffer);
+                   /*is_spread=*/request.affinity && !turn.is_held(), buffer);
     if (request.affinity) {
       state_->hedge_policy.record_slice(Clock::now() - attempt.get_start_time());
     }
-    turn = {};
+    turn.release();
     accept(buffer);
   };
-  run_with_retries(request, receive, transfer_ ? &turn : nullptr);
+  try {
+    run_with_retries(request, receive, turn);
+  } catch (const Error& error) {
+    if (is_outage(error.get_code())) {
+      turn.record_outage(error);
+    }
+    throw;
+  }
 }
 
 std::unique_ptr<Prefetch> Remote::prefetch(std::vector<RemoteRequest> requests) {
@@ -208,31 +224,23 @@ void Remote::avoid_preferred_node() {
   state_->nodes.mark_unhealthy(node, kFailurePenalty);
 }
 
+void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run) {
+  TransferTurn turn;
+  run_with_retries(request, run, turn);
+}
+
 void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
-                              std::unique_lock<std::mutex>* turn) {
-  const auto create_policy = [&] {
-    return RetryPolicy(state_->options.retry_timeout,
-                       state_->last_response_time.load() > Clock::now() - kRecentContactPeriod);
-  };
-  RetryPolicy policy = create_policy();
-  int refusal_count = 0;
+                              TransferTurn& turn) {
+  RetryPolicy policy = create_retry_policy();
   int redirect_count = 0;
   bool has_other_choice = state_->nodes.get_count() > 1 && !request.is_for_tracker;
-  bool is_serial = false;
   while (true) {
-    if (turn != nullptr && !*turn && transfer_->is_serial()) {
-      *turn = std::unique_lock(transfer_->mutex);
-      if (!std::exchange(is_serial, true)) {
-        policy = create_policy();  // The wait for the first turn does not count as retrying.
-      }
+    if (turn.acquire_if_serial()) {
+      policy = create_retry_policy();  // The wait for the first turn does not count as retrying.
     }
     check_not_cancelled();
-    std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
-    std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
-    const std::optional<NodeIndex> node =
-        request.is_for_tracker
-            ? state_->nodes.acquire_owner(*request.affinity, excluded)
-            : state_->nodes.acquire(is_serial ? std::nullopt : request.affinity, excluded);
+    const std::stop_token redirect_token = state_->get_redirect_token();
+    const std::optional<NodeIndex> node = acquire_node(request, policy, turn.is_held());
     if (!node) {
       sleep_unless_stopped(stop_token_, std::min<Clock::duration>(policy.finish_round(),
                                                                   request.deadline - Clock::now()));
@@ -240,7 +248,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     }
     const bool is_entry_node = *node == state_->directory.get_entry_node();
     const bool is_first_choice = std::exchange(has_other_choice, false);
-    Attempt attempt(*state_, *node,
+    Attempt attempt(*state_, *node, redirect_token,
                     is_first_choice ? kFirstChoiceConnectTimeout : policy.get_connect_timeout());
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
@@ -250,17 +258,19 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       check_not_cancelled();
       if (attempt.get_redirect_url() && state_->options.follows_redirects &&
           ++redirect_count <= kMaxRedirectCount) {
-        follow_redirect(attempt);
+        state_->follow_redirect(attempt);
         continue;
       }
       const std::optional<FailureKind> kind = attempt.classify_failure(error);
       if (!kind || Clock::now() >= request.deadline) {
         throw;
       }
+      if (redirect_token.stop_requested()) {
+        continue;
+      }
       state_->mark_failed(*node, error.get_code());
-      if (turn != nullptr && error.get_code() == ErrorCode::overloaded &&
-          (++refusal_count >= kMinOverloadRefusalCount || transfer_->is_serial())) {
-        transfer_->overload_end_time = get_deadline_after(kOverloadPeriod);
+      if (error.get_code() == ErrorCode::overloaded) {
+        turn.record_refusal();
       }
       if (is_first_choice && kind == FailureKind::silent) {
         continue;  // It gets the full time after the other nodes.
@@ -273,11 +283,24 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
   }
 }
 
-void Remote::follow_redirect(const Attempt& attempt) {
-  state_->directory.follow_redirect(*attempt.get_redirect_url());
-  if (net::Authenticator* authenticator = state_->options.http.authenticator.get()) {
-    authenticator->handle_redirect(*attempt.get_redirect_url());
+RetryPolicy Remote::create_retry_policy() const {
+  return RetryPolicy(state_->options.retry_timeout,
+                     state_->last_response_time.load() > Clock::now() - kRecentContactPeriod);
+}
+
+std::optional<NodeIndex> Remote::acquire_node(const RemoteRequest& request,
+                                              const RetryPolicy& policy, bool is_serial) {
+  std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
+  std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
+  const std::optional<NodeIndex> node =
+      request.is_for_tracker
+          ? state_->nodes.acquire_owner(*request.affinity, excluded)
+          : state_->nodes.acquire(is_serial ? std::nullopt : request.affinity, excluded);
+  if (!node && policy.get_failed_nodes().empty()) {
+    throw Error(ErrorCode::unavailable, "this client reaches no node that can answer {}",
+                request.endpoint);
   }
+  return node;
 }
 
 void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, bool is_spread,

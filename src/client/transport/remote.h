@@ -16,6 +16,8 @@ namespace weir::client {
 
 class HostStore;
 class PieceSource;
+class TransferQueue;
+class TransferTurn;
 
 struct RemoteOptions {
   NodeDirectoryOptions nodes;
@@ -140,23 +142,25 @@ class Remote {
 
  private:
   struct State;
-  struct Transfer;
   class Attempt;
   class Hedge;
 
   void check_not_cancelled() const;
   // Routes requests away from the node that answers those without an affinity.
   void avoid_preferred_node();
-  // If `turn` is set, it holds the transfer's mutex in each attempt that has to take its turn.
+  void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run);
   void run_with_retries(const RemoteRequest& request, absl::FunctionRef<void(Attempt&)> run,
-                        std::unique_lock<std::mutex>* turn = nullptr);
-  void follow_redirect(const Attempt& attempt);
+                        TransferTurn& turn);
+  RetryPolicy create_retry_policy() const;
+  // Returns nullopt if every node that may answer `request` has failed in this round of `policy`.
+  std::optional<NodeIndex> acquire_node(const RemoteRequest& request, const RetryPolicy& policy,
+                                        bool is_serial);
   void receive_hedged(const RemoteRequest& request, Attempt& primary, bool is_spread,
                       Bytes& buffer);
 
   std::shared_ptr<State> state_;
   std::stop_token stop_token_;
-  std::shared_ptr<Transfer> transfer_;  // Null if downloads never take turns.
+  std::shared_ptr<TransferQueue> queue_;  // Null if downloads never take turns.
 };
 
 }  // namespace weir::client

@@ -20,6 +20,11 @@ struct Remote::State {
   void mark_failed(NodeIndex node, ErrorCode code);
   void record_round_trip_time(Clock::duration time);
 
+  // A redirect replaces both the nodes and the credentials. It first cancels every attempt, so that
+  // none sends the credentials of one origin to a node of the other. Get the token before the node.
+  std::stop_token get_redirect_token();
+  void follow_redirect(const Attempt& attempt);
+
   const std::string url;
   const RemoteOptions options;
   net::HttpClient http;
@@ -27,6 +32,8 @@ struct Remote::State {
   NodeSet& nodes = directory.get_nodes();
   HedgePolicy hedge_policy;
   std::atomic<Clock::time_point> last_response_time = Clock::time_point::min();
+  std::mutex redirect_mutex;
+  std::stop_source redirect_source;
   std::mutex round_trip_mutex;
   std::deque<Clock::duration> round_trip_times;  // The newest is last.
 
@@ -35,15 +42,6 @@ struct Remote::State {
   std::atomic<uint64_t> hedge_count = 0;
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
-};
-
-// What the downloads of one transfer share. Thread-safe.
-struct Remote::Transfer {
-  bool is_serial() const { return is_always_serial || Clock::now() < overload_end_time.load(); }
-
-  const bool is_always_serial;
-  std::atomic<Clock::time_point> overload_end_time = Clock::time_point::min();
-  std::mutex mutex;  // A serial download holds it while it receives.
 };
 
 }  // namespace weir::client

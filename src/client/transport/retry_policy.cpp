@@ -13,14 +13,14 @@ constexpr Milliseconds kFirstConnectTimeout = std::chrono::seconds(2);
 constexpr Milliseconds kMaxUnreachablePeriod = std::chrono::seconds(16);
 constexpr Milliseconds kMaxRetryAfter = std::chrono::seconds(60);
 
-bool is_busy(ErrorCode code) {
+}  // namespace
+
+bool is_outage(ErrorCode code) {
   return code == ErrorCode::overloaded || code == ErrorCode::unavailable;
 }
 
-}  // namespace
-
 bool RetryPolicy::is_transient(ErrorCode code) {
-  return is_busy(code) || code == ErrorCode::corruption || code == ErrorCode::io_failure ||
+  return is_outage(code) || code == ErrorCode::corruption || code == ErrorCode::io_failure ||
          code == ErrorCode::internal;
 }
 
@@ -42,7 +42,7 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
     has_reachable_node_ = true;
     last_contact_time_ = Clock::now();
   }
-  has_busy_node_ |= is_reachable && is_busy(error.get_code());
+  has_busy_node_ |= is_reachable && is_outage(error.get_code());
   retry_after_ = std::max<Milliseconds>(retry_after_, error.get_retry_after());
   if (!deadline_) {
     deadline_ = get_deadline_after(timeout_);

@@ -9,6 +9,10 @@
 
 namespace weir::client {
 
+// Whether `code` says that a node is busy or unreachable, whatever the request. After the retries
+// of one request, another would only double the wait.
+bool is_outage(ErrorCode code);
+
 enum class FailureKind : uint8_t {
   failed,       // The node accepted the connection, and then refused, stalled or sent wrong bytes.
   unreachable,  // It refused the connection, or has no address or route.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <thread>
@@ -157,6 +158,34 @@ TEST(RemoteTest, TheDownloadsOfALargeTransferTakeTurnsAfterRefusals) {
     transfer.download({.endpoint = "slice", .body = body}, buffer, [](ByteView) {});
   });
   EXPECT_EQ(overlap_count, 0);
+}
+
+TEST(RemoteTest, DownloadsThatTakeTurnsShareOneRetryTimeout) {
+  constexpr size_t kThreadCount = 8;
+  std::array<std::atomic<bool>, kThreadCount> was_requested{};
+  const FakeNode node([&](std::string_view endpoint, ByteView body, net::Response& response) {
+    if (endpoint != "slice") {
+      return answer_refs(endpoint, body, response);
+    }
+    was_requested.at(body.size() - 1) = true;
+    throw Error(ErrorCode::unavailable, "no quorum");
+  });
+  RemoteOptions options = make_direct_options();
+  options.retry_timeout = Milliseconds(100);
+  Remote remote(node.get_url(), options);
+  while (remote.get_round_trip_time() > Milliseconds(10)) {
+    remote.list_refs({});
+  }
+  Remote transfer = remote.for_transfer(/*is_small=*/true);
+  run_on_threads(kThreadCount, kThreadCount, [&](size_t index) {
+    const Bytes body(index + 1, 'x');
+    const auto download = [&] {
+      Bytes buffer;
+      transfer.download({.endpoint = "slice", .body = body}, buffer, [](ByteView) {});
+    };
+    EXPECT_THAT(download, ThrowsError(ErrorCode::unavailable, "no quorum"));
+  });
+  EXPECT_EQ(std::count(was_requested.begin(), was_requested.end(), true), 1);
 }
 
 TEST(RemoteTest, CommandsWithRememberedDistancesSpreadOverTheNearNodes) {
