@@ -194,7 +194,8 @@ class StoredBlobCopier {
                                            const git::ObjectId& id) {
     try {
       git::Object object = reader_.read_object(pack, offset);
-      if (git::hash_object(id.get_algorithm(), git::ObjectType::blob, object.data) == id) {
+      // The stored type counts too, since the entry is copied with it.
+      if (git::hash_object(id.get_algorithm(), object.type, object.data) == id) {
         return object;
       }
     } catch (const Error&) {

@@ -47,8 +47,9 @@ void FollowThrottle::add_received(TransferPhase phase, uint64_t /*object_count*/
 void FollowThrottle::charge_bytes(uint64_t byte_count) {
   const auto charged_bytes = static_cast<int64_t>(byte_count);
   if (remaining_bytes_.fetch_sub(charged_bytes) < charged_bytes) {
-    throw Error(ErrorCode::limit_exceeded,
-                "followed data would exceed an eighth of weir.cacheSize");
+    throw Error(
+        ErrorCode::limit_exceeded,
+        "followed data would exceed an eighth of weir.cacheSize, or half of the free disk space");
   }
 }
 

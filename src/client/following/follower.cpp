@@ -11,6 +11,7 @@
 #include "client/following/followed_blobs.h"
 #include "client/following/history_cache.h"
 #include "client/host_store/eviction.h"
+#include "client/location/pinned_directory.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/history/tracking.h"
 #include "client/workspace/sparse/profiles.h"
@@ -177,7 +178,8 @@ class FollowRound final : private git::ObjectSource {
   // Calls `transfer` within the bounds, and lets the host store count what it has added.
   void run_transfer(absl::FunctionRef<void()> transfer) const {
     const uint64_t old_bytes = survey_followed_files(directory_).byte_count;
-    throttle_.limit_bytes(max_bytes_ - std::min(max_bytes_, old_bytes));
+    throttle_.limit_bytes(std::min<uint64_t>(max_bytes_ - std::min(max_bytes_, old_bytes),
+                                             space(directory_).available / 2));
     throttle_.wait_for_idle_host();
     transfer();
     const uint64_t new_bytes = survey_followed_files(directory_).byte_count;
@@ -253,9 +255,14 @@ bool Follower::has_settings_of(const LocalRepository& repository) const {
 
 void Follower::run_round(LocalRepository& repository, bool is_urgent) {
   HostStore& host_store = *remote_.get_host_store();
-  const Path directory = get_followed_directory(host_store, repository);
-  // The store may have been deleted, and must come back private.
-  create_private_directory(host_store.get_directory().get_options().user_directory);
+  // The store may be deleted at any time, and must come back private. Through the descriptor, the
+  // round fails instead of creating it as a parent of its own files.
+  const Path& store_path = host_store.get_directory().get_options().user_directory;
+  create_private_directory(store_path);
+  const PinnedDirectory store(store_path);
+  const Path directory =
+      store.get_path() /
+      get_followed_directory(host_store, repository).lexically_relative(store_path);
   // Daemons in several mount namespaces may follow for one workspace. A StagedFile locks its own
   // directory, and this one never has any.
   const Path scratch_directory = directory / HistoryCache::kScratchDirectoryName;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "client/host_store/eviction.h"
+#include "client/location/pinned_directory.h"
 #include "client/store/staged_file.h"
 #include "util/clock.h"
 #include "util/error.h"
@@ -99,7 +100,9 @@ bool StoreDirectory::add_file(const Path& name, absl::FunctionRef<void(File&)> w
   try {
     const Path path = get_path(name);
     create_parent_directories(path);
-    StagedFile file(path.parent_path());
+    // If the store is deleted now, a StagedFile at the path would create it again, not private.
+    const PinnedDirectory parent(path.parent_path());
+    StagedFile file(parent.get_path());
     write_content(file.get_file());
     if (options_.use == StoreUse::following) {
       const timespec time{.tv_sec = get_unix_time() - kFollowedFileAge.count()};

@@ -51,6 +51,14 @@ std::unique_ptr<BlobStream> open_stream(Remote& remote, const LargeBlobRequest& 
              : std::move(stream);
 }
 
+// Covers the bytes that the blob's hash does not: the headers, and the padding of the zlib stream.
+// `pack` has one entry.
+bool has_intact_encoding(const Pack& pack) {
+  const ByteView data = pack.get_data();
+  return data.starts_with(git::encode_pack_header(1)) &&
+         git::compute_entry_crc(data.substr(git::kPackHeaderSize)) == pack.get_index().get_crc(0);
+}
+
 // Verifies the blob in another workspace's pack, and hard-links that pack.
 bool try_link_stored_blob(Remote& remote, const ObjectStore& store, const LargeBlobRequest& request,
                           TransferProgress& progress) {
@@ -58,6 +66,10 @@ bool try_link_stored_blob(Remote& remote, const ObjectStore& store, const LargeB
   StoredChunks& stored = *get_stored_chunks(remote);
   const PackPointer pack = stored.open_pack(id);
   if (!pack || !can_link_pack(*pack, store)) {
+    return false;
+  }
+  if (!has_intact_encoding(*pack)) {
+    stored.remove_blob(id);
     return false;
   }
   const std::unique_ptr<BlobStream> stream = open_stream(remote, request);
