@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "client/fetch/incoming_packs.h"
 #include "client/store/staged_file.h"
 #include "git/commit.h"
 #include "git/hasher.h"
@@ -145,7 +144,6 @@ void discard_concurrent_checkout(const LocalRepository& repository) {
     }
   }
   std::filesystem::remove(repository.get_index_path());
-  remove_private_incoming_packs(directory.get_objects_directory());
 }
 
 }  // namespace weir::client

@@ -1,6 +1,7 @@
 #include "client/fetch/incoming_packs.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -13,6 +14,8 @@ namespace weir::client {
 namespace {
 
 constexpr std::string_view kDirectoryName = "weir-incoming-1";
+// That of a TemporaryDirectory, which is followed by hex digits.
+constexpr std::string_view kPrivatePrefix = "weir-";
 
 // A power loss may undo it, which costs a download.
 void create_volatile_directory(const Path& path) {
@@ -23,18 +26,39 @@ void create_volatile_directory(const Path& path) {
   }
 }
 
+// The owner of a private directory has a lock on it, which it takes under a shared lock on the pack
+// directory.
+void remove_abandoned_directories(const Path& objects_directory) {
+  std::vector<Path> paths = list_directory(objects_directory);
+  std::erase_if(paths, [](const Path& path) {
+    const std::string name = path.filename();
+    return !name.starts_with(kPrivatePrefix) || !decode_hex(name.substr(kPrivatePrefix.size()));
+  });
+  if (!paths.empty()) {
+    const File lock = lock_directory(objects_directory / "pack", LOCK_EX);
+    std::erase_if(paths, is_staged_file_live);
+  }
+  for (const Path& path : paths) {
+    std::error_code ignored;
+    remove_all(path, ignored);
+  }
+}
+
 }  // namespace
 
 IncomingPacks::IncomingPacks(const ObjectStore& store) : store_(store) {
   const Path pack_directory = store.get_directory() / "pack";
   create_directories_durably(pack_directory);
+  remove_abandoned_directories(store.get_directory());
   // The lock is on a directory that is never removed.
   lock_ = File::open(store.get_directory(), O_RDONLY | O_DIRECTORY);
   if (lock_->try_lock()) {
     directory_ = store.get_directory() / kDirectoryName;
     create_volatile_directory(directory_);
   } else {
+    const File creation_lock = lock_directory(pack_directory, LOCK_SH);
     directory_ = private_directory_.emplace(store.get_directory()).get_path();
+    lock_ = lock_directory(directory_, LOCK_EX);
   }
 }
 
@@ -80,14 +104,6 @@ std::unique_ptr<PackWriter> create_incoming_pack(const ObjectStore& store, uint6
   create_volatile_directory(store.get_directory() / "pack");
   return std::make_unique<PackWriter>(
       store, PackWriterOptions{.expected_entry_count = entry_count, .syncs_directory = false});
-}
-
-void remove_private_incoming_packs(const Path& objects_directory) {
-  for (const Path& path : list_directory(objects_directory)) {
-    if (path.filename().native().starts_with("weir-") && path.filename() != kDirectoryName) {
-      std::filesystem::remove_all(path);
-    }
-  }
 }
 
 }  // namespace weir::client

@@ -10,7 +10,7 @@ namespace weir::client {
 class IncomingPacks {
  public:
   // `store` must outlive this object. While another process uses the store's directory, this one
-  // uses a private directory, which cannot be resumed.
+  // uses a private directory, which cannot be resumed. It removes those that killed fetches left.
   explicit IncomingPacks(const ObjectStore& store);
   // Removes the directory unless it holds a finished pack.
   ~IncomingPacks();
@@ -33,8 +33,5 @@ class IncomingPacks {
 // Starts a pack in `store`, which is at a path from get_objects_directory(). Its content becomes
 // durable, but its name only by publish().
 std::unique_ptr<PackWriter> create_incoming_pack(const ObjectStore& store, uint64_t entry_count);
-
-// Removes the private directories that killed fetches left. No fetch may be running.
-void remove_private_incoming_packs(const Path& objects_directory);
 
 }  // namespace weir::client
