@@ -1,5 +1,8 @@
 #include "wire/promised_objects.h"
 
+#include "util/codec.h"
+#include "util/schema.h"
+
 namespace weir::wire {
 
 Bytes join_ids(std::span<const git::ObjectId> ids) {
@@ -21,6 +24,22 @@ std::vector<git::ObjectId> split_ids(git::HashAlgorithm algorithm, ByteView byte
     ids.emplace_back(algorithm, decoder.read_raw(hash_size).data());
   }
   return ids;
+}
+
+Bytes encode_sizes_response(proto::SizesResponse response) {
+  response.set_checksum(compute_checksum(response.SerializeAsString()));
+  return response.SerializeAsString();
+}
+
+proto::SizesResponse decode_sizes_response(ByteView message) {
+  constexpr size_t kChecksumFieldBytes = 1 + sizeof(uint64_t);
+  auto response = parse_message<proto::SizesResponse>(message, ErrorCode::corruption);
+  if (response.has_checksum() &&
+      response.checksum() !=
+          compute_checksum(message.substr(0, message.size() - kChecksumFieldBytes))) {
+    throw Error(ErrorCode::corruption, "the response with blob sizes does not match its checksum");
+  }
+  return response;
 }
 
 }  // namespace weir::wire

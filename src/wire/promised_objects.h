@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "git/object_id.h"
+#include "wire/promised_objects.pb.h"
 
 namespace weir::wire {
 
@@ -17,5 +18,10 @@ inline constexpr size_t kMaxQueriedObjects = 100'000;
 Bytes join_ids(std::span<const git::ObjectId> ids);
 // Throws invalid_input for a partial id, and limit_exceeded past kMaxQueriedObjects.
 std::vector<git::ObjectId> split_ids(git::HashAlgorithm algorithm, ByteView bytes);
+
+// Adds the checksum.
+Bytes encode_sizes_response(proto::SizesResponse response);
+// Throws corruption.
+proto::SizesResponse decode_sizes_response(ByteView message);
 
 }  // namespace weir::wire

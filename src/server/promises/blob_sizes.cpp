@@ -39,7 +39,7 @@ Bytes BlobSizeService::answer(Repository& repository, AdmissionController& admis
   for (const std::optional<storage::Ordinal>& blob : reader.find_all(blobs)) {
     response.add_blob_sizes(blob ? static_cast<int64_t>(reader.get_size(*blob)) : -1);
   }
-  return response.SerializeAsString();
+  return wire::encode_sizes_response(std::move(response));
 }
 
 std::shared_ptr<const std::vector<uint64_t>> BlobSizeService::find_tree_sizes(

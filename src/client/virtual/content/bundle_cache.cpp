@@ -1,5 +1,7 @@
 #include "client/virtual/content/bundle_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/fetch/blob_cache.h"
 #include "wire/promised_objects.h"
 #include "wire/protocol.h"
@@ -88,11 +90,18 @@ std::optional<Bytes> BundleCache::try_read_blob(const git::ObjectId& id) {
 
 LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
                                   const BundleDirectory& directory) {
+  const uint64_t checksum = compute_checksum(key);
+  // Also after a failure, which may concern only another blob of the bundle. The kernel repeats a
+  // failed read, and that one then asks for its blob alone.
+  absl::Cleanup remember_miss = [&] {
+    const std::scoped_lock miss_lock(mutex_);
+    remember_key(missed_keys_, checksum);
+  };
   if (std::optional<Bytes> content =
           blobs_->wait_for_fetch(id) ? try_read_blob(id) : std::nullopt) {
+    std::move(remember_miss).Cancel();
     return {std::move(content), /*was_missed=*/true};
   }
-  const uint64_t checksum = compute_checksum(key);
   std::unique_lock lock(mutex_);
   const bool is_first_miss = !missed_keys_.contains(checksum);
   if (complete_keys_.contains(checksum)) {
@@ -103,10 +112,8 @@ LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
   if (is_first_miss) {
     loaded.was_missed = fetch_blobs(plan_request(key, directory), {});
     loaded.was_missed |= blobs_->wait_for_fetch(id);
-    lock.lock();
-    remember_key(missed_keys_, checksum);
-    lock.unlock();
   }
+  std::move(remember_miss).Invoke();
   loaded.content = try_read_blob(id);
   if (!loaded.content) {
     blobs_->download(fetcher_.get_remote(), {{id}}, key == id.get_bytes());

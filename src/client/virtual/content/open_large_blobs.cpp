@@ -1,5 +1,7 @@
 #include "client/virtual/content/open_large_blobs.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "git/hasher.h"
@@ -81,15 +83,23 @@ void OpenLargeBlobs::open_source(Blob& blob) {
     return;
   }
   close_excess_blobs();
-  if (objects_.try_read_header(blob.id)) {
-    {
-      const std::scoped_lock lock(mutex_);
-      blob.is_extracted = true;
+  const auto set_extracted = [&](bool is_extracted) {
+    const std::scoped_lock lock(mutex_);
+    blob.is_extracted = is_extracted;
+  };
+  try {
+    if (objects_.try_read_header(blob.id)) {
+      set_extracted(true);
+      blob.extracted_file = extract_stored_blob(blob);
+      return;
     }
-    blob.extracted_file = extract_stored_blob(blob);
-  } else {
-    blob.remote_reader.emplace(fetcher_.get_remote(), blob.id, blob.size, buffers_);
+  } catch (const Error& error) {
+    // Chunks need neither disk space nor an intact local copy.
+    spdlog::warn("cannot extract blob {}, so it is read as chunks: {}", blob.id.to_hex(),
+                 error.what());
+    set_extracted(false);
   }
+  blob.remote_reader.emplace(fetcher_.get_remote(), blob.id, blob.size, buffers_);
 }
 
 // A pack has no random access, and a part of a blob cannot be verified.

@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "client/virtual/content/cancellation.h"
+#include "git/hasher.h"
 #include "util/algorithm.h"
-#include "util/schema.h"
 #include "util/threads.h"
 #include "wire/promised_objects.h"
 #include "wire/promised_objects.pb.h"
@@ -29,19 +29,43 @@ bool is_before(const git::TreeEntry& left, const git::TreeEntry& right) {
   return git::compare_tree_entries(left, right) < 0;
 }
 
-wire::proto::SizesResponse send_request(Remote& remote, const wire::proto::SizesRequest& request) {
+// If `check` throws corruption, another node is asked.
+wire::proto::SizesResponse send_request(
+    Remote& remote, const wire::proto::SizesRequest& request,
+    absl::FunctionRef<void(const wire::proto::SizesResponse&)> check) {
   const Bytes body = request.SerializeAsString();
   Bytes buffer;
   wire::proto::SizesResponse response;
   remote.download(
       {.endpoint = std::string(wire::kSizesEndpoint), .body = body, .prefers_current_node = true},
       buffer, [&](ByteView bytes) {
-        response = parse_message<decltype(response)>(bytes, ErrorCode::corruption);
-        if (response.trees().empty() != request.tree_ids().empty()) {
-          throw Error(ErrorCode::corruption, "the response has the sizes of no tree");
-        }
+        response = wire::decode_sizes_response(bytes);
+        check(response);
       });
   return response;
+}
+
+// A wrong size fails the read of its file, except for 0: the kernel never reads an empty file.
+void check_stated_size(const git::ObjectId& id, uint64_t size) {
+  if (size == 0 && id != git::hash_object(id.get_algorithm(), git::ObjectType::blob, "")) {
+    throw Error(ErrorCode::corruption, "the server states the size 0 for blob {}", id);
+  }
+}
+
+void check_size_count(size_t count, size_t expected_count) {
+  if (count != expected_count) {
+    throw Error(ErrorCode::corruption, "the response has {} sizes, expected {}", count,
+                expected_count);
+  }
+}
+
+void check_stated_sizes(const TreeListing& listing, const wire::proto::TreeSizes& answer) {
+  check_size_count(answer.sizes().size(), listing.get_blob_count());
+  for (const ListedEntry& entry : listing.get_entries()) {
+    if (entry.is_blob()) {
+      check_stated_size(entry.id, answer.sizes(static_cast<int>(entry.blob_index)));
+    }
+  }
 }
 
 void append_sizes_entry(Bytes& record, const git::ObjectId& tree, ByteView encoded_sizes) {
@@ -220,7 +244,19 @@ void TreeCatalog::visit_directories(const SelectedTree& selection, DirectoryVisi
 size_t TreeCatalog::request_sizes(std::span<const git::ObjectId> trees) {
   wire::proto::SizesRequest request;
   request.set_tree_ids(wire::join_ids(trees));
-  const wire::proto::SizesResponse response = send_request(fetcher_.get_remote(), request);
+  const auto check = [&](const wire::proto::SizesResponse& received) {
+    if (received.trees().empty()) {
+      throw Error(ErrorCode::corruption, "the response has the sizes of no tree");
+    }
+    for (int index = 0; index < received.trees_size() && std::cmp_less(index, trees.size());
+         ++index) {
+      // Most trees have no empty file, and are not read.
+      if (std::ranges::count(received.trees(index).sizes(), 0) > 0) {
+        check_stated_sizes(*read_listing(trees[index]), received.trees(index));
+      }
+    }
+  };
+  const wire::proto::SizesResponse response = send_request(fetcher_.get_remote(), request, check);
   std::vector<std::pair<git::ObjectId, BlobSizes>> answers;
   for (const wire::proto::TreeSizes& answer : response.trees()) {
     if (answers.size() < trees.size()) {
@@ -267,10 +303,16 @@ BlobSizes TreeCatalog::collect_sizes(const TreeListing& listing) {
     for (const ListedEntry* entry : std::span(absent).subspan(start, count)) {
       request.mutable_blob_ids()->append(entry->id.get_bytes());
     }
-    const wire::proto::SizesResponse response = send_request(fetcher_.get_remote(), request);
-    for (int index = 0; index < static_cast<int>(count); ++index) {
+    const auto check = [&](const wire::proto::SizesResponse& received) {
+      check_size_count(received.blob_sizes().size(), count);
+      for (int index = 0; index < received.blob_sizes_size(); ++index) {
+        check_stated_size(absent[start + index]->id, received.blob_sizes(index));
+      }
+    };
+    const wire::proto::SizesResponse response = send_request(fetcher_.get_remote(), request, check);
+    for (int index = 0; index < response.blob_sizes_size(); ++index) {
       // A file that has expired still needs a size, at which reading it gives the error.
-      const int64_t size = index < response.blob_sizes_size() ? response.blob_sizes(index) : -1;
+      const int64_t size = response.blob_sizes(index);
       sizes[absent[start + index]->blob_index] = size < 0 ? 1 : size;
     }
   }
