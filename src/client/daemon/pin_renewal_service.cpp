@@ -8,6 +8,7 @@
 #include "client/daemon/daemon_client.h"
 #include "client/location/workspace_id.h"
 #include "util/child_process.h"
+#include "util/retry.h"
 #include "util/schema.h"
 #include "util/text.h"
 
@@ -31,8 +32,8 @@ std::optional<Milliseconds> run_renewal(const proto::WorkspaceRequest& request,
        .is_environment_inherited = false,
        .output_descriptor = output.get_descriptor(),
        .parent_death_signal = SIGKILL});
-  while (!process.check_exit() && sleep_unless_stopped(stop_token, kExitPollInterval)) {
-  }
+  poll_until([&] { return process.check_exit().has_value(); },
+             {.timeout = kMaxInterval, .first_delay = kExitPollInterval, .stop_token = stop_token});
   const std::optional<uint64_t> interval_ms = parse_unsigned(MappedFile(output).get_data());
   return interval_ms ? std::optional(Milliseconds(*interval_ms)) : std::nullopt;
 }
@@ -55,7 +56,7 @@ std::optional<Milliseconds> follow_and_renew(proto::WorkspaceRequest& request,
 
 PinRenewalService::PinRenewalService(LocalServer& server)
     : task_("renewal of pins", kTickInterval,
-            [this](const std::stop_token& stop_token) { renew_due_pins(stop_token); }) {
+            [this](const std::stop_token&) { start_due_renewals(); }) {
   server.add_handler(std::string(kRenewPinsMethod), [this](ByteView body, const std::stop_token&) {
     add_workspace(parse_message<proto::WorkspaceRequest>(body));
     return Bytes();
@@ -64,11 +65,22 @@ PinRenewalService::PinRenewalService(LocalServer& server)
 
 void PinRenewalService::add_workspace(const proto::WorkspaceRequest& request) {
   const std::scoped_lock lock(mutex_);
-  const Schedule first{request, kFirstDelay, get_deadline_after(kFirstDelay)};
   // A command of release 0.2.0 sends no id.
   const std::string key =
       request.workspace_id().empty() ? request.work_tree() : request.workspace_id();
-  schedules_.try_emplace(key, first).first->second.request = request;
+  Schedule& schedule = schedules_
+                           .try_emplace(key, Schedule{.interval = kFirstDelay,
+                                                      .next_time = get_deadline_after(kFirstDelay)})
+                           .first->second;
+  schedule.request = request;
+  schedule.is_requested = true;
+}
+
+std::optional<proto::WorkspaceRequest> PinRenewalService::find_request(
+    const std::string& workspace_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = schedules_.find(workspace_id);
+  return entry == schedules_.end() ? std::nullopt : std::optional(entry->second.request);
 }
 
 bool PinRenewalService::has_work() const {
@@ -84,25 +96,40 @@ void PinRenewalService::add_status(nlohmann::json& status) const {
   }
 }
 
-// Only this thread erases, so an iterator stays valid while the mutex is released.
-void PinRenewalService::renew_due_pins(const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  for (auto entry = schedules_.begin(); entry != schedules_.end();) {
-    Schedule& schedule = entry->second;
-    if (Clock::now() < schedule.next_time) {
-      ++entry;
-      continue;
+// A thread that has set `next_time` needs the mutex no more, so it can be joined here.
+void PinRenewalService::start_due_renewals() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(schedules_, [](const auto& entry) {
+    return entry.second.interval == Clock::duration() && !entry.second.is_requested;
+  });
+  for (auto& [id, schedule] : schedules_) {
+    if (Clock::now() >= schedule.next_time) {
+      schedule.thread =
+          std::jthread(std::bind_front(&PinRenewalService::renew_pins, this, std::ref(schedule)));
+      schedule.interval = std::max<Clock::duration>(schedule.interval, kTickInterval);
+      schedule.next_time = Deadline::max();
+      schedule.is_requested = false;
     }
-    proto::WorkspaceRequest request = schedule.request;
-    lock.unlock();
-    const std::optional<Milliseconds> interval = follow_and_renew(request, stop_token);
-    lock.lock();
-    schedule.request.set_work_tree(request.work_tree());
-    schedule.interval =
-        std::min<Clock::duration>(interval ? *interval : 2 * schedule.interval, kMaxInterval);
-    schedule.next_time = get_deadline_after(schedule.interval);
-    entry = interval == Milliseconds(0) ? schedules_.erase(entry) : std::next(entry);
   }
+}
+
+void PinRenewalService::renew_pins(Schedule& schedule, const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  proto::WorkspaceRequest request = schedule.request;
+  lock.unlock();
+  std::optional<Milliseconds> interval;
+  try {
+    interval = follow_and_renew(request, stop_token);
+  } catch (const std::exception& error) {
+    spdlog::error("cannot renew the pins of {}: {}", quote_text(request.work_tree()), error.what());
+  }
+  lock.lock();
+  if (!schedule.is_requested) {
+    schedule.request.set_work_tree(request.work_tree());
+  }
+  schedule.interval =
+      std::min<Clock::duration>(interval ? *interval : 2 * schedule.interval, kMaxInterval);
+  schedule.next_time = get_deadline_after(schedule.interval);
 }
 
 }  // namespace weir::client

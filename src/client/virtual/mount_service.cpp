@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -46,6 +47,18 @@ std::unique_ptr<ChildProcess> start_mount_process(const proto::WorkspaceRequest&
                 quote_text(get_daemon_log_path().native()));
   }
   return process;
+}
+
+// A mount takes the token of each later command, which then also sends it for the pins.
+void copy_token(const proto::WorkspaceRequest& source, proto::WorkspaceRequest& destination) {
+  constexpr std::string_view kPrefix = "WEIR_TOKEN=";
+  const auto is_token = [&](const std::string& variable) { return variable.starts_with(kPrefix); };
+  const auto token = std::ranges::find_if(source.environment(), is_token);
+  if (token != source.environment().end() && *token != kPrefix) {
+    auto& variables = *destination.mutable_environment();
+    variables.erase(std::remove_if(variables.begin(), variables.end(), is_token), variables.end());
+    destination.add_environment(*token);
+  }
 }
 
 }  // namespace
@@ -121,6 +134,8 @@ void MountService::supervise(proto::WorkspaceRequest request, Supervisor& superv
       return;
     }
     request.set_work_tree(work_tree->native());
+    copy_token(pins_.find_request(request.workspace_id()).value_or(proto::WorkspaceRequest()),
+               request);
     spdlog::error("the process of {} ended with status {}; starting it again",
                   quote_text(request.work_tree()), exit_code);
     try {
