@@ -141,6 +141,7 @@ later one supersedes says so at its top.
 - [Fault testing](fault-testing.md)
 - [Review of the cluster's promises](review-cluster.md)
 - [Reviews of the workspaces](review-workspaces.md)
+- [Review of the content layer and the transport](review-content.md)
 - [Review by a demanding user](review-user.md)
 - [Review of costs against the repository's shape](review-shape.md)
 - [Simulating the life of a segment](segment-simulation.md)

@@ -3,10 +3,11 @@
 import contextlib
 import http.client
 import http.server
+import io
 import sys
 import threading
 import urllib.parse
-from typing import Callable, Optional
+from typing import Any, Callable, Optional
 
 from .cluster import Cluster
 
@@ -83,6 +84,8 @@ class MeteringProxy:
                 status, content = forward(self)
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(content)))
+                if status == http.HTTPStatus.TEMPORARY_REDIRECT:
+                    self.send_header("Location", content.decode())
                 self.close_connection = try_cut()
                 sent_size = len(content) // 2 if self.close_connection else len(content)
                 # A client cancels the slower of two hedged requests.
@@ -152,3 +155,30 @@ class StalePlanProxy(MeteringProxy):
         if "/history-slice/" in request.path and self._remaining_plan_count > 0:
             return 404, b"the segment is not in the repository"
         return super()._forward(request)
+
+
+class ScriptedProxy(MeteringProxy):
+    """Responds with `answer(request, forward)`, where `forward()` returns the node's response.
+
+    A response is a status and a body. The body of status 307 is also its Location.
+    """
+
+    def __init__(self, cluster: Cluster, answer: Callable[..., tuple[int, bytes]]) -> None:
+        super().__init__(cluster, sys.maxsize)
+        self._answer = answer
+        self._node_url = cluster.nodes[0].url
+
+    def _forward(self, request: Any) -> tuple[int, bytes]:
+        connection_input = request.rfile
+        body = connection_input.read(int(request.headers.get("Content-Length", 0)))
+
+        def forward() -> tuple[int, bytes]:
+            # A request with no host has come to this proxy as to a reverse proxy.
+            request.path = urllib.parse.urljoin(self._node_url, request.path)
+            request.rfile = io.BytesIO(body)
+            return MeteringProxy._forward(self, request)
+
+        try:
+            return self._answer(request, forward)
+        finally:
+            request.rfile = connection_input

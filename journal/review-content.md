@@ -1,0 +1,71 @@
+# Review of the content layer and the transport
+
+One pass by the method of the [workspace reviews](review-workspaces.md), over parts that those had left unread. The reviewer was a model that had not written the code.
+
+**Read:** `transport`, `host_store`, `fetch`, `large_files`, `following`, `daemon` and `swarm` of `src/client`; the mount's `content/`, `fuse/` and processes; eviction,
+maintenance, read lists and the flush marker; the HTTP client. **Not read:** the mount's `tree/`, `git/` and `state/`, submodules and locks.
+
+**Result:** 18 faults were reproduced: no loss, 4 wrong answers, 2 leaks, 6 outages and 6 of time or space. 15 are fixed, each with a test in `test_content_faults.py` or `remote_test.cpp`.
+The pass is not clean, so these parts need another.
+
+## Promises
+
+| Part | Promise |
+|---|---|
+| Host store | What is read from it is verified. It is private and bounded, and may be deleted at any time. A command waits a bounded time for another |
+| Mount | A read gives verified bytes or an error. Reads go on with a full disk. It takes later tokens, restarts after a crash, and keeps its commit pinned |
+| Large files | An interrupted download resumes |
+| Following | It is a bounded cache, and changes nothing |
+| Transport | `weir.retryTimeout` bounds retries. A token goes only to its origin's nodes. Wrong bytes cost a request. Refs never go backwards |
+| `--no-flush`, eviction | A kill leaves what the next forced sync repairs. Local work keeps its blobs |
+
+## Fixed
+
+| Harm | Event | Fault | Fix |
+|---|---|---|---|
+| Wrong answer | A flipped bit in the type of an entry of a stored pack | The content was hashed as a blob, and the entry was copied as a tree. The clone succeeded and `git fsck` failed | The hash covers the stored type |
+| Wrong answer | A flipped bit in the headers or padding of a large file's pack | It was linked into the next workspace, where Git refused it. 11 of 69 flips | The header and the entry's CRC are checked. The pack's SHA would double the hashing |
+| Wrong answer | A node or proxy states the size 0 | The file was empty, with no error: the kernel sends no read for it | Only the empty blob may have that size |
+| Leak | The store is deleted during a write or a round of following | It came back with mode 755. That also turned the default store off, and failed every command under `weir.cacheDirectory` | Both writers create files through a descriptor of their directory |
+| Leak | A redirect to another origin, while a second request is in flight | The old origin answered that one with 401, and got the new origin's token | A redirect first cancels every attempt |
+| Outage | A flipped bit in a response with sizes | It had no checksum, and the mount saved it: `EIO`, also after a remount and a forced sync | A checksum field, which 0.2.0 ignores |
+| Outage | A redirect, then a read of a large file | All voters were retired, a round ended with no attempt, and the mount crashed on an empty `optional` | No eligible node is an error, and the file is hashed whole |
+| Outage | One workspace's cluster refuses requests | Renewals ran one after another, so another mount's commit expired, at a retention of 8 s. A credential helper that hangs would do that at any retention | A thread for each renewal, and a timeout |
+| Outage | One blob is lost on the server | The other files of its bundle could never be read | A failed bundle counts as missed, so the next read asks for its blob alone |
+| Outage | A mount crashes after a later job's token | It restarted with the first job's revoked one | It restarts with the latest |
+| Outage | Too little disk space | A hydrated large file could not be read, since it is extracted first | It is read as chunks |
+| Time | A node answers 503 during a small transfer | Each thread took its turn and its own timeout: 35 s at `weir.retryTimeout=2s` | The waiting downloads get the first one's error |
+| Time | A clone is killed and repeated | The cleanup of `objects/weir-*` removed the partial downloads of large files | It removes only private directories |
+| Space | A fetch is killed while another runs | Its private directory stayed for good | Each fetch removes those that nobody has locked |
+| Space | The followed data exceeds the free space | The follower filled the disk, deleted its data and began again: 28 MB received in 40 s for a file system of 4 MiB | A transfer may take half of the free space, and the ref is then suspended |
+
+The turns moved from `run_with_retries` to `TransferTurn`. Two loops, one parallel and one serial, would separate them fully. They would also change when a refused download sleeps,
+which was tuned in [the storm](studio-storm.md), so the loop keeps two calls to the turn.
+
+**A wrong guess.** The first fix for the lost blob fell back to a single request unless the error was an outage. A node answers 503 for a blob that it cannot read,
+so the client cannot tell the two apart. Falling back after a shorter time would turn each refused bundle of a storm into up to 256 requests.
+
+## Open
+
+| Harm | Fault | Why it is open |
+|---|---|---|
+| Wrong answer, reproduced | The URL's name is pointed at another cluster while the old one runs. Fetches then reach either, and `origin/main` went back | The remembered nodes cannot know. Only the URL's node can tell, and asking it in each command costs the storm its even spread. [connections.md](../docs/users/connections.md) has the rule |
+| Time, reproduced | A paused clone delayed another by 121 s: 60 s for each of two locks | A waiter cannot tell a paused holder from a slow one. That needs a heartbeat |
+| Time, reproduced | A read in a mount fails after twice `weir.retryTimeout`, and the first one of a large file after four times | The kernel repeats the read, and the chunk list is asked of a voter and then of any node |
+| Time, read | The first read in a bundle with a lost blob still waits for `weir.retryTimeout` | The protocol has no record for one unreadable blob |
+| Outage, read | A node that states a wrong size with a right checksum fails that file until `weir-virtual/sizes` is deleted | Nodes are trusted not to lie |
+| Time, read | A process that is paused inside its lock on a directory of the store blocks the others with no timeout. `Retry-After` may outlast `weir.retryTimeout` by 60 s | Not reproduced |
+
+## What held
+
+| Check | Size |
+|---|---|
+| Every bit of a small stored pack, but for the type; bits of manifests, ranges and chunks | Over 400 clones, each with `git fsck` |
+| Each kind of file in the store zeroed, emptied, halved or overwritten | Real and virtual clones, and a sync |
+| Each response in turn cut, emptied, flipped or replaced by HTML | 168 clones; only the sizes failed |
+| Four jobs with a store of 12 MiB that is deleted every 70 ms, with and without transfer between hosts on one host | 40 s each; every file was right |
+| `sync --force --no-flush` killed, and the workspace moved after each kill | 12 times |
+| `weir evict` on a full disk, then the expiry of a local commit's base | The commit could be checked out |
+| Read lists with absolute, repeated, binary and very deep paths | No failure |
+
+Transfer between hosts was read, credentials included, and showed no fault. It was not run with tokens or between several hosts, and no real power loss was injected.
