@@ -79,6 +79,7 @@ later one supersedes says so at its top.
 - [Crash safety of the client](client-crash-safety.md)
 - [Saves that race a checkout of real files](concurrent-saves.md)
 - [The sparse index as the default](sparse-index.md)
+- [Submodules by general rules](submodules.md)
 
 ## Virtual workspaces
 

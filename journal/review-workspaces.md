@@ -60,7 +60,7 @@ they do none of that.
 | Report | Judgement |
 |---|---|
 | Stock Git in a copy of a mount reaches the original from a linked worktree | Git writes an absolute path there, so a copy of any repository does the same. A relative one would break `mv` of the worktree |
-| The same from a submodule that Git has initialized since the last sync or mount | Open. The mount would have to change what Git writes to the `.git` file |
+| The same from a submodule that Git has initialized since the last sync or mount | Fixed later ([submodules.md](submodules.md)) |
 | `git_workarounds.cpp` reads `/proc` | It stays ([workspace-identity.md](workspace-identity.md#recognising-git)), and events do not use it. Under `strace`, a sync with events opened nothing in `/proc` but the mount's own descriptors |
 
 ### Faults of the fixes
@@ -149,10 +149,10 @@ A file with the old id would have avoided that, at the price of a second identit
 |---|---|
 | A push with `-o unlock` ignores edits in local commits that it does not send. The docs promise only uncommitted ones | Other |
 | `!*/` in a `.gitignore` makes Git list an output directory. `--clean` still keeps it | Other, now documented |
-| A forced sync does not reset a populated submodule with `active = false`. `weir verify --clean` reports it | Other |
-| A sync without `--force` fails after the URL of a submodule has changed. A forced one succeeds | Other |
+| A forced sync does not reset a populated submodule with `active = false`. `weir verify --clean` reports it | Fixed later ([submodules.md](submodules.md)) |
+| A sync without `--force` fails after the URL of a submodule has changed. A forced one succeeds | Fixed later ([submodules.md](submodules.md)) |
 | It also fails on the way back across the move of a submodule, since both directories share one index | Other |
-| A submodule with a split index or a reftable keeps its pipes and permissions, and a gitlink that `.gitmodules` lacks keeps its files | The rest of 2 and 3, by reading |
+| A submodule with a split index or a reftable keeps its pipes and permissions, and a gitlink that `.gitmodules` lacks keeps its files | Fixed later, except for a reftable ([submodules.md](submodules.md)) |
 
 ## Pass 4
 
@@ -220,9 +220,9 @@ syncs with `--no-flush` showed nothing, in one scenario each. The pass had no po
 
 | Not fixed | Class |
 |---|---|
-| A submodule that is removed and later returns under its name with another URL keeps its old repository, so a forced sync exits with 3 | Outage, reproduced |
-| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented. Git writes that path, and no `weir` command runs in between |
-| Repeating a clone that was killed in its submodules does not resume it. `weir sync --recurse-submodules` does | Other, by reading |
+| A submodule that is removed and later returns under its name with another URL keeps its old repository, so a forced sync exits with 3 | Fixed later ([submodules.md](submodules.md)) |
+| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Fixed later ([submodules.md](submodules.md)) |
+| Repeating a clone that was killed in its submodules does not resume it. `weir sync --recurse-submodules` does | Fixed later ([submodules.md](submodules.md)) |
 
 ## Pass 5
 
@@ -260,8 +260,8 @@ to followed data and to pieces; syncs from an expired commit; the maintenance of
 
 | Not fixed | Class |
 |---|---|
-| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented |
-| Repeating a clone that was killed in its submodules does not resume it | Outage, reproduced and now documented |
+| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Fixed later ([submodules.md](submodules.md)) |
+| Repeating a clone that was killed in its submodules does not resume it | Fixed later ([submodules.md](submodules.md)) |
 | A forced sync does not flush the right files that Git has written. After a power loss, the next one repairs them | Other, reproduced |
 
 ## Pass 6
@@ -304,7 +304,7 @@ copy of a workspace then made more calls than its original. The flush now return
 
 | Not fixed | Class |
 |---|---|
-| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Open since pass 1, and documented |
+| Stock Git in a copy of a mount reaches the original from a submodule that Git has initialized since the last sync | Fixed later ([submodules.md](submodules.md)) |
 
 ## The open faults of passes 4 to 6
 

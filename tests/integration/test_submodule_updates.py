@@ -153,8 +153,10 @@ def test_submodules_follow_the_profile(origin, library, kind):
     workspace.run("config", "submodule.recurse", "true")
     workspace.run_weir("profile", "add", "-d", "art")
     assert (workspace.path / "art/lib/file").read_text() == "1"
-    workspace.run_weir("sync", "--force", "--clean", *selection)
-    assert not (workspace.path / "art").exists()
+    for _ in range(2):
+        workspace.run_weir("sync", "--force", "--clean", *selection)
+        assert not (workspace.path / "art").exists()
+        (workspace.path / "art").mkdir()
 
 
 @pytest.mark.parametrize("change", ["update", "removal"])
