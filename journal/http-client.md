@@ -24,6 +24,28 @@ callers must see `unavailable` and try elsewhere. So the code for it is an optio
 request only if it comes from the node in the URL: behind a proxy with a public certificate, the nodes' own
 addresses may have a private one.
 
+## A proxy's challenge
+A push through the test proxy ended with "Connection reset by peer" in 3 of 30 runs under load. The pool resets each handle, so with
+`anyauth` libcurl sent every request without credentials first, body included. The proxy answered 407 and closed, and the client saw
+whichever came first. Only `http://` URLs are affected: for HTTPS the challenge is to `CONNECT`. Real proxies did worse than the mock.
+These runs used libcurl 7.88 on a loaded machine, with `weir.retryTimeout=3s`:
+
+| Proxy | Pushes of 7 MiB that failed, before and after | `backup restore` before | After |
+|---|---|---|---|
+| tinyproxy 1.11, Basic | 0 and 0 of 5 | "necessary data rewind wasn't possible" | Works |
+| Squid 5.7, Basic | 5 and 0 of 5. Before, uploads stalled for 20 s after a 407 | The same | Works |
+| Squid 5.7, Digest | 0 of 5 after | | Works |
+
+| Option | Verdict |
+|---|---|
+| Let the mock read the body | It would have hidden both failures |
+| Send Basic unasked | It exposes a password that Digest or NTLM would protect |
+| `Expect: 100-continue` for every large body | Not tried. Two more round trips for each upload, and 1 s behind a proxy that does not relay the interim response |
+| **Reuse the method of the last challenge** | Chosen. With Basic it also halves the number of requests |
+| **`Expect` only before the client's first response** | Chosen too, since the first request of a lazy fetch can be a long list of ids |
+
+The mock now counts the refused requests whose body was in flight, so the test no longer depends on the race. NTLM and Negotiate were not tested.
+
 ## Mistakes
 - `capability[]=authtype` was sent before `url=`, which resets a credential, so Bearer helpers still failed.
 - The test proxy answered 407 without a challenge. That passed while the client sent Basic unasked; with Git's

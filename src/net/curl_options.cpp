@@ -16,6 +16,8 @@ constexpr long kBufferBytes = 256 * kKibibyte;
 constexpr long kKeepaliveIdleSeconds = 5;
 constexpr long kKeepaliveIntervalSeconds = 2;
 constexpr long kProxyAuthenticationRequired = 407;
+// A body up to this size is written together with the header, also in one TLS record.
+constexpr size_t kMaxInlineBodyBytes = 8 * kKibibyte;
 
 CurlList make_list(const std::vector<std::string>& items) {
   CurlList list;
@@ -92,8 +94,36 @@ void configure_body(CURL* easy, const ClientRequest& request) {
   }
 }
 
-CurlList list_header_lines(const HttpClientOptions& options, const ClientRequest& request) {
-  Headers headers = {{"User-Agent", "weir/" WEIR_VERSION}, {"Expect", ""}};
+// With CURLAUTH_ANY, libcurl sends each request without credentials first. A proxy may answer 407
+// and close without reading the body, which resets the connection. So the method of an earlier
+// challenge is reused, and before the first response a large body waits for "100 Continue".
+bool is_proxy_auth_negotiated(const HttpClientOptions& options) {
+  return std::ranges::any_of(options.curl_options, [](const CurlOption& option) {
+    return option.name == CURLOPT_PROXYAUTH &&
+           std::get<long>(option.value) == static_cast<long>(CURLAUTH_ANY);
+  });
+}
+
+// The order of preference is libcurl's.
+void select_proxy_auth_method(CURL* easy, long offered_methods) {
+  for (const long method : {CURLAUTH_NEGOTIATE, CURLAUTH_DIGEST, CURLAUTH_NTLM, CURLAUTH_BASIC}) {
+    if ((offered_methods & method) != 0 &&
+        curl_easy_setopt(easy, CURLOPT_PROXYAUTH, method) == CURLE_OK) {
+      return;
+    }
+  }
+}
+
+// For HTTPS, the proxy challenges the CONNECT request, which has no body.
+bool can_proxy_interrupt_body(const ClientRequest& request) {
+  return request.url.starts_with("http://") &&
+         (request.body_source != nullptr || request.body.size() > kMaxInlineBodyBytes);
+}
+
+CurlList list_header_lines(const HttpClientOptions& options, const ClientRequest& request,
+                           bool expects_continue) {
+  Headers headers = {{"User-Agent", "weir/" WEIR_VERSION},
+                     {"Expect", expects_continue ? "100-continue" : ""}};
   if (request.method != "GET" && request.method != "HEAD") {
     headers.set("Content-Type", kBinaryContentType);
   }
@@ -147,15 +177,22 @@ bool is_tls_mismatch(std::string_view message) {
 }  // namespace
 
 std::vector<CurlList> configure_curl_handle(CURL* easy, const HttpClientOptions& options,
-                                            const ClientRequest& request) {
+                                            const ClientRequest& request,
+                                            std::optional<long> proxy_auth_methods) {
   configure_connection(easy, options, request);
   configure_tls(easy, options.tls, request.server_key_digest);
   configure_body(easy, request);
+  const bool is_negotiated = is_proxy_auth_negotiated(options);
+  const bool expects_continue =
+      is_negotiated && !proxy_auth_methods && can_proxy_interrupt_body(request);
   std::vector<CurlList> lists;
   curl_easy_setopt(easy, CURLOPT_HTTPHEADER,
-                   lists.emplace_back(list_header_lines(options, request)).get());
+                   lists.emplace_back(list_header_lines(options, request, expects_continue)).get());
   for (const CurlOption& option : options.curl_options) {
     set_option(easy, option, lists);
+  }
+  if (is_negotiated) {
+    select_proxy_auth_method(easy, proxy_auth_methods.value_or(0));
   }
   return lists;
 }

@@ -12,9 +12,10 @@ namespace weir::net {
 using CurlList = CPointer<curl_slist, curl_slist_free_all>;
 
 // Sets everything but the callbacks. The result must outlive the transfer. Throws invalid_input for
-// an option that libcurl refuses.
+// an option that libcurl refuses. `proxy_auth_methods` is that of the CurlSession.
 std::vector<CurlList> configure_curl_handle(CURL* easy, const HttpClientOptions& options,
-                                            const ClientRequest& request);
+                                            const ClientRequest& request,
+                                            std::optional<long> proxy_auth_methods);
 
 // Returns the code for a transfer on `easy` that ended with `result` and libcurl's `message`.
 ErrorCode classify_curl_failure(CURL* easy, CURLcode result, std::string_view message,

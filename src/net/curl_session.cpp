@@ -45,6 +45,7 @@ CurlSession CurlSessionPool::acquire(const std::string& origin) {
   CurlSession session = take_session(origin);
   const std::scoped_lock lock(mutex_);
   load_cookies(session);
+  session.proxy_auth_methods = proxy_auth_methods_;
   return session;
 }
 
@@ -72,6 +73,7 @@ void CurlSessionPool::release(CurlSession session) {
   CurlSession evicted;  // Its connection closes after the mutex is released.
   const std::scoped_lock lock(mutex_);
   save_cookies(session);
+  save_proxy_auth_methods(session.easy.get());
   curl_easy_reset(session.easy.get());
   idle_sessions_.push_front(std::move(session));
   if (idle_sessions_.size() > max_idle_count_) {
@@ -104,6 +106,16 @@ void CurlSessionPool::save_cookies(CurlSession& session) {
                               std::inserter(cookies_, cookies_.end()));
   load_cookies(session);
   curl_easy_setopt(session.easy.get(), CURLOPT_COOKIELIST, "FLUSH");  // To any CURLOPT_COOKIEJAR.
+}
+
+void CurlSessionPool::save_proxy_auth_methods(CURL* easy) {
+  long methods = 0;
+  long status = 0;
+  curl_easy_getinfo(easy, CURLINFO_PROXYAUTH_AVAIL, &methods);
+  curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);
+  if (methods != 0 || (status != 0 && !proxy_auth_methods_)) {
+    proxy_auth_methods_ = methods;
+  }
 }
 
 }  // namespace weir::net

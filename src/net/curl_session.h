@@ -7,6 +7,7 @@
 #include <array>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -20,6 +21,9 @@ struct CurlSession {
   CPointer<CURLM, curl_multi_cleanup> multi;
   CPointer<CURL, curl_easy_cleanup> easy;
   std::set<std::string> cookies;  // Those of `easy` between requests, in Netscape format.
+  // The CURLAUTH_ bits of the proxy's last challenge to any session of the pool. Zero if there has
+  // been none, and nullopt before the first response.
+  std::optional<long> proxy_auth_methods;
 };
 
 // libcurl cannot share connections between threads, so the pool hands out whole sessions. They
@@ -35,9 +39,10 @@ class CurlSessionPool {
 
  private:
   CurlSession take_session(const std::string& origin);
-  // These two require `mutex_`.
+  // These require `mutex_`.
   void load_cookies(CurlSession& session) const;
   void save_cookies(CurlSession& session);
+  void save_proxy_auth_methods(CURL* easy);
 
   const size_t max_idle_count_;
   std::array<std::mutex, CURL_LOCK_DATA_LAST> share_mutexes_;
@@ -46,6 +51,7 @@ class CurlSessionPool {
   std::mutex mutex_;
   std::list<CurlSession> idle_sessions_;  // The most recently used comes first.
   std::set<std::string> cookies_;
+  std::optional<long> proxy_auth_methods_;
 };
 
 }  // namespace weir::net

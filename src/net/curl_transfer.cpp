@@ -52,7 +52,7 @@ CurlTransfer::CurlTransfer(CurlSessionPool& pool, const HttpClientOptions& optio
                            ClientRequest request)
     : options_(options), request_(std::move(request)), session_(pool, get_origin(request_.url)) {
   CURL* easy = session_.easy.get();
-  option_lists_ = configure_curl_handle(easy, options_, request_);
+  option_lists_ = configure_curl_handle(easy, options_, request_, session_.proxy_auth_methods);
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, error_text_.data());
   curl_easy_setopt(easy, CURLOPT_HEADERFUNCTION, handle_header_line);
   curl_easy_setopt(easy, CURLOPT_HEADERDATA, this);

@@ -6,6 +6,7 @@ import tomllib
 
 import pytest
 from support import Cluster, run_weir
+from support.packs import push_change
 from support.relay_proxy import CREDENTIALS, RelayProxy
 from support.workspaces import Origin
 
@@ -48,9 +49,39 @@ def test_clone_push_and_fetch_through_a_proxy(git, cluster, tls_cluster, tmp_pat
         writer.run("push", "-q", "origin", "HEAD:refs/heads/main", env=env)
         assert (origin.clone(name="reader", env=env).path / "file").read_bytes() == content
         assert proxy.relayed_count >= 3
+        assert proxy.interrupted_upload_count == 0
 
         env[variable] = f"{scheme}://ada:wrong@{proxy.address}"
         result = writer.run_weir("fetch", env=env, check=False)
         assert result.returncode != 0
         assert "proxy" in result.stderr and "wrong" not in result.stderr
         writer.run_weir("fetch", env=env | {"no_proxy": "localhost,127.0.0.0/8"})
+
+
+def test_large_first_request_waits_for_the_proxys_challenge(git, cluster, tmp_path):
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository()))
+    writer = origin.clone(name="writer")
+    writer.commit_files({f"old/{index}": str(index) for index in range(1000)})
+    blob_ids = writer.run("ls-tree", "-r", "--object-only", "HEAD").stdout.split()
+    writer.run("rm", "-qr", "old")
+    writer.commit_files({"file": "new"})
+    writer.run("push", "-q", "origin", "HEAD:refs/heads/main")
+    reader = origin.clone(name="reader")
+    with RelayProxy(cluster) as proxy:
+        env = {"http_proxy": f"http://{CREDENTIALS}@{proxy.address}"}
+        reader.run("fetch", "-q", "--no-tags", "--filter=blob:none", "origin", *blob_ids, env=env)
+        assert proxy.relayed_count > 0
+        assert proxy.interrupted_upload_count == 0
+
+
+def test_streamed_restore_through_a_proxy(start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    name = cluster.create_repository()
+    push_change(cluster.get_url(name), "refs/heads/main", b"content")
+    backup = ["admin", "--url", cluster.nodes[0].url, "backup"]
+    run_weir(*backup, "create", tmp_path / "backup")
+    with RelayProxy(cluster) as proxy:
+        env = {"http_proxy": f"http://{CREDENTIALS}@{proxy.address}"}
+        run_weir(*backup, "restore", tmp_path / "backup", "--repo", name, "--as", "copy", env=env)
+        assert proxy.relayed_count > 0
+        assert proxy.interrupted_upload_count == 0

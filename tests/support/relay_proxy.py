@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import re
 import select
 import socket
 import socketserver
@@ -47,10 +48,14 @@ def accept_socks_request(client: socket.socket) -> Optional[int]:
     return port
 
 
+def is_large_body_in_flight(header: bytes) -> bool:
+    length = re.search(rb"Content-Length: (\d+)", header)
+    is_large = int(length[1]) > 8192 if length else b"Transfer-Encoding: chunked" in header
+    return is_large and b"Expect: 100-continue" not in header
+
+
 def accept_http_request(client: socket.socket, header: bytes) -> tuple[Optional[int], bytes]:
     """Returns the requested port or None, and the bytes to pass on."""
-    while not header.endswith(b"\r\n\r\n"):
-        header += receive_exactly(client, 1)
     if b"Proxy-Authorization: Basic " + base64.b64encode(DECODED_CREDENTIALS) not in header:
         client.sendall(
             b'HTTP/1.1 407 Refused\r\nProxy-Authenticate: Basic realm="relay"\r\n'
@@ -80,6 +85,8 @@ class RelayProxy(socketserver.ThreadingTCPServer):
     """Connects to the nodes of `cluster` only. With `tls_context` it is an HTTPS proxy.
 
     Each connection to a node starts after `delay_seconds`. Without TLS, each request has its own.
+    Like tinyproxy, it closes after a 407 without reading the body. Whether the client then sees the
+    response or a reset is a race, so `interrupted_upload_count` counts those requests.
     """
 
     daemon_threads = True
@@ -97,6 +104,7 @@ class RelayProxy(socketserver.ThreadingTCPServer):
         self._delay_seconds = delay_seconds
         self.address = f"127.0.0.1:{self.server_address[1]}"
         self.relayed_count = 0
+        self.interrupted_upload_count = 0
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
 
     def server_close(self) -> None:
@@ -114,7 +122,12 @@ class RelayProxy(socketserver.ThreadingTCPServer):
         if first_byte == b"\5":
             port, data = accept_socks_request(client), b""
         else:
-            port, data = accept_http_request(client, first_byte)
+            header = first_byte
+            while not header.endswith(b"\r\n\r\n"):
+                header += receive_exactly(client, 1)
+            port, data = accept_http_request(client, header)
+            if port is None and is_large_body_in_flight(header):
+                self.interrupted_upload_count += 1
         if port is not None and port in self._ports:
             self.relayed_count += 1
             time.sleep(self._delay_seconds)
