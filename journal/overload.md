@@ -37,6 +37,12 @@ byte a second.
   twice. That bug was real, and fixing it changed nothing.
 - `RLIMIT_DATA` counts the whole 8 MiB of a `std::thread` stack, so 1,300 waiting requests would count as 11 GB. Request threads
   now get stacks that the kernel accounts as stacks.
+- The threads of a push's pipeline still had such stacks. Of 64 pushes of 24 MB, 12 failed with "Resource temporarily unavailable" under a cap
+  of 1,200 MiB, at 424 MB resident, and 45 under 800 MiB. `OrderedStages` and `run_on_threads` now use the same kind of stack. That error is gone.
+  Under 800 MiB, 12 pushes are still refused with "the server is out of memory". What exceeds the budget there was not measured.
+- Under that cap, some of 64 bodies of 60 MiB got no answer within 60 s on an overloaded machine, which looked like a deadlock. They only queue:
+  each counts 240 MiB, so about one runs at a time. With a longer client timeout, all 64 were answered in 19 s and all of 256 in 113 s, 86 of them
+  after 60 s. The longest gap between two answers was 1.8 s.
 
 ## Keepalives
 

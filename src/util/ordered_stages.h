@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <functional>
 #include <initializer_list>
+#include <list>
 #include <mutex>
-#include <thread>
 #include <vector>
+
+#include "util/worker_thread.h"
 
 namespace weir {
 
@@ -53,7 +55,7 @@ class OrderedStages {
   size_t submitted_count_ = 0;
   std::once_flag first_failure_;
   std::exception_ptr first_error_;  // Set before the slots are cancelled.
-  std::vector<std::jthread> threads_;
+  std::list<WorkerThread> threads_;
 };
 
 // Runs OrderedStages on `item_count` items that `prepare` makes from their index, with

@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <list>
 #include <utility>
-#include <vector>
+
+#include "util/worker_thread.h"
 
 namespace weir {
 
@@ -33,7 +35,7 @@ void run_on_threads(size_t task_count, size_t thread_count, absl::FunctionRef<vo
     }
   };
   {
-    std::vector<std::jthread> threads;
+    std::list<WorkerThread> threads;
     while (threads.size() + 1 < std::min(task_count, thread_count)) {
       threads.emplace_back(run_tasks);
     }

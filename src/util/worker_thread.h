@@ -4,10 +4,11 @@
 
 #include <functional>
 
-namespace weir::net {
+namespace weir {
 
 // A thread whose stack the kernel accounts as a stack. Those of std::thread count as data, so a few
-// hundred waiting requests would exhaust RLIMIT_DATA without using any memory.
+// hundred of them would exhaust RLIMIT_DATA without using any memory. Use it for threads whose
+// number grows with the number of requests.
 class WorkerThread {
  public:
   // Throws io_failure if the thread cannot be started. `task` must not throw.
@@ -22,4 +23,4 @@ class WorkerThread {
   pthread_t thread_{};
 };
 
-}  // namespace weir::net
+}  // namespace weir

@@ -1,11 +1,11 @@
-#include "net/server/worker_thread.h"
+#include "util/worker_thread.h"
 
 #include <sys/mman.h>
 
 #include "util/bytes.h"
 #include "util/error.h"
 
-namespace weir::net {
+namespace weir {
 namespace {
 
 constexpr size_t kStackBytes = 8 * kMebibyte;
@@ -24,7 +24,7 @@ WorkerThread::WorkerThread(std::function<void()> task)
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK | MAP_GROWSDOWN, -1,
                     0)) {
   if (stack_ == MAP_FAILED) {
-    throw_system_error("allocate", "the stack of a request thread");
+    throw_system_error("allocate", "the stack of a thread");
   }
   ::mprotect(stack_, kGuardBytes, PROT_NONE);
   ::madvise(stack_, kStackBytes, MADV_NOHUGEPAGE);
@@ -36,7 +36,7 @@ WorkerThread::WorkerThread(std::function<void()> task)
   if (result != 0) {
     ::munmap(stack_, kStackBytes);
     errno = result;
-    throw_system_error("start", "a request thread");
+    throw_system_error("start", "a thread");
   }
 }
 
@@ -45,4 +45,4 @@ WorkerThread::~WorkerThread() {
   ::munmap(stack_, kStackBytes);
 }
 
-}  // namespace weir::net
+}  // namespace weir
