@@ -285,6 +285,24 @@ on a loaded machine, and the run still reports no violation. Both faults are now
 With these changes all 30 patches are detected. The narrowest results were `trust-unsynced-journal-name`, at seed 8,132 of 30,000, and `skip-read-barrier`,
 with 4 violations. The fault runs of `skip-read-barrier`, `skip-lock-check`, `forget-submits` and `ignore-retention` still rely on the random clients.
 
+### Are the replacements as strict?
+
+A model that had not written these changes reviewed them. No limit, seed or workload was loosened, and the random clients still run under every fault.
+
+| Change | Judgement | Now |
+|---|---|---|
+| `revocation-in-partition` in place of `partition`, for `trust-stale-tokens` | Stricter in time, at 4.1 s, but weaker in two ways. It never cut off an edge, which `partition` may do. Its one request could time out, and the run then passed | An edge is cut off too, and each node must respond. The mutation gives 2 violations, one on each node |
+| `pinned-deletion` in place of `kill`, for `ignore-pins` | It passed if garbage collection had not run, or if every fetch failed | It lasts until an unpinned commit that was deleted later has expired on a node, and that node has then answered for the pinned one. The mutation gave 39 violations in a run of 72 s |
+| `evict-without-any-check` in place of `evict-unverified-upload` | As strict as a client's record allows: a loss needs both checks removed. Each check alone keeps its mutation in the simulation | Unchanged |
+| The repaired `delete-without-revocation` | The same defect, with a statement that has no effect | Unchanged |
+| `scripts/mutation-test`: a limit on jobs, and failed builds | As strict. A failed build gives exit code 1, and the patterns and run options of the other mutations are the same | Unchanged |
+
+Both mutations were in one build for that run. The unchanged build passes both faults. Three weaknesses remain:
+
+- A pinning client that is starved for a whole retention period loses its pin legitimately, and that run shows nothing about pins.
+- No mutation now shows that the random pin and token clients detect anything during other faults.
+- Three plans accept a violation of `recovery`, which any timeout of the harness also causes. On a loaded machine, read their logs.
+
 ## The last runs of 0.3.0
 
 All on `a896e8a`, the last change to the code, with the options above. The local runs shared the machine with the test suite.
