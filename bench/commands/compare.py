@@ -2,14 +2,19 @@
 
 import argparse
 import contextlib
+import json
 import os
+import ssl
 from pathlib import Path
 from typing import Any, Iterator
 
 from harness.context import Context
 from harness.engine import LOADS, add_engine_arguments, run_engine
 from harness.git_peer import GitPeer, create_certificate, prepare_repository
-from harness.servers import Server, WeirCluster
+from harness.servers import REPOSITORY_NAME, Server, WeirCluster
+from harness.watchers import Credentials, run_watchers
+
+SIDES = ["weir", "peer"]
 
 
 @contextlib.contextmanager
@@ -29,8 +34,17 @@ def start_server(context: Context, side: str, parent: Path) -> Server:
         if side == "peer":
             tls_directory = create_certificate(parent, ["127.0.0.1"]) if options.tls else None
             return GitPeer(parent / side, context.programs.git, options.packed, tls_directory)
-        shape = {"voters": options.voters, "edges": options.edges}
+        shape = {"voters": options.voters, "edges": options.edges, "settings": options.set}
         return WeirCluster(parent / side, has_authentication=options.tls, **shape)
+
+
+def keep_watchers(cluster_file: Path, count: int) -> contextlib.AbstractContextManager[Any]:
+    cluster, credentials = json.loads(cluster_file.read_text()), Credentials()
+    if count and cluster.get("token_file"):
+        headers = {"Authorization": f"Bearer {Path(cluster['token_file']).read_text().strip()}"}
+        credentials = Credentials(ssl.create_default_context(cafile=cluster["ca_file"]), headers)
+    urls = [f"{node['url']}/{REPOSITORY_NAME}.git" for node in cluster["nodes"]]
+    return run_watchers(urls, count, credentials)
 
 
 def make_load_arguments(context: Context, side: str) -> list[Any]:
@@ -53,6 +67,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--client", choices=["light", "light-git"], default="light")
     parser.add_argument("--voters", type=int, default=3)
     parser.add_argument("--edges", type=int, default=0)
+    parser.add_argument("--set", action="append", default=[], help="KEY=VALUE for Weir's nodes")
+    parser.add_argument("--watchers", type=int, default=0, help="idle clients of Weir's nodes")
+    parser.add_argument("--sides", nargs="+", choices=SIDES, default=SIDES)
     parser.add_argument("--tls", action="store_true", help="use TLS, and for Weir also tokens")
     parser.add_argument("--server-cores", type=int, default=0, help="cores that only servers use")
     add_engine_arguments(parser, *LOADS)
@@ -61,10 +78,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_benchmark(context: Context) -> None:
     options = context.options
     options.packed = options.packed or Path(f"{options.source}.peer")
-    if not options.packed.exists():
+    if "peer" in options.sides and not options.packed.exists():
         prepare_repository(context.programs.git, options.source, options.packed)
-    for side in ["weir", "peer"] * options.runs:
+    for side in options.sides * options.runs:
         with context.make_server_directory() as path, start_server(context, side, path) as server:
             arguments = make_load_arguments(context, side)
-            metrics = run_engine(*arguments, "--cluster", server.cluster_file)
+            with keep_watchers(server.cluster_file, options.watchers if side == "weir" else 0):
+                metrics = run_engine(*arguments, "--cluster", server.cluster_file)
         context.results.add_sample(options.load, side, metrics)

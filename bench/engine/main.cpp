@@ -130,6 +130,11 @@ void add_storm_command(CLI::App& app, Json& result) {
   add_count_option(command, "--clients", options.client_count);
   command.add_option("--client", options.client, "The native protocol, or stock Git's requests")
       ->check(CLI::IsMember({"light", "light-git"}));
+  add_count_option(command, "--bases", options.base_count);
+  command.add_flag("--shallow", options.is_shallow, "The clients have a depth of 1");
+  command.add_flag("--clone", options.is_clone, "The clients have no base");
+  command.add_option("--filter", options.filter, "Of the clients that use the native protocol")
+      ->check(CLI::IsMember({"blob:none", "tree:0"}));
   command.add_option("--profiles", options.profile_prefix,
                      "The prefix of the profiles' names; '' checks out the whole tree");
   command.add_option("--old-tip", options.old_tip, "The newest base, as a revision of the source");

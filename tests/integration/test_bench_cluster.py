@@ -37,6 +37,14 @@ def test_storm_verifies_every_agent(cluster, tmp_path, client, object_format, pr
     assert result["per_checkout.requests"] >= 3
 
 
+@pytest.mark.parametrize(
+    "options", ["--client=light", "--client=light-git", "--filter=tree:0", "--clone"]
+)
+def test_storm_has_shallow_agents(cluster, repository, source, options):
+    arguments = ["--source", source, "--clients=4", "--idle=0s", "--shallow", options]
+    assert run_benchmark(cluster, repository, "storm", *arguments)["checkout.count"] == 4
+
+
 def test_large_push_measures_both_clients(source):
     command = [PROJECT_ROOT / "bench" / "run", "large-push", "--source", source]
     output = run_command([*command, "--git=git", "--runs=1"]).stdout

@@ -31,8 +31,9 @@ void skip_to_pack(git::PacketReader& reader) {
   } while (packet.get_line() != "packfile");
 }
 
-void resolve_pack(Source& source, git::HashAlgorithm algorithm, git::ResolvedObjectVisitor visit) {
-  git::PackStreamReader reader(source, algorithm);
+void resolve_pack(Source& source, const git::ResolveOptions& options,
+                  git::ResolvedObjectVisitor visit) {
+  git::PackStreamReader reader(source, options.algorithm);
   Bytes pack = git::encode_pack_header(reader.get_entry_count());
   MemorySink output(pack);
   std::vector<uint64_t> offsets;
@@ -40,7 +41,7 @@ void resolve_pack(Source& source, git::HashAlgorithm algorithm, git::ResolvedObj
     offsets.push_back(reader.get_entry_offset());
     reader.read_entry_data(&output, nullptr);
   }
-  git::resolve_entries(pack, offsets, {.algorithm = algorithm}, visit);
+  git::resolve_entries(pack, offsets, options, visit);
 }
 
 void check_push_report(ByteView response, size_t command_count) {
@@ -112,7 +113,13 @@ void SmartHttpClient::fetch_objects(const FetchRequest& request, git::ResolvedOb
   skip_to_pack(reader);
   git::SidebandSource pack(reader);
   absl::flat_hash_set<git::ObjectId> missing(request.wants.begin(), request.wants.end());
-  resolve_pack(pack, algorithm_, [&](const git::ResolvedObject& object) {
+  git::ResolveOptions options{.algorithm = algorithm_};
+  if (request.base_source != nullptr) {
+    options.read_external_base = [&](const git::ObjectId& id) {
+      return request.base_source->try_read(id);
+    };
+  }
+  resolve_pack(pack, options, [&](const git::ResolvedObject& object) {
     missing.erase(object.id);
     visit(object);
   });
@@ -173,6 +180,12 @@ Bytes SmartHttpClient::encode_fetch_request(const FetchRequest& request) const {
   git::append_packet_line(body, "filter " + request.filter);
   if (request.is_shallow) {
     git::append_packet_line(body, "deepen 1");
+    for (const git::ObjectId& id : request.haves) {
+      git::append_packet_line(body, fmt::format("shallow {}", id));
+    }
+  }
+  if (request.base_source != nullptr) {
+    git::append_packet_line(body, "thin-pack");
   }
   for (const git::ObjectId& id : request.wants) {
     git::append_packet_line(body, fmt::format("want {}", id));

@@ -16,7 +16,9 @@ struct FetchRequest {
   std::vector<git::ObjectId> wants;
   std::vector<git::ObjectId> haves;
   std::string filter = "blob:none";
-  bool is_shallow = false;  // Asks for the requested commits without their ancestors.
+  // Asks for `wants` without their ancestors, and declares that the client lacks those of `haves`.
+  bool is_shallow = false;
+  const git::ObjectSource* base_source = nullptr;  // If set, the pack may be thin.
 };
 
 struct PushCommand {

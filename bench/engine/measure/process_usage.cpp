@@ -77,6 +77,21 @@ double read_own_cpu_seconds() {
   return read_process_cpu_seconds(getpid());
 }
 
+uint64_t read_accepted_connection_count() {
+  // A line of names is followed by a line of their values.
+  std::ifstream file("/proc/net/snmp");
+  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
+    std::istringstream name_stream(names);
+    std::istringstream value_stream(values);
+    for (std::string name, value; name_stream >> name && value_stream >> value;) {
+      if (name == "PassiveOpens") {
+        return parse_unsigned(value).value_or(0);
+      }
+    }
+  }
+  return 0;
+}
+
 MemorySampler::MemorySampler(std::vector<pid_t> roots, Clock::duration interval)
     : roots_(std::move(roots)),
       task_("memory sampler", interval, [this](const std::stop_token&) { take_sample(); }) {}

@@ -17,6 +17,9 @@ double read_cpu_seconds(const std::vector<pid_t>& parents);
 // Returns the user and system time of this process, without its children.
 double read_own_cpu_seconds();
 
+// Counts the TCP connections that all programs of this network namespace have accepted.
+uint64_t read_accepted_connection_count();
+
 // Samples the resident anonymous memory of some processes and all their descendants until it is
 // destroyed. Mapped files do not count: the kernel can reclaim them.
 class MemorySampler {

@@ -22,7 +22,7 @@ class SourceRepository {
   explicit SourceRepository(const Path& directory);
 
   git::HashAlgorithm get_algorithm() const { return objects_.get_algorithm(); }
-  const git::ObjectSource& get_objects() const { return objects_; }
+  const client::ObjectStore& get_objects() const { return objects_; }
 
   // Runs Git in the repository and returns its output without the last line feed.
   std::string run_git(const Arguments& arguments) const;

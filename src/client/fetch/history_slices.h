@@ -12,6 +12,9 @@ namespace weir::client {
 wire::HistoryPlan request_history_plan(Remote& remote, const wire::HistoryRequest& request,
                                        bool is_repeated = false);
 
+// A plan of up to this estimated size is a small transfer (Remote::for_transfer()).
+inline constexpr uint64_t kMaxSmallHistoryBytes = 8 * kMebibyte;
+
 uint64_t estimate_bytes(const wire::HistoryPlan& plan);
 
 // As Remote::prefetch(), for those of `slices` that other hosts may have and the host store lacks.

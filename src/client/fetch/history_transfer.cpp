@@ -11,7 +11,6 @@
 namespace weir::client {
 namespace {
 
-constexpr uint64_t kMaxSmallTransferBytes = 8 * kMebibyte;
 constexpr size_t kLargeBlobThreadCount = 8;
 // Above what a slice usually holds or builds. Growing a buffer would fault in each page twice, and
 // unused capacity costs only address space.
@@ -56,7 +55,7 @@ HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
                                  const wire::HistoryRequest& request, const wire::HistoryPlan& plan,
                                  const IncomingPacks& incoming, TransferProgress& progress)
     : remote_(remote),
-      slice_remote_(remote.for_transfer(estimate_bytes(plan) <= kMaxSmallTransferBytes)),
+      slice_remote_(remote.for_transfer(estimate_bytes(plan) <= kMaxSmallHistoryBytes)),
       store_(store),
       request_(request),
       plan_(plan),

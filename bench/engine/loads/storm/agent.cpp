@@ -4,15 +4,19 @@
 
 #include "bench/engine/clients/smart_http.h"
 #include "client/fetch/history_slices.h"
+#include "git/tree.h"
 #include "git/tree_diff.h"
 #include "util/threads.h"
+#include "wire/protocol.h"
 
 namespace weir::bench {
 namespace {
 
-// Thousands of agents share the machine, so each gets few threads.
-constexpr size_t kThreadsPerAgent = 2;
-constexpr Milliseconds kRetryTimeout = std::chrono::minutes(30);
+// Thousands of agents share the machine, so a sync gets few threads. A clone has the parallel
+// requests of a real one.
+size_t get_thread_count(const StormOptions& options) {
+  return options.is_clone ? 8 : 2;
+}
 
 // Returns the distinct blobs of `profile` that differ between the trees.
 std::vector<client::RequestedBlob> list_changed_blobs(const git::ObjectSource& objects,
@@ -42,15 +46,21 @@ std::vector<client::RequestedBlob> list_changed_blobs(const git::ObjectSource& o
 
 Agent::Agent(const Scenario& scenario, const Assignment& assignment)
     : scenario_(scenario), url_(assignment.url) {
-  wire::CheckoutRequest checkout{.target_tree = scenario.source.read_tree_id(scenario.target),
-                                 .base_tree = scenario.source.read_tree_id(assignment.base)};
+  wire::CheckoutRequest checkout{.target_tree = scenario.source.read_tree_id(scenario.target)};
+  if (!scenario.options.is_clone) {
+    checkout.base_tree = scenario.source.read_tree_id(assignment.base);
+    haves_ = {scenario.options.is_shallow ? assignment.base : scenario.old_tip};
+  }
   if (!assignment.profile.is_full()) {
     checkout.cone_directories = assignment.profile.get_directories();
   }
-  request_ = {.blobs = list_changed_blobs(scenario.source.get_objects(), *checkout.base_tree,
-                                          checkout.target_tree, assignment.profile),
-              .checkout = checkout,
-              .thread_count = kThreadsPerAgent};
+  const git::ObjectId base_tree =
+      checkout.base_tree.value_or(git::get_empty_tree_id(scenario.source.get_algorithm()));
+  request_ = std::make_shared<const client::BlobRequest>(
+      client::BlobRequest{.blobs = list_changed_blobs(scenario.source.get_objects(), base_tree,
+                                                      checkout.target_tree, assignment.profile),
+                          .checkout = checkout,
+                          .thread_count = get_thread_count(scenario.options)});
 }
 
 void Agent::sync_to_target() const {
@@ -60,38 +70,47 @@ void Agent::sync_to_target() const {
     throw Error(ErrorCode::corruption, "{} served {} as {}, expected {}", url_, kStormRef,
                 result.tip, scenario_.target);
   }
-  if (result.blob_count < request_.blobs.size()) {
+  if (result.blob_count < request_->blobs.size()) {
     throw Error(ErrorCode::corruption, "{} sent {} of {} blobs", url_, result.blob_count,
-                request_.blobs.size());
+                request_->blobs.size());
   }
 }
 
-// Downloads and hashes the new commits and trees, and stores nothing.
-void Agent::verify_history(client::Remote& remote, git::HashAlgorithm algorithm) const {
-  const wire::HistoryPlan plan = client::request_history_plan(remote, {.algorithm = algorithm,
-                                                                       .wants = {scenario_.target},
-                                                                       .haves = {scenario_.old_tip},
-                                                                       .allows_tree_deltas = true});
-  const auto read_tree = [&](const git::ObjectId& id) {
-    return scenario_.source.get_objects().try_read(id);
-  };
-  run_on_threads(plan.slices.size(), kThreadsPerAgent, [&](size_t index) {
+void Agent::fetch_history(client::Remote& remote) const {
+  wire::HistoryRequest request{.algorithm = scenario_.source.get_algorithm(),
+                               .wants = {scenario_.target},
+                               .haves = haves_,
+                               .filter = scenario_.options.filter};
+  const bool has_all_trees = request.filter == "blob:none";
+  request.allows_tree_deltas = has_all_trees;
+  if (scenario_.options.is_shallow) {
+    request.shallow = {.boundary = haves_, .depth = 1, .prefers_connection = !haves_.empty()};
+  }
+  fetch_slices(remote, client::request_history_plan(remote, request));
+  if (!has_all_trees) {
+    const Bytes body = request_->checkout->encode();
+    fetch_slices(remote, remote.download_message<wire::HistoryPlan>(
+                             {.endpoint = std::string(wire::kTreePlanEndpoint),
+                              .body = body,
+                              .headers = {{wire::kTreeEditsHeader, "1"}}}));
+  }
+}
+
+void Agent::fetch_slices(client::Remote& remote, const wire::HistoryPlan& plan) const {
+  const uint64_t byte_count = client::estimate_bytes(plan);
+  client::Remote transfer = remote.for_transfer(byte_count <= client::kMaxSmallHistoryBytes);
+  run_on_threads(plan.slices.size(), get_thread_count(scenario_.options), [&](size_t index) {
     const wire::HistorySlice& slice = plan.slices[index];
     Bytes buffer;
-    client::download_history_slice(remote, slice, plan.slices.size() > 1,
-                                   client::estimate_bytes(plan), buffer, [&](ByteView data) {
-                                     client::resolve_history_slice(
-                                         algorithm, slice, data, read_tree,
-                                         [](const git::ResolvedObject&) {});
-                                   });
+    client::download_history_slice(transfer, slice, plan.slices.size() > 1, byte_count, buffer,
+                                   [&](ByteView data) { scenario_.slices.add_slice(slice, data); });
   });
 }
 
 Agent::SyncResult Agent::sync_with_native_protocol() const {
-  client::Remote remote(
-      url_, {.retry_timeout = kRetryTimeout, .http = scenario_.deployment.get_http_options()});
+  client::Remote remote(url_, {.http = scenario_.deployment.get_http_options()});
   const wire::RefList refs = remote.list_refs({.prefixes = {kStormRef}});
-  verify_history(remote, refs.algorithm);
+  fetch_history(remote);
   const auto read_base = [this](const git::ObjectId& id, Bytes& buffer) {
     buffer = scenario_.source.get_objects().read(id, git::ObjectType::blob);
     return std::optional<ByteView>(buffer);
@@ -99,7 +118,7 @@ Agent::SyncResult Agent::sync_with_native_protocol() const {
   client::BlobConsumer discarding_consumer;
   client::TransferProgress silent_progress;
   const client::BlobFetchResult result =
-      client::stream_objects(remote, read_base, request_, discarding_consumer, silent_progress);
+      client::stream_objects(remote, read_base, *request_, discarding_consumer, silent_progress);
   client::throw_if_missing(result.missing);
   const wire::Ref* ref = refs.find(kStormRef);
   return {ref != nullptr ? ref->id : git::ObjectId(), result.blob_count};
@@ -108,10 +127,13 @@ Agent::SyncResult Agent::sync_with_native_protocol() const {
 Agent::SyncResult Agent::sync_with_git_protocol() const {
   SmartHttpClient client(scenario_.deployment.get_http_client(), url_);
   SyncResult result{.tip = client.list_refs(kStormRef)[kStormRef]};
-  client.fetch_objects({.wants = {scenario_.target}, .haves = {scenario_.old_tip}},
+  client.fetch_objects({.wants = {scenario_.target},
+                        .haves = haves_,
+                        .is_shallow = scenario_.options.is_shallow,
+                        .base_source = &scenario_.source.get_objects()},
                        [](const git::ResolvedObject&) {});
   FetchRequest lazy_fetch;
-  for (const client::RequestedBlob& blob : request_.blobs) {
+  for (const client::RequestedBlob& blob : request_->blobs) {
     lazy_fetch.wants.push_back(blob.id);
   }
   if (!lazy_fetch.wants.empty()) {

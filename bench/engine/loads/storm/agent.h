@@ -3,7 +3,8 @@
 
 #pragma once
 
-#include "bench/engine/target/deployment.h"
+#include "bench/engine/loads/storm/slice_log.h"
+#include "bench/engine/loads/storm/storm.h"
 #include "bench/engine/target/source_repository.h"
 #include "client/fetch/blob_fetch.h"
 
@@ -16,6 +17,8 @@ inline const std::string kStormRef = "refs/heads/" + kStormBranch;
 struct Scenario {
   const SourceRepository& source;
   const Deployment& deployment;
+  const StormOptions& options;
+  SliceLog& slices;
   bool uses_native_protocol = true;  // Otherwise the agents make stock Git's requests.
   git::ObjectId old_tip;             // The branch before the storm.
   git::ObjectId target;
@@ -32,7 +35,11 @@ class Agent {
   // Lists the blobs that the agent will need. `scenario` must outlive the agent.
   Agent(const Scenario& scenario, const Assignment& assignment);
 
-  // Fetches the branch and the changed blobs. Throws corruption if an answer is wrong.
+  // Shares the list of blobs of `other`.
+  Agent(const Agent& other, std::string url) : Agent(other) { url_ = std::move(url); }
+
+  // Fetches the branch and the changed blobs. Throws corruption if an answer is wrong. The slices
+  // of the history are only added to the scenario's log.
   void sync_to_target() const;
 
  private:
@@ -43,11 +50,13 @@ class Agent {
 
   SyncResult sync_with_native_protocol() const;
   SyncResult sync_with_git_protocol() const;
-  void verify_history(client::Remote& remote, git::HashAlgorithm algorithm) const;
+  void fetch_history(client::Remote& remote) const;
+  void fetch_slices(client::Remote& remote, const wire::HistoryPlan& plan) const;
 
   const Scenario& scenario_;
-  const std::string url_;
-  client::BlobRequest request_;
+  std::string url_;
+  std::vector<git::ObjectId> haves_;
+  std::shared_ptr<const client::BlobRequest> request_;
 };
 
 }  // namespace weir::bench

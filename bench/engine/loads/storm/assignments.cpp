@@ -5,7 +5,6 @@
 namespace weir::bench {
 namespace {
 
-constexpr size_t kMinBaseCount = 300;
 constexpr double kBaseAgeSkew = 2;
 constexpr double kProfileSkew = 2;
 // The first of three nodes gets 48% of the agents.
@@ -16,7 +15,8 @@ constexpr double kNodeSkew = 1.5;
 std::vector<Assignment> draw_assignments(const Scenario& scenario, const StormOptions& options) {
   const std::vector<git::SparseProfile> profiles =
       scenario.source.read_profiles(scenario.target, options.profile_prefix);
-  const size_t base_count = std::max(kMinBaseCount, 2 * options.client_count / profiles.size());
+  const size_t base_count =
+      std::max(options.base_count, 2 * options.client_count / profiles.size());
   const std::vector<git::ObjectId> bases =
       scenario.source.list_first_parents(scenario.old_tip, base_count);
   if (bases.size() * profiles.size() < options.client_count) {

@@ -35,6 +35,8 @@ class Storm {
         source_(options.source),
         scenario_{.source = source_,
                   .deployment = deployment,
+                  .options = options,
+                  .slices = slices_,
                   .uses_native_protocol = options.client == "light",
                   .old_tip = source_.resolve_commit(options.old_tip),
                   .target = source_.resolve_commit(options.target)},
@@ -55,6 +57,9 @@ class Storm {
     measure_merge_push();
     spdlog::info("syncing to {}", scenario_.target);
     measure_storm(load);
+    spdlog::info("verifying the history");
+    cores_.bind_to_agent_cores();
+    slices_.verify_slices(source_, failures_);
     failures_.add_to_result(result_);
     return result_;
   }
@@ -66,9 +71,25 @@ class Storm {
 
   void prepare_agents() {
     agents_.resize(assignments_.size());
-    run_on_threads(agents_.size(), get_core_count(), [this](size_t index) {
-      agents_[index].emplace(scenario_, assignments_[index]);
+    // The clones of one profile need the same blobs.
+    const auto find_first_equal = [&](size_t index) -> size_t {
+      const auto has_same_profile = [&](const Assignment& other) {
+        return other.profile.get_directories() == assignments_[index].profile.get_directories();
+      };
+      return options_.is_clone
+                 ? std::ranges::find_if(assignments_, has_same_profile) - assignments_.begin()
+                 : index;
+    };
+    run_on_threads(agents_.size(), get_core_count(), [&](size_t index) {
+      if (find_first_equal(index) == index) {
+        agents_[index].emplace(scenario_, assignments_[index]);
+      }
     });
+    for (size_t index = 0; index < agents_.size(); ++index) {
+      if (!agents_[index]) {
+        agents_[index].emplace(*agents_[find_first_equal(index)], assignments_[index].url);
+      }
+    }
   }
 
   void measure_idle_phase(BackgroundLoad& load) {
@@ -97,6 +118,7 @@ class Storm {
     const Traffic load_before = load.get_traffic();
     const ServerUsage usage_before = deployment_.read_usage();
     const double own_cpu_before = read_own_cpu_seconds();
+    const uint64_t connections_before = read_accepted_connection_count();
     BackgroundLoad::Latencies latencies;
     load.run_during(latencies, [this] { sync_agents(); });
 
@@ -113,6 +135,7 @@ class Storm {
                       divide_by_agents(load_after.received_bytes - load_before.received_bytes)},
         {"requests", divide_by_agents(usage.request_count) -
                          divide_by_agents(load_after.request_count - load_before.request_count)},
+        {"connections", divide_by_agents(read_accepted_connection_count() - connections_before)},
         {"bench_cpu_seconds", divide_by_agents(read_own_cpu_seconds() - own_cpu_before)}};
     result_["server_peak_anonymous_bytes"] = server_memory.get_peak_bytes();
   }
@@ -137,6 +160,7 @@ class Storm {
   const StormOptions& options_;
   const CorePartition cores_;
   const SourceRepository source_;
+  SliceLog slices_;
   const Scenario scenario_;
   const std::vector<Assignment> assignments_;
   std::vector<std::optional<Agent>> agents_;

@@ -13,6 +13,14 @@ struct StormOptions {
   // "light" speaks the native protocol, and "light-git" makes stock Git's requests.
   std::string client = "light";
   size_t client_count = 100;
+  // The least number of bases to draw from.
+  size_t base_count = 300;
+  // If set, each agent has only its base, as a clone with --depth 1.
+  bool is_shallow = false;
+  // If set, the agents have nothing, and clone the target.
+  bool is_clone = false;
+  // "blob:none", or "tree:0" for native agents that fetch only the trees of their profiles.
+  std::string filter = "blob:none";
   // Agents draw from the profiles whose names start with this. Empty checks out the whole tree.
   std::string profile_prefix = "team-";
   // How many cores the agents leave to the servers and the background load. With 0, all are shared.

@@ -1,0 +1,34 @@
+#include "bench/engine/loads/storm/slice_log.h"
+
+#include "client/fetch/history_slices.h"
+#include "util/threads.h"
+
+namespace weir::bench {
+
+void SliceLog::add_slice(const wire::HistorySlice& slice, ByteView body) {
+  const uint64_t checksum = compute_checksum(body, slice.object_count);
+  std::unique_lock lock(mutex_);
+  if (checksums_.insert(checksum).second) {
+    lock.unlock();
+    Bytes copy(body);
+    lock.lock();
+    slices_.emplace_back(slice, std::move(copy));
+  }
+}
+
+void SliceLog::verify_slices(const SourceRepository& source, FailureLog& failures) const {
+  const auto read_tree = [&](const git::ObjectId& id) { return source.get_objects().try_read(id); };
+  const auto check_object = [&](const git::ResolvedObject& object) {
+    if (!source.get_objects().contains(object.id)) {
+      throw Error(ErrorCode::corruption, "object {} of a slice is not in the source", object.id);
+    }
+  };
+  run_on_threads(slices_.size(), get_core_count(), [&](size_t index) {
+    failures.try_run([&] {
+      const auto& [slice, body] = slices_[index];
+      client::resolve_history_slice(source.get_algorithm(), slice, body, read_tree, check_object);
+    });
+  });
+}
+
+}  // namespace weir::bench
