@@ -186,6 +186,27 @@ def test_full_queue_refuses_with_a_hint_and_admitted_responses_are_not_cut(
         assert len(pack) > 30 * MIB and pack.endswith(b"0000")
 
 
+def test_refusal_says_whether_the_queue_advances(start_cluster, open_connections):
+    limits = [f"admission.bulk.max_{name}=1" for name in ("running", "admitted", "queued")]
+    cluster = start_cluster(voters=1, settings=limits)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    push_change(url, MAIN, os.urandom(30 * MIB))
+    body, clones = start_slow_clones(node, url, open_connections, 1, "anonymous")
+    wait_until(lambda: node.get_metric("weir_admitted_requests"), "a clone is admitted")
+
+    def is_refusal_advancing():
+        clones.extend(start_slow_clones(node, url, open_connections, 1, "anonymous")[1])
+        wait_until(lambda: node.get_metric("weir_queued_requests"), "a clone is queued")
+        refusal = post_upload_pack(url, body)
+        assert refusal.status == 429
+        clones.pop(0).close()
+        wait_until(lambda: not node.get_metric("weir_queued_requests"), "the queue is empty")
+        return "Weir-Queue-Advancing" in refusal.headers
+
+    assert not is_refusal_advancing()
+    wait_until(is_refusal_advancing, "a refusal follows the release of a slot")
+
+
 def test_one_identity_cannot_take_every_slot(start_cluster, git, tmp_path, open_connections):
     cluster = start_cluster(voters=1, settings=["admission.bulk.max_admitted=4"])
     node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())

@@ -4,6 +4,7 @@
 
 #include "net/address.h"
 #include "net/delayed_response.h"
+#include "net/queue_progress.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -93,6 +94,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     Bytes message(kMaxErrorBodyBytes, '\0');
     message.resize(read_fully(*this, message));
     is_refused_ = true;
+    is_queue_advancing_ = response_->get_headers().find(net::kQueueAdvancingHeader).has_value();
     redirect_url_ = find_redirect_url(*response_, request_.url, suffix);
     throw net::make_response_error(response_->get_status(), response_->get_headers(), message);
   }

@@ -44,6 +44,8 @@ class Remote::Attempt final : public Source {
   bool is_node_busy() const { return is_node_busy_; }
   // Whether the node refused the request. Otherwise an error arose on the way or in the client.
   bool is_refused() const { return is_refused_; }
+  // Whether the refusal says that the node's queue serves other requests.
+  bool is_queue_advancing() const { return is_queue_advancing_; }
   // The repository's new URL, if the node refused with a redirect.
   const std::optional<std::string>& get_redirect_url() const { return redirect_url_; }
   // Returns nullopt if `error`, which ended the attempt, would end every other one too.
@@ -71,6 +73,7 @@ class Remote::Attempt final : public Source {
   std::atomic<bool> is_node_busy_ = remote_.nodes.is_busy(node_);
   bool is_reachable_ = false;
   bool is_refused_ = false;
+  bool is_queue_advancing_ = false;
   std::optional<std::string> redirect_url_;
 };
 

@@ -278,6 +278,9 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       // Behind a proxy, only the entry node need have a certificate that this client trusts.
       const bool is_other_untrusted = kind == FailureKind::untrusted && !is_entry_node;
       policy.record_failure(*node, error, is_other_untrusted ? FailureKind::unreachable : *kind);
+      if (attempt.is_queue_advancing()) {
+        policy.reset_timeout();  // As with a slow download, only a stall is a reason to give up.
+      }
       ++state_->retry_count;
     }
   }

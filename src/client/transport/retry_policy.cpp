@@ -44,7 +44,7 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
   }
   has_busy_node_ |= is_reachable && is_outage(error.get_code());
   retry_after_ = std::max<Milliseconds>(retry_after_, error.get_retry_after());
-  if (!deadline_) {
+  if (!deadline_ || deadline_ == Deadline::max()) {
     deadline_ = get_deadline_after(timeout_);
   }
 }

@@ -40,6 +40,8 @@ class RetryPolicy {
   Milliseconds get_connect_timeout() const;
 
   void record_failure(NodeIndex node, const Error& error, FailureKind kind);
+  // The timeout counts again from the next failure.
+  void reset_timeout() { deadline_ = Deadline::max(); }
 
   // Ends a round in which every node failed, and returns the delay before the next one. Throws the
   // most informative error if the timeout has passed or if waiting is unlikely to help: for several

@@ -3,6 +3,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "net/delayed_response.h"
+#include "net/queue_progress.h"
 #include "net/server_timing.h"
 
 namespace weir::net {
@@ -17,7 +18,7 @@ constexpr size_t kMaxKeepaliveBytes = kKibibyte;
 constexpr size_t kReserveBytes = kKibibyte;
 constexpr std::chrono::seconds kDefaultRetryDelay{1};
 
-Headers make_error_headers(const Error& error) {
+Headers make_error_headers(const Error& error, const Headers& handler_headers) {
   Headers headers = {{kErrorCodeHeader, to_string(error.get_code())}};
   // After `unavailable` another node may answer at once, so that hint may be zero.
   std::chrono::seconds delay = error.get_retry_after();
@@ -26,6 +27,9 @@ Headers make_error_headers(const Error& error) {
   }
   if (delay.count() > 0 || error.get_code() == ErrorCode::unavailable) {
     headers.set("Retry-After", std::to_string(delay.count()));
+  }
+  if (const auto value = handler_headers.find(kQueueAdvancingHeader)) {
+    headers.set(kQueueAdvancingHeader, *value);
   }
   if (error.get_code() == ErrorCode::unauthenticated) {
     headers.set("WWW-Authenticate", std::string(kAuthenticationChallenge));
@@ -119,7 +123,7 @@ bool ResponseWriter::send_error(const Error& error) {
     filler_.clear();
   }
   status = get_http_status(error.get_code());
-  headers = make_error_headers(error);
+  headers = make_error_headers(error, headers);
   send(kTextContentType, fmt::format("{}\n", error.what()));
   finish();
   return true;

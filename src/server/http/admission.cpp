@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/queue_progress.h"
 #include "net/server/handshake_queue.h"
 #include "util/memory_limit.h"
 #include "util/text.h"
@@ -66,8 +67,7 @@ thread_local AdmissionController::RequestScope* AdmissionController::RequestScop
     nullptr;
 
 AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
-                                                net::Request& request,
-                                                const net::Response& response)
+                                                net::Request& request, net::Response& response)
     : admission_(admission),
       response_(response),
       outage_wait_(admission.outage_budget_, response),
@@ -160,7 +160,15 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
       policy.on_waiting();
     }
   };
-  return {queue, queue.acquire(scope->requester_, {policy.deadline, check_client})};
+  try {
+    return {queue, queue.acquire(scope->requester_, {policy.deadline, check_client})};
+  } catch (const Error& error) {
+    if (cost_class == CostClass::bulk && error.get_code() == ErrorCode::overloaded &&
+        queue.is_advancing()) {
+      scope->response_.headers.set(net::kQueueAdvancingHeader, "1");
+    }
+    throw;
+  }
 }
 
 bool AdmissionController::is_busy() const {

@@ -46,8 +46,7 @@ class AdmissionController {
   // this thread acquires meanwhile. Throws overloaded if the identity has too many requests.
   class RequestScope {
    public:
-    RequestScope(AdmissionController& admission, net::Request& request,
-                 const net::Response& response);
+    RequestScope(AdmissionController& admission, net::Request& request, net::Response& response);
     RequestScope(RequestScope&&) = delete;
     ~RequestScope();
 
@@ -64,7 +63,7 @@ class AdmissionController {
 
     friend class AdmissionController;
     AdmissionController& admission_;
-    const net::Response& response_;
+    net::Response& response_;
     OutageWait outage_wait_;
     const Requester requester_;
     RequestMemory::Reservation memory_;
@@ -94,7 +93,8 @@ class AdmissionController {
   explicit AdmissionController(const AdmissionOptions& options);
 
   // Throws overloaded, with a retry hint, if the queue is full or the policy's deadline passes,
-  // and unavailable if the request's client leaves meanwhile.
+  // and unavailable if the request's client leaves meanwhile. The refusal of a bulk request has
+  // net::kQueueAdvancingHeader while others are being admitted.
   [[nodiscard]] Ticket admit(CostClass cost_class, const QueuePolicy& policy = {});
 
   // Whether so many bulk requests are in progress that one more would mostly wait, for a core or

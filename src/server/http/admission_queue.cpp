@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::chrono::seconds kPollInterval{1};
 constexpr std::chrono::seconds kRetryDelay{1};
+constexpr std::chrono::seconds kAdvancingPeriod{10};
 constexpr std::chrono::seconds kMinStalledReadDuration{1};
 // A search visits every holder, so the waiters share one in each such interval.
 constexpr Milliseconds kParkingInterval{100};
@@ -57,7 +58,13 @@ AdmissionQueue::Slot AdmissionQueue::acquire(const Requester& requester,
 
 void AdmissionQueue::release(Slot slot) {
   const std::scoped_lock lock(mutex_);
+  advancing_end_time_ = get_deadline_after(kAdvancingPeriod);
   free_slot(slot);
+}
+
+bool AdmissionQueue::is_advancing() const {
+  const std::scoped_lock lock(mutex_);
+  return Clock::now() < advancing_end_time_;
 }
 
 void AdmissionQueue::suspend() {

@@ -61,6 +61,9 @@ class AdmissionQueue {
   void suspend();
   void resume();
 
+  // Whether a request has released its slot in the last few seconds.
+  bool is_advancing() const;
+
   const AdmissionLimits& get_limits() const { return limits_; }
   AdmissionStatistics get_statistics() const;
 
@@ -103,6 +106,7 @@ class AdmissionQueue {
   // The addresses of the elements of `parked_`.
   absl::flat_hash_set<const Requester* const*> parked_slots_;
   Deadline next_parking_time_;
+  Deadline advancing_end_time_ = Deadline::min();
   WaiterList waiters_;  // While a slot is free, each of them is at its identity's share.
   absl::node_hash_map<std::string, Usage> usage_by_identity_;
   size_t running_count_ = 0;

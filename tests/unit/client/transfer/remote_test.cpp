@@ -9,6 +9,7 @@
 
 #include "client/transfer/fake_node.h"
 #include "client/transport/retry_policy.h"
+#include "net/queue_progress.h"
 #include "support/error_matchers.h"
 #include "util/threads.h"
 
@@ -186,6 +187,22 @@ TEST(RemoteTest, DownloadsThatTakeTurnsShareOneRetryTimeout) {
     EXPECT_THAT(download, ThrowsError(ErrorCode::unavailable, "no quorum"));
   });
   EXPECT_EQ(std::count(was_requested.begin(), was_requested.end(), true), 1);
+}
+
+TEST(RemoteTest, OnlyARefusalByAStalledQueueCountsTowardsTheRetryTimeout) {
+  constexpr int kAdvancingCount = 2;
+  std::atomic<int> attempt_count = 0;
+  const FakeNode node([&](std::string_view, ByteView, net::Response& response) -> Bytes {
+    if (++attempt_count <= kAdvancingCount) {
+      response.headers.set(net::kQueueAdvancingHeader, "1");
+    }
+    throw Error(ErrorCode::overloaded, "refused by the test");
+  });
+  RemoteOptions options = make_direct_options();
+  options.retry_timeout = Milliseconds(0);
+  Remote remote(node.get_url(), options);
+  EXPECT_THAT([&] { remote.list_refs({}); }, ThrowsError(ErrorCode::overloaded));
+  EXPECT_EQ(attempt_count, kAdvancingCount + 1);
 }
 
 TEST(RemoteTest, CommandsWithRememberedDistancesSpreadOverTheNearNodes) {
