@@ -11,6 +11,7 @@
 #include <deque>
 
 #include "git/tree.h"
+#include "server/native/trees/sparse_bitset.h"
 #include "server/native/trees/tree_slice_key.h"
 #include "util/path_text.h"
 
@@ -54,8 +55,11 @@ class TreeSlicePlanner {
     walk_directories(
         {root}, [&](std::span<const TreeOrdinals> pairs, std::span<const Ordinal> removed_trees) {
           for (const TreeOrdinals pair : pairs) {
-            has_new_directory |= pair.base == kNoTree;
-            covered_trees_.insert(pair.base);
+            if (pair.base == kNoTree) {
+              has_new_directory = true;
+            } else {
+              covered_trees_.insert(pair.base);
+            }
           }
           for (const Ordinal tree : removed_trees) {
             removed.push_back({{.target = tree}});
@@ -148,7 +152,7 @@ class TreeSlicePlanner {
   }
 
   void add_directory(const SelectedDirectory& directory) {
-    const bool is_new = covered_trees_.insert(directory.trees.target).second;
+    const bool is_new = covered_trees_.insert(directory.trees.target);
     if (!is_new && !directory.partial_path) {
       return;
     }
@@ -176,7 +180,7 @@ class TreeSlicePlanner {
     // A sparse index names these, and Git fetches each absent one whenever it writes the index.
     for (const size_t index : unselected_indexes) {
       const TreeOrdinals trees = tree->children[index].trees;
-      if (covered_trees_.insert(trees.target).second) {
+      if (covered_trees_.insert(trees.target)) {
         const auto child = encoder_.get_tree(trees);
         add_item(ids, tree->children.size() + index + 1, {&trees, 1}, child->encoding.bytes.size(),
                  child->content_bytes);
@@ -229,7 +233,7 @@ class TreeSlicePlanner {
   const wire::SliceKind kind_;
   const git::SparseProfile& profile_;
   uint64_t visited_count_ = 0;
-  absl::flat_hash_set<Ordinal> covered_trees_;  // The client has them, or a slice does.
+  SparseBitset covered_trees_;  // The client has them, or a slice does.
   std::deque<SelectedDirectory> pending_;
   TreeSlicePlan plan_;
 
