@@ -207,6 +207,30 @@ def test_refusal_says_whether_the_queue_advances(start_cluster, open_connections
     wait_until(is_refusal_advancing, "a refusal follows the release of a slot")
 
 
+def test_plan_of_a_shallow_fetch_waits_for_a_bulk_slot(
+    start_cluster, git, tmp_path, open_connections
+):
+    limits = [f"admission.bulk.max_{name}=1" for name in ("running", "admitted")]
+    node, url, source, _ = start_node(start_cluster, git, tmp_path, *limits)
+    source.commit_files({"file": os.urandom(30 * MIB)})
+    parent = source.resolve_revision()
+    source.commit_files({"file": "third"})
+    source.run("push", "-q", "origin", "main")
+    run_weir("clone", "--depth=1", url, tmp_path / "shallow")
+    wait_until(lambda: not node.get_metric("weir_admitted_requests"), "the slot is free")
+    _, (clone,) = start_slow_clones(node, url, open_connections, 1, "anonymous")
+    wait_until(lambda: node.get_metric("weir_admitted_requests"), "a clone is admitted")
+    shallow_file = tmp_path / "shallow" / ".git" / "shallow"
+    with ThreadPoolExecutor() as executor:
+        fetch = executor.submit(run_weir, "fetch", "--deepen=1", cwd=tmp_path / "shallow")
+        wait_until(lambda: node.get_metric("weir_queued_requests"), "the fetch is queued")
+        # The client lists a commit as shallow as soon as it has the plan.
+        queued_boundary = shallow_file.read_text()
+        clone.close()
+        fetch.result()
+    assert parent not in queued_boundary and parent in shallow_file.read_text()
+
+
 def test_one_identity_cannot_take_every_slot(start_cluster, git, tmp_path, open_connections):
     cluster = start_cluster(voters=1, settings=["admission.bulk.max_admitted=4"])
     node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())

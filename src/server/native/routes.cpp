@@ -126,8 +126,10 @@ class NativeService {
         selection.haves.push_back(*ordinal);
       }
     }
-    const auto ticket =
-        admission_.admit(selection.haves.empty() ? CostClass::bulk : CostClass::small);
+    // The bases of shallow clients differ, so they share few plans. As bulk requests, their plans
+    // are limited by the cores, and the node reports that it is busy (journal/studio-storm.md).
+    const bool is_bulk = selection.haves.empty() || query.shallow;
+    const auto ticket = admission_.admit(is_bulk ? CostClass::bulk : CostClass::small);
     std::optional<wire::BoundaryChange> boundary_change;
     if (query.shallow) {
       boundary_change =
