@@ -1,4 +1,5 @@
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
@@ -20,14 +21,24 @@ namespace {
 constexpr int kUsageExitCode = 2;
 constexpr Milliseconds kHistoryPollInterval{200};
 
-// The data directory has the content of every repository, which only token holders may read.
-void restrict_new_files_to_owner() {
+// The data directory has the content of every repository, which only token holders may read. So a
+// node cannot read what root writes there, and opening the state database already writes.
+void restrict_new_files_to_owner(const server::NodeConfig& config) {
   ::umask(S_IRWXG | S_IRWXO);
+  const Path& directory = config.replica.data_directory;
+  struct stat status{};
+  if (::geteuid() == 0 && ::stat((directory / "lock").c_str(), &status) == 0 &&
+      status.st_uid != 0) {
+    throw Error(ErrorCode::invalid_input,
+                "the node in {} runs as user {}, who could not read the files that root writes; "
+                "run this command with sudo -u '#{}'",
+                directory.string(), status.st_uid, status.st_uid);
+  }
 }
 
 void run_node(const Path& config_path) {
-  restrict_new_files_to_owner();
   const server::NodeConfig config = server::load_node_config(config_path);
+  restrict_new_files_to_owner(config);
   limit_allocator_retention();
   server::configure_logging(config.log, config.replica.self.name);
   catch_stop_signals();
@@ -133,7 +144,7 @@ void add_recover_command(CLI::App& app) {
   command->add_flag("--drop-absent-segments", options->drops_absent_segments,
                     "Roll a repository back to before the first segment that this voter lacks");
   command->callback([options] {
-    restrict_new_files_to_owner();
+    restrict_new_files_to_owner(server::load_node_config(options->config_path));
     recover_cluster(*options);
   });
 }

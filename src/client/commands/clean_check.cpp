@@ -15,6 +15,7 @@ class DifferenceList {
   // `prefix` is the path of the repository in the outermost one.
   void add_repository(LocalRepository& repository, Progress& progress, const std::string& prefix,
                       const LocalChanges& changes) {
+    check_case_not_ignored(repository);
     add_paths("unmerged:", prefix, changes.unmerged);
     add_paths("staged:", prefix, changes.staged);
     add_paths("modified:", prefix, changes.modified);
@@ -86,6 +87,14 @@ class DifferenceList {
 };
 
 }  // namespace
+
+void check_case_not_ignored(const LocalRepository& repository) {
+  if (repository.get_config().get_bool("core.ignoreCase") == true) {
+    throw Error(ErrorCode::invalid_input,
+                "--clean does not support core.ignoreCase, under which Git overlooks untracked "
+                "files; run 'git config core.ignoreCase false'");
+  }
+}
 
 void check_clean(LocalRepository& repository, ObjectFetcher& fetcher, const LocalChanges& changes) {
   if (const std::optional<git::ObjectId> head = repository.read_head().commit) {

@@ -12,6 +12,7 @@
 #include "client/remote_helper/setup.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
+#include "client/virtual/state/layout.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/history/tracking.h"
 #include "git/filter.h"
@@ -267,6 +268,24 @@ bool holds_unfinished_clone(const Path& git_dir, const CloneOptions& options) {
 
 void mark_clone_finished(const Path& git_dir) {
   remove_file(git_dir / kUnfinishedMarker);
+}
+
+void check_clone_checked_out(const LocalRepository& repository) {
+  if (exists(repository.get_directory().git_dir / kUnfinishedMarker) &&
+      !repository.read_head().commit) {
+    throw Error(ErrorCode::conflict,
+                "the clone was interrupted; repeat that 'weir clone', or give this sync both a "
+                "revision and a profile or --full");
+  }
+}
+
+void check_clone_mountable(const GitDirectory& directory) {
+  if (directory.git_dir == directory.work_tree / ".git" &&
+      exists(directory.git_dir / kUnfinishedMarker) && is_virtual_workspace(directory)) {
+    throw Error(ErrorCode::corruption,
+                "the clone was interrupted; repeat that 'weir clone', or delete {} and clone again",
+                quote_text(directory.work_tree.native()));
+  }
 }
 
 }  // namespace weir::client

@@ -56,4 +56,11 @@ class CloneBuilder {
 bool holds_unfinished_clone(const Path& git_dir, const CloneOptions& options);
 void mark_clone_finished(const Path& git_dir);
 
+// Throws conflict if `repository` is an interrupted clone with no checkout. Only the clone knows
+// the branch and the profile that were requested.
+void check_clone_checked_out(const LocalRepository& repository);
+// Throws corruption if `directory` is a virtual clone that was interrupted before it could be
+// mounted. Only the clone can go on from there.
+void check_clone_mountable(const GitDirectory& directory);
+
 }  // namespace weir::client

@@ -315,13 +315,8 @@ class Eviction {
   EvictResult result_;
 };
 
-}  // namespace
-
-EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
-                  const EvictOptions& options) {
-  if (has_precious_objects(repository)) {
-    throw Error(ErrorCode::conflict, "extensions.preciousObjects forbids deleting objects");
-  }
+EvictResult fetch_and_evict(LocalRepository& repository, ObjectFetcher& fetcher,
+                            const EvictOptions& options) {
   const FetchResult fetched = fetch(repository, fetcher);
   const EvictResult result = evict_blobs(repository, fetcher, fetched.current_tips, options);
   renew_pins_if_due(repository, fetcher, fetched.retention);
@@ -329,6 +324,34 @@ EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
     remove_file(get_small_blob_mark_path(repository.get_directory()));
   }
   return result;
+}
+
+}  // namespace
+
+EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
+                  const EvictOptions& options) {
+  if (has_precious_objects(repository)) {
+    throw Error(ErrorCode::conflict, "extensions.preciousObjects forbids deleting objects");
+  }
+  EvictResult large;
+  try {
+    return fetch_and_evict(repository, fetcher, options);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::io_failure || options.is_dry_run) {
+      throw;
+    }
+    // The disk may be full. A large blob has a pack of its own, whose removal needs no space.
+    EvictOptions large_options = options;
+    large_options.is_only_large_blobs = true;
+    large = evict_blobs(repository, fetcher, {}, large_options);
+    if (large.blob_count == 0) {
+      throw;
+    }
+  }
+  const EvictResult rest = fetch_and_evict(repository, fetcher, options);
+  return {.blob_count = large.blob_count + rest.blob_count,
+          .content_bytes = large.content_bytes + rest.content_bytes,
+          .freed_bytes = large.freed_bytes + rest.freed_bytes};
 }
 
 EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,

@@ -6,6 +6,7 @@
 
 #include "client/store/git_command.h"
 #include "git/ref_name.h"
+#include "util/environment.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -76,6 +77,38 @@ GitDirectory query_directory(const Path& start_directory, std::vector<std::strin
               has_work_tree && lines[1] != lines[2] ? open_directory(lines[3]) : nullptr};
 }
 
+// Git skips a .git directory that is damaged, and takes the repository around it. `git_dir` is the
+// one that Git has found from `start_directory`.
+void check_no_repository_skipped(const Path& start_directory, const Path& git_dir) {
+  std::error_code error;
+  Path directory = weakly_canonical(start_directory, error);
+  while (!exists(directory / ".git", error) && directory.has_relative_path()) {
+    directory = directory.parent_path();
+  }
+  const Path nearest = directory / ".git";
+  if (is_directory(nearest, error) && !equivalent(nearest, git_dir, error)) {
+    throw Error(ErrorCode::corruption,
+                "{} is no valid repository, so Git would use {}; repair or delete the first",
+                quote_text(nearest.native()), quote_text(git_dir.native()));
+  }
+}
+
+// The .git file of a copied worktree names the original's HEAD and index. A worktree that was only
+// moved has left nothing at its recorded path.
+void check_not_copied_worktree(const GitDirectory& directory) {
+  const Bytes content = read_file_if_exists(directory.git_dir / "gitdir").value_or("");
+  const Path recorded = directory.git_dir / content.substr(0, content.find('\n'));
+  std::error_code error;
+  if (is_regular_file(recorded, error) &&
+      !equivalent(recorded.parent_path(), directory.work_tree, error)) {
+    throw Error(ErrorCode::conflict,
+                "{} uses the HEAD and the index of the worktree {}, as a copy of it does; create "
+                "its own with 'git worktree add'",
+                quote_text(directory.work_tree.native()),
+                quote_text(recorded.parent_path().lexically_normal().native()));
+  }
+}
+
 }  // namespace
 
 GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algorithm,
@@ -111,6 +144,12 @@ GitDirectory GitDirectory::create(const Path& work_tree, git::HashAlgorithm algo
 GitDirectory GitDirectory::discover(const Path& start_directory) {
   GitDirectory directory = query_directory(absolute(start_directory), {}, true);
   directory.uses_index_variable = true;
+  if (!find_environment_variable("GIT_DIR")) {
+    check_no_repository_skipped(absolute(start_directory), directory.git_dir);
+    if (directory.git_dir != directory.common_dir) {
+      check_not_copied_worktree(directory);
+    }
+  }
   return directory;
 }
 

@@ -4,6 +4,8 @@
 #include "cli/weir/reports.h"
 #include "cli/weir/selection_options.h"
 #include "client/commands/after_checkout.h"
+#include "client/commands/clean_check.h"
+#include "client/commands/clone_builder.h"
 #include "client/commands/workspace_lock.h"
 #include "client/daemon/daemon_client.h"
 #include "client/following/follow_client.h"
@@ -43,6 +45,10 @@ void run_sync(Arguments& arguments, Console& console) {
   }
   client::LocalRepository repository =
       client::LocalRepository::discover(/*allows_unproven_files=*/arguments.sync.is_forced);
+  client::check_clone_mountable(repository.get_directory());
+  if (arguments.cleans) {
+    client::check_case_not_ignored(repository);
+  }
   client::ObjectFetcher fetcher(repository, console.get_progress());
   if (arguments.sync.is_forced) {
     repository.disable_hooks();
@@ -54,6 +60,9 @@ void run_sync(Arguments& arguments, Console& console) {
     const client::WorkspaceLock lock(repository, fetcher,
                                      arguments.sync.is_forced ? client::LockPurpose::force_checkout
                                                               : client::LockPurpose::change);
+    if (!arguments.sync.revision || !arguments.sync.selection) {
+      client::check_clone_checked_out(repository);
+    }
     const client::GitDirectory& directory = repository.get_directory();
     marker.emplace(directory, client::FlushMarker::Options{
                                   .skips_flush = arguments.skips_flush &&

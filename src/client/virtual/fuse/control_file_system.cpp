@@ -155,6 +155,9 @@ constexpr fuse_operations kOperations = {
 }  // namespace
 
 void ControlFileSystem::mount(std::string_view source) {
+  // A backup or a copy may have left out the empty directories. If this fails, so does the mount.
+  std::error_code ignored;
+  create_directories(paths.control / "objects", ignored);
   // Git writes an object itself if it cannot touch the copy here.
   FuseArguments arguments(source, kControlFileSystemType, "ro");
   fuse* file_system = fuse_new(arguments.get(), &kOperations, sizeof(kOperations), this);

@@ -112,6 +112,17 @@ void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& sco
   }
 }
 
+// Git spares only the name .git, and would delete the repository under any other.
+void check_repository_not_cleaned(const GitDirectory& directory) {
+  const Path path = directory.common_dir.lexically_relative(directory.work_tree);
+  if (!path.empty() && *path.begin() != ".." && *path.begin() != ".git") {
+    throw Error(ErrorCode::conflict,
+                "cannot remove the untracked files, because the Git directory {} is among them; "
+                "move it out of the working tree",
+                quote_text(path.native()));
+  }
+}
+
 // Runs `git clean` once, and makes its removals durable.
 GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope) {
   std::vector<std::string> arguments = {"clean", "-d", "--force", "--force"};
@@ -135,6 +146,7 @@ GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope)
 }
 
 void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
+  check_repository_not_cleaned(directory);
   check_no_mount_cleaned(directory, scope);
   GitResult result = run_clean_pass(directory, scope);
   // Removing an untracked .gitignore exposes the files that it hid.

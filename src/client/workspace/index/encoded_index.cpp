@@ -35,8 +35,12 @@ void read_records(Decoder& decoder, std::optional<timespec> mtime, EncodedIndex&
     if (record.get_path().empty()) {
       throw Error(ErrorCode::invalid_input, "the Git index is split{}", kSplitIndexAdvice);
     }
-    if (record.get_path() < previous_path) {
-      decoder.fail(fmt::format("entry {} is out of order", quote_text(record.get_path())));
+    // Git 2.39 can repeat an entry of a sparse index in place of all later ones.
+    const int order = record.get_path().compare(previous_path);
+    if (order < 0 || (order == 0 && !record.is_unmerged())) {
+      decoder.fail(
+          fmt::format("entry {} is repeated or out of order; remove the index and run 'git reset'",
+                      quote_text(record.get_path())));
     }
     previous_path = record.get_path();
     if (mtime) {
