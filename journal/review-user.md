@@ -79,3 +79,48 @@ Refusing every data directory with any other file was rejected for the same reas
 | `weir locks Art` prints "No locks" when `art` has some | Paths are case-sensitive |
 
 `variants` of a profile, a list for `weir lock --stdin` and a `node.toml` gave no misread.
+
+## A third pass, with copies and damage
+
+Another model that had not written the code used the programs of 2027-01-09 from the README and docs, for 24 minutes of commands, with Git 2.39 and 2.56.
+It did a programmer's, an artist's, an agent's and an operator's tasks, also as another user, in containers, offline and on a full disk. It left out submodules,
+the merging of locked files, transfer between hosts and the packages. Twelve runs of 105 to 394 random commands compared a real workspace with a virtual one.
+
+17 faults: 3 losses, 3 wrong answers, no leak, 6 outages and 5 others. The pass was not clean. The tests are in `test_ordinary_mistakes.py`.
+
+| Harm | Fault | Fix |
+|---|---|---|
+| Loss | With an empty `HEAD` in a nested workspace, Git selects the outer one, and a forced sync discarded that one's edits | A `.git` directory that Git has skipped is exit code 8 |
+| Loss | A forced sync in the copy of a linked worktree moved the original's HEAD and discarded its index | Refused if the recorded path of the worktree is another directory that exists |
+| Loss | `--clean` deleted a Git directory in the working tree that was not named `.git` | Refused |
+| Wrong answer | After a killed clone into an existing directory, `weir sync` checked out the whole tree of the default branch | Refused, unless it names a revision and a selection, as the agents' scripts do |
+| Wrong answer | Under `core.ignoreCase`, `--clean` kept and `verify --clean` accepted `M.c` beside a tracked `m.c` | Refused by name |
+| Wrong answer | With a profile, Git 2.39 replaces most of the index by one repeated entry after `git add -N` and `git mv`. `weir` accepted that index | `weir` exits with 8, and gives the remedy. Git's part is open |
+| Outage | A forced sync then failed for good | It replaces the index |
+| Outage | After a virtual clone was killed just before its mount, every sync exited with 6, which says to repeat it. Seen once in 18 kills | Exit code 8, which says to clone again |
+| Outage | `weir evict` failed on a full disk, since it fetches first | It then evicts the large blobs, which needs no space, and starts again |
+| Outage | An unmounted workspace that had lost its empty directories did not mount | The mount creates its mount point |
+| Outage | `recover` as root, which "changes nothing", left a state database that the node could not open, and a later `recover` failed | `run` and `recover` refuse root if another user owns the file `lock` |
+| Outage | After the removal of the node in the URL, a machine that knew the other nodes could not clone or watch | Only the runbook: open |
+| Other | `weir sync` aborted with its standard streams closed | They are opened on `/dev/null` |
+| Other | The manual did not say that `--clean` removes nested repositories, which `git clean -fd` spares | It says so. An agent needs that |
+
+Passing `core.ignoreCase=false` to `git clean` was rejected: `build/` would no longer ignore `Build/`, whose files would be deleted.
+The random comparison found the damaged index. The first guess was a wrong tree cache from `weir`, but Git does the same in its own clone.
+
+### Open after this pass
+
+| Fault | State |
+|---|---|
+| Git 2.39 damages a sparse index that has an entry of `git add -N`, and the staged changes are lost | Documented. `index.sparse=false` would mislead libgit2, and gives each workspace an entry for every file |
+| A clone uses remembered nodes only if they still list the node in its URL | That keeps it from another cluster at their addresses. The cluster's identity in `~/.cache/weir/clusters` could replace the check |
+| `weir evict` on a full disk frees nothing if it has no large blob to evict | A pack of small blobs is copied without them first |
+| On a full disk, `weir lock` exits with 9 and does not say that the server has granted the lock | `weir locks` shows it |
+| Under `core.fileMode=false`, a forced sync keeps a changed executable bit | As in Git |
+| `weir evict` damages a clone that was made with `--reference` or `--shared` from the workspace | Nothing records such a clone. `extensions.preciousObjects` prevents it |
+
+### What held
+
+The agents' script gave a fresh clone's files after 19 of 25 kinds of debris, real and virtual; the other six change the configuration, the root's mode or delete `HEAD`.
+Pins outlasted two retention periods in six kinds of workspace. The runbooks for members, a lost quorum, the object store and Git LFS worked as printed.
+No mistyped command erased a stored token, and no token appeared in a log or the host store.
