@@ -34,7 +34,7 @@ These runs used libcurl 7.88 on a loaded machine, with `weir.retryTimeout=3s`:
 |---|---|---|---|
 | tinyproxy 1.11, Basic | 0 and 0 of 5 | "necessary data rewind wasn't possible" | Works |
 | Squid 5.7, Basic | 5 and 0 of 5. Before, uploads stalled for 20 s after a 407 | The same | Works |
-| Squid 5.7, Digest | 0 of 5 after | | Works |
+| Squid 5.7, Digest | 4 and 0 of 5 | The same | Works |
 
 | Option | Verdict |
 |---|---|
