@@ -51,13 +51,23 @@ std::unique_ptr<ChildProcess> start_mount_process(const proto::WorkspaceRequest&
 
 // A mount takes the token of each later command, which then also sends it for the pins.
 void copy_token(const proto::WorkspaceRequest& source, proto::WorkspaceRequest& destination) {
-  constexpr std::string_view kPrefix = "WEIR_TOKEN=";
-  const auto is_token = [&](const std::string& variable) { return variable.starts_with(kPrefix); };
-  const auto token = std::ranges::find_if(source.environment(), is_token);
-  if (token != source.environment().end() && *token != kPrefix) {
-    auto& variables = *destination.mutable_environment();
-    variables.erase(std::remove_if(variables.begin(), variables.end(), is_token), variables.end());
-    destination.add_environment(*token);
+  constexpr std::string_view kTokenPrefix = "WEIR_TOKEN=";
+  const auto has_token = [&](const std::string& variable) {
+    return variable.starts_with(kTokenPrefix) && variable != kTokenPrefix;
+  };
+  if (std::ranges::none_of(source.environment(), has_token)) {
+    return;
+  }
+  const auto is_token_or_binding = [&](const std::string& variable) {
+    return variable.starts_with(kTokenPrefix) || variable.starts_with("WEIR_TOKEN_ORIGINS=");
+  };
+  auto& variables = *destination.mutable_environment();
+  variables.erase(std::remove_if(variables.begin(), variables.end(), is_token_or_binding),
+                  variables.end());
+  for (const std::string& variable : source.environment()) {
+    if (is_token_or_binding(variable)) {
+      destination.add_environment(variable);
+    }
   }
 }
 
