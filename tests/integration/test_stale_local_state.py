@@ -139,6 +139,23 @@ def test_an_older_stash_keeps_a_lock(workspace, command):
     workspace.run_weir(*command)
 
 
+@pytest.mark.parametrize("state", ["rebase", "git_directory"])
+def test_a_push_that_cannot_see_every_edit_keeps_a_lock(git, workspace, state):
+    workspace.run_weir("lock", "file")
+    workspace.commit_files({"file": "pushed"})
+    if state == "rebase":
+        workspace.commit_files({"file": "withheld"})
+        editor = {"GIT_SEQUENCE_EDITOR": "sed -i 1s/pick/edit/"}
+        workspace.run("rebase", "-i", "HEAD~2", env=editor)
+        workspace.run("commit", "--amend", "-m", "Amended")
+    else:
+        (workspace.path / "file").write_text("edited")
+    directory = workspace.path / (".git" if state == "git_directory" else "")
+    result = git.run("push", "-o", "unlock", "origin", "HEAD:main", cwd=directory, check=False)
+    assert "it would" in result.stderr
+    assert "file" in workspace.run_weir("locks").stdout.split()
+
+
 def test_a_save_during_an_unlocking_submit_is_reported(cluster, workspace):
     class SavingProxy(MeteringProxy):
         def _forward(self, request):

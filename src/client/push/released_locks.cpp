@@ -96,7 +96,8 @@ bool is_sent(const RefPush& ref) {
   return ref.status != PushStatus::rejected && !ref.new_id.is_zero();
 }
 
-// The files that change in unpushed commits of HEAD, or of a branch that continues a pushed commit.
+// The files that change in unpushed commits of HEAD, of a stopped rebase, or of a branch that
+// continues a pushed commit.
 std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
                                              std::span<const RefPush> refs) {
   GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
@@ -111,6 +112,11 @@ std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
       absl::StrSplit(run_git(repository.get_directory(), list_branches), '\n', absl::SkipEmpty());
   if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
     revisions.push_back(head->to_hex());
+  }
+  for (const char* name : {"rebase-merge/orig-head", "rebase-apply/orig-head"}) {
+    if (const auto line = read_file_if_exists(repository.get_directory().git_dir / name)) {
+      revisions.push_back(line->substr(0, line->find('\n')));
+    }
   }
   std::ranges::move(exclusions, std::back_inserter(revisions));
   return list_edited_paths(repository, std::move(revisions));
@@ -155,6 +161,14 @@ std::optional<std::string> find_endangered_path(ObjectFetcher& fetcher, const Pu
   return path != released_paths.end() ? std::optional(*path) : std::nullopt;
 }
 
+void reject_pending_refs(std::span<RefPush> refs, const std::string& reason) {
+  for (RefPush& ref : refs) {
+    if (ref.status == PushStatus::pending) {
+      ref.reject(reason);
+    }
+  }
+}
+
 void warn_of_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
                           const Paths& released_paths, std::span<const RefPush> refs) {
   const Paths paths = list_unsent_edits(repository, fetcher, released_paths, refs);
@@ -171,20 +185,29 @@ void warn_of_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
 std::set<std::string> reject_unlock_of_edited_files(ObjectFetcher& fetcher,
                                                     const PushOptions& options,
                                                     std::span<RefPush> refs) {
-  if (!may_release_locks(options) ||
-      run_git(Path("."), {{"rev-parse", "--is-inside-work-tree"}}) != "true\n") {
+  if (!may_release_locks(options)) {
+    return {};
+  }
+  const Bytes location =
+      run_git(Path("."), {{"rev-parse", "--is-inside-work-tree", "--is-bare-repository"}});
+  if (location == "false\nfalse\n") {
+    reject_pending_refs(refs,
+                        "it would release locks, and cannot look for edits from inside the Git "
+                        "directory; run it in the working tree");
+  }
+  if (!location.starts_with("true")) {
     return {};
   }
   Paths held_paths = query_held_paths(fetcher.get_remote());
   const std::optional<std::string> path =
       held_paths.empty() ? std::nullopt : find_endangered_path(fetcher, options, held_paths, refs);
-  for (RefPush& ref : refs) {
-    if (path && ref.status == PushStatus::pending) {
-      ref.reject(fmt::format(
-          "it would unlock {}, which has an uncommitted edit in the working tree or a stash, or a "
-          "commit that is not being pushed; send or discard the edit, or keep the locks",
-          quote_text(*path)));
-    }
+  if (path) {
+    reject_pending_refs(
+        refs,
+        fmt::format("it would unlock {}, which has an uncommitted edit in the working tree or a "
+                    "stash, or a "
+                    "commit that is not being pushed; send or discard the edit, or keep the locks",
+                    quote_text(*path)));
   }
   return held_paths;
 }
