@@ -407,3 +407,43 @@ def test_a_miss_does_not_wait_while_every_node_refuses_connections(git, start_cl
     result = workspace.run_weir("cat", f"{old_commit}:file", check=False)
     assert result.returncode == EXIT_OUTAGE and "no node is reachable" in result.stderr
     assert time.monotonic() - start < 15, "the failure waited for a timeout"
+
+
+@pytest.mark.parametrize("change", ["origin", "first_token"])
+def test_a_restarted_mount_has_the_latest_token(clone_with_token, secure, daemon, change):
+    workspace = clone_with_token("--virtual")
+    if change == "origin":
+        url = workspace.get_output("remote", "get-url", "origin")
+        workspace.run("remote", "set-url", "origin", url.replace("127.0.0.1", "localhost"))
+    else:
+        run_weir("unmount", workspace.path)
+        run_weir("mount", workspace.path, env={"GIT_SSL_CAINFO": secure.ca_file})
+    workspace.run_weir("status", "--offline", env=secure.admin_env)
+    [pid] = daemon.list_mount_pids()
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: set(daemon.list_mount_pids()) - {pid, None, 0}, "the mount is restarted")
+    wait_until(lambda: os.path.exists(workspace.path / "large"), "the mount answers")
+    assert len((workspace.path / "large").read_bytes()) == 9 << 20
+
+
+def test_the_remote_helper_in_a_submodule_gets_no_foreign_token(clone_with_token, secure):
+    authorizations = []
+
+    def refuse(handler, body):
+        authorizations.append(handler.headers.get("Authorization"))
+        return 401, {"WWW-Authenticate": 'Basic realm="weir"'}, b""
+
+    workspace = clone_with_token()
+    with run_front_end(refuse) as other_origin:
+        library = workspace.git.init(workspace.path / "library")
+        library.commit_files({"file": "1"})
+        library.run("remote", "add", "origin", f"{other_origin}/library.git")
+        library.run("config", "remote.origin.vcs", "weir")
+        library.run("config", "remote.origin.promisor", "true")
+        library.run("config", "protocol.weir.allow", "always")
+        modules = f'[submodule "library"]\npath = library\nurl = {other_origin}/library.git\n'
+        workspace.commit_files({".gitmodules": modules})
+        workspace.run("update-index", "--cacheinfo", f"160000,{'1' * 40},library")
+        arguments = ["sync", "--recurse-submodules", "HEAD"]
+        assert workspace.run_weir(*arguments, env=secure.admin_env, check=False).returncode != 0
+    assert set(authorizations) == {None}

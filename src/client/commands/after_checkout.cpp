@@ -102,7 +102,9 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
     remove_abandoned_git_locks(directory);  // Of a killed run of this clone.
     update_config(directory, {{"submodule.active", {"."}}});
     const SparseState sparse = read_sparse_state(repository).value_or(SparseState());
-    update_submodules(repository, {.initializes = true, .cone = sparse.cone}, progress);
+    // Only a directory that Git has opened notices a move.
+    update_submodules(LocalRepository(GitDirectory::open(directory.work_tree)),
+                      {.initializes = true, .cone = sparse.cone}, progress);
     adapt_submodules_to_mount(repository);
     mark_clone_finished(directory.git_dir);
   }

@@ -5,6 +5,7 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/push.h"
 #include "client/commands/workspace_lock.h"
+#include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/local_changes.h"
@@ -140,6 +141,19 @@ void warn_of_uncommitted_changes(LocalRepository& repository, ObjectFetcher& fet
   }
 }
 
+// A killed submit may have moved HEAD alone. A commit of all changes would then revert the
+// gitlinks.
+void warn_of_moved_submodules(const LocalRepository& repository, Progress& progress) {
+  const GitDirectory& directory = repository.get_directory();
+  if (exists(directory.work_tree / ".gitmodules") &&
+      ('\n' + try_run_git(directory, {{"submodule", "status", "--recursive"}}).output)
+              .find("\n+") != Bytes::npos) {
+    progress.warn(
+        "a submodule is not at its recorded commit; commit that change, or run 'weir sync "
+        "--recurse-submodules HEAD'");
+  }
+}
+
 }  // namespace
 
 SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -164,6 +178,7 @@ SubmitSummary submit(LocalRepository& repository, ObjectFetcher& fetcher,
     move_workspace(repository, fetcher, head, summary);
     if (summary.pushed_object_count == 0) {
       warn_of_uncommitted_changes(repository, fetcher);
+      warn_of_moved_submodules(repository, fetcher.get_progress());
     }
   } catch (const Error& error) {
     summary.is_workspace_at_result = repository.read_head().commit == summary.landed_id;

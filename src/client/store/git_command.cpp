@@ -49,6 +49,10 @@ GitResult try_run_git(const GitDirectory& directory, const GitCommand& command) 
   directory.check_not_moved();
   GitCommand bound = command;
   bound.added_environment.push_back("GIT_DIR=" + directory.git_dir.native());
+  // They would change the meaning of the command's own pathspecs.
+  for (const char* mode : {"LITERAL", "GLOB", "NOGLOB", "ICASE"}) {
+    bound.added_environment.push_back(fmt::format("GIT_{}_PATHSPECS", mode));
+  }
   const auto sets_index = [](const std::string& text) {
     return text.starts_with("GIT_INDEX_FILE");
   };
