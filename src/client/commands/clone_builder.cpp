@@ -130,6 +130,9 @@ bool CloneBuilder::try_populate(const GitDirectory& directory, WorkTreeKind kind
 CheckoutResult CloneBuilder::fetch_and_check_out(LocalRepository& repository,
                                                  ObjectFetcher& fetcher, WorkTreeKind kind) {
   choose_target();
+  if (kind == WorkTreeKind::destination) {
+    check_head_not_switched(repository, fetcher);
+  }
   if (!repository.read_head().commit) {
     repository.get_refs().set_symbolic("HEAD", branch_.value_or(listing_.head_target), "");
   }
@@ -168,6 +171,19 @@ CheckoutResult CloneBuilder::fetch_and_check_out(LocalRepository& repository,
   result_.statistics += result.statistics;
   repository.get_objects().refresh();
   return result.checkout ? std::move(*result.checkout) : check_out_target(repository, fetcher);
+}
+
+// A clone whose submodules have failed stays resumable while its user works in it.
+void CloneBuilder::check_head_not_switched(LocalRepository& repository,
+                                           ObjectFetcher& fetcher) const {
+  const Head head = repository.read_head();
+  if (head.commit && target_ &&
+      (head.branch != branch_ ||
+       (!branch_ && head.commit != peel_to_commit(repository, fetcher, *target_)))) {
+    throw Error(ErrorCode::conflict,
+                "{} already exists, and has another revision checked out; run 'weir sync' in it",
+                quote_text(options_.destination.native()));
+  }
 }
 
 void CloneBuilder::fetch_refs(LocalRepository& repository, ObjectFetcher& fetcher) const {

@@ -37,6 +37,7 @@ class CloneBuilder {
   std::vector<ConfigChange> get_shallow_settings(const std::string& remote_name) const;
   CheckoutResult fetch_and_check_out(LocalRepository& repository, ObjectFetcher& fetcher,
                                      WorkTreeKind kind);
+  void check_head_not_switched(LocalRepository& repository, ObjectFetcher& fetcher) const;
   void fetch_refs(LocalRepository& repository, ObjectFetcher& fetcher) const;
   CheckoutResult check_out_target(LocalRepository& repository, ObjectFetcher& fetcher) const;
 
