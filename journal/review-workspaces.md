@@ -327,3 +327,53 @@ A seventh model reproduced each of them, and wrote the fixes. No one else has re
 |---|---|
 | A force-push between the check of `-o unlock` and the push can still release an edited file | It gets the warning of a save |
 | Under `tree:0`, `weir verify` takes a lost subtree of an unpushed commit for a promised one | Other, by reading |
+
+## Pass 7
+
+A model that had written none of the code read the rewritten submodule update, the binding of tokens and the other changes of the client since pass 6. It ran about 210 cases, most of
+them with a program in place of `git` that causes an event after the fetch of a submodule. It reproduced 26 faults: 6 losses, 12 wrong answers, 1 leak and 7 outages, and fixed 23.
+**The pass was not clean.** The reviewer also wrote the fixes, and no one else has reviewed them. Tests are in `test_submodule_interleavings.py` unless named.
+
+| # | Loss, in a submodule | Fix |
+|---|---|---|
+| 1 | A write through a descriptor from before an unforced sync went to an unlinked file, in a mount too | A lease finds the writer first. The window until Git replaces the file remains, as under Git |
+| 2 | After its index was deleted, an edit that only shortened a file was taken for a killed checkout | That needs the marker of an interrupted update |
+| 3 | Git deleted a staged new file when a file replaced its directory | It is refused |
+| 4 | With `update = merge` or `rebase`, a file replaced an edited nested submodule | The checks precede every mode |
+| 5 | `--force --clean` deleted a `.git` directory with an unreadable HEAD, and its commits. `--force` alone refused | Both move it to `weir-replaced-submodules` |
+
+| # | Wrong answer or leak | Fix | Test |
+|---|---|---|---|
+| 6 | With a stale file system monitor in a submodule, a forced sync deleted the edited files and exited with 0 | Git runs without the monitor | |
+| 7 | A checkout that was killed alone, or whose filter failed, cleared the marker. A sync back to the old commit exited with 0 and had new files | Any status above 1 counts as an interruption | |
+| 8 | A file that Git could not remove stayed, with exit code 0 | It exits with 9 | |
+| 9 | A full disk gave 3 if Git failed on a directory | The same | |
+| 10 | A clone whose submodules had failed resumed on any branch that its user had switched to | It is refused | |
+| 11 | A repeated submit said nothing of the submodules that the killed one had left behind | It warns. Updating them would also move one that the user forgot to add | |
+| 12 | `-o unlock` released a file that a remaining commit of a stopped rebase edits | The rebase's original tip counts | `test_stale_local_state.py` |
+| 13 | It made no check from inside `.git` | It is refused | The same |
+| 14 | After a move, a sync or a clone removed the marker of the workspace that took its path | Both check for a move | |
+| 15 | No warning of a detached commit that was checked out a second time | Every entry of the log counts | |
+| 16 | The warning named the commit from before the fetch | It reads HEAD again | |
+| 17 | Leak: the remote helper in a submodule of another cluster sent it `WEIR_TOKEN` | The token is bound | `test_http_settings.py` |
+
+| # | Outage | Fix | Test |
+|---|---|---|---|
+| 18 | A power loss after a submodule's fetch left empty objects, and the next forced sync failed | Git syncs objects and refs | |
+| 19 | So did a damaged ref or pack | After a failure, a forced update runs `git fsck --connectivity-only`, and replaces a repository that fails it | |
+| 20 | A restarted mount had the newest token with the origins of the first, so its reads failed | Both are copied | `test_http_settings.py` |
+| 21 | After `git remote rename`, a forced sync to a commit replaced a relative URL by a local path | It resolves against the workspace's remote | |
+| 22 | A forced sync failed on an invalid `.gitmodules` in a workspace without submodules | The file matters only if a gitlink is or may be populated | |
+| 23 | `GIT_LITERAL_PATHSPECS` and its relatives failed `--clean` and submodule updates | Only `weir add` passes them on | |
+
+The wrong guess was that a move during the fetch would let a forced update reset another workspace: each Git process of a sync checked that already. Nothing was found in a directory that a
+file replaces in the workspace itself, `verify --clean`, flipped bits in the host store, killed shallow clones, or copies of a mount with submodules. Following, the transport and the mount's switch were only read,
+and its journal not at all. No change to an existing test since pass 6 had weakened it. The cost of the fixes was not measured: 18 adds a sync for each loose object that a submodule fetches.
+
+### What remains
+
+| Not fixed | Class |
+|---|---|
+| If the directory of a submodule is moved away, the next update replaces its index, as Git does. A version that was only staged is then an unreachable blob | Loss. It looks like the deletion that a refusal asks for |
+| With `core.fileMode=false`, a forced sync does not restore an executable bit | Wrong answer, by the user's setting |
+| With `core.bare=true` in a submodule, a forced sync exits with 4 | Outage |
