@@ -240,6 +240,35 @@ def test_verify_finds_a_missing_blob_of_an_unpushed_commit(origin, workspace, op
     assert result.returncode == 8 and blob in result.stderr
 
 
+@pytest.mark.parametrize("path", ["", "new", "src/deep"])
+def test_verify_finds_a_missing_tree_of_an_unpushed_commit_without_all_trees(origin, path):
+    origin.commit({"src/deep/file": "1", "outside/deep/file": "2"})
+    clone = origin.clone("--filter=tree:0", "--sparse-file", origin.write_sparse_file("src", "new"))
+    clone.run("switch", "-c", "mine")
+    clone.commit_files({"new/file": "mine", "src/deep/file": "edit"})
+    clone.run("switch", "main")
+    clone.run("config", "protocol.http.allow", "never")
+    clone.run_weir("verify")
+    clone.run("config", "--unset", "protocol.http.allow")
+    tree = clone.resolve_revision(f"mine:{path}")
+    Path(clone.path, ".git/objects", tree[:2], tree[2:]).unlink()
+    result = clone.run_weir("verify", check=False)
+    assert result.returncode == 8 and tree in result.stderr
+
+
+def test_verify_accepts_an_absent_tree_of_the_server_in_an_unpushed_commit(origin):
+    origin.commit({"src/file": "old"})
+    subtree = origin.source.resolve_revision("main:src")
+    origin.commit({"src/file": "new"})
+    workspace = origin.clone("--filter=tree:0")
+    entry = b"40000 copy\0" + bytes.fromhex(subtree)
+    tree = workspace.get_output("hash-object", "-w", "-t", "tree", "--stdin", stdin=entry)
+    commit = workspace.get_output("commit-tree", "-m", "Copy", "-p", "HEAD", tree)
+    workspace.run("update-ref", "refs/heads/mine", commit)
+    assert subtree not in workspace.list_objects()
+    workspace.run_weir("verify")
+
+
 @pytest.mark.parametrize("options", [[], ["--depth=1"]], ids=["offline", "shallow"])
 def test_verify_accepts_an_absent_blob_of_the_server_in_an_unpushed_commit(origin, options):
     origin.commit({"file": "old"})

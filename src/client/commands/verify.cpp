@@ -19,6 +19,8 @@
 namespace weir::client {
 namespace {
 
+using IdSet = tbb::concurrent_unordered_set<git::ObjectId, absl::Hash<git::ObjectId>>;
+
 class ObjectVerifier {
  public:
   explicit ObjectVerifier(const ObjectStore& objects) : objects_(objects) {}
@@ -38,17 +40,20 @@ class ObjectVerifier {
     return ids.size();
   }
 
-  // Blobs are promised, and so are trees unless `has_all_trees`. `boundary` is sorted, and has the
-  // commits whose parents are cut off.
+  // Blobs are promised. Unless `has_all_trees`, absent trees are left to check_absent_trees().
+  // `boundary` is sorted, and has the commits whose parents are cut off.
   void check_connectivity(const std::vector<git::ObjectId>& tips,
                           const std::vector<git::ObjectId>& boundary, bool has_all_trees) {
+    const PromisorObjects promisor_objects(objects_);
     tbb::parallel_for_each(tips, [&](const git::ObjectId& id, tbb::feeder<git::ObjectId>& feeder) {
       const auto follow = [&](const git::ObjectId& child, git::ObjectType type) {
-        const bool is_promised =
-            type == git::ObjectType::blob || (type == git::ObjectType::tree && !has_all_trees);
+        if (type == git::ObjectType::tree && !has_all_trees && !objects_.contains(child)) {
+          (promisor_objects.contains(id) ? promised_trees_ : absent_trees_).insert(child);
+          return;
+        }
         const bool is_cut_off =
             type == git::ObjectType::commit && std::ranges::binary_search(boundary, id);
-        if (!is_promised && !is_cut_off && visited_.insert(child).second) {
+        if (type != git::ObjectType::blob && !is_cut_off && visited_.insert(child).second) {
           feeder.add(child);
         }
       };
@@ -58,6 +63,25 @@ class ObjectVerifier {
         problems_.push_back(fmt::format("object {} is missing", id));
       }
     });
+  }
+
+  // A local commit or tree may name a tree that only the server has, as outside the profile. The
+  // server is asked only about those that no fetched object promises.
+  void check_absent_trees(ObjectFetcher& fetcher) {
+    BlobRequest request;
+    for (const git::ObjectId& id : absent_trees_) {
+      if (!promised_trees_.contains(id) && id != git::get_empty_tree_id(objects_.get_algorithm())) {
+        request.blobs.push_back({.id = id});
+      }
+    }
+    if (request.blobs.empty()) {
+      return;
+    }
+    BlobConsumer ignore_content;
+    for (const MissingObject& tree : fetcher.stream_objects(request, ignore_content).missing) {
+      problems_.push_back(
+          fmt::format("tree {} of unpushed work is missing, here and on the server", tree.id));
+    }
   }
 
   // A blob that local work adds may be the server's too, as after a rename or a cherry-pick. The
@@ -106,7 +130,7 @@ class ObjectVerifier {
       return;
     }
     const PromisorObjects promisor_objects(objects_);
-    decltype(visited_) promised_blobs;
+    IdSet promised_blobs;
     tbb::parallel_for_each(visited_, [&](const git::ObjectId& id) {
       if (promisor_objects.contains(id) && objects_.find_type(id) == git::ObjectType::tree) {
         git::for_each_reference(objects_.get_algorithm(), git::ObjectType::tree,
@@ -145,7 +169,9 @@ class ObjectVerifier {
   }
 
   const ObjectStore& objects_;
-  tbb::concurrent_unordered_set<git::ObjectId, absl::Hash<git::ObjectId>> visited_;
+  IdSet visited_;
+  IdSet absent_trees_;    // Named by local objects.
+  IdSet promised_trees_;  // Absent, and named by fetched objects.
   tbb::concurrent_vector<std::string> problems_;
 };
 
@@ -169,6 +195,7 @@ VerifyResult verify(LocalRepository& repository, ObjectFetcher& fetcher) {
   verifier.check_connectivity(list_tips(repository),
                               read_shallow_boundary(repository.get_directory()),
                               repository.has_all_trees());
+  verifier.check_absent_trees(fetcher);
   verifier.throw_if_damaged();
 
   const auto index = EncodedIndex::read(repository.get_index_path(), repository.get_algorithm());
