@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 
 import pytest
 from support.damage import flip_bit
@@ -236,6 +237,62 @@ def test_node_cannot_make_a_file_empty(origin, cluster, daemon, tmp_path):
         env = write_settings(tmp_path, {"http.proxy": proxy.url})
         (origin.clone("--virtual", env=env).path / "file").read_text()
     assert failure.value.errno == errno.EIO
+
+
+@pytest.mark.parametrize("wrong_size", [1, 40])
+def test_wrong_size_without_a_checksum_gives_no_wrong_content(
+    origin, cluster, daemon, tmp_path, wrong_size
+):
+    origin.commit({"file": "x" * 17})
+
+    def answer(request, forward):
+        sizes = b"\x0a\x05\x08\x01\x12\x01%c" % wrong_size
+        return (200, sizes) if request.path.endswith("/sizes") else forward()
+
+    with ScriptedProxy(cluster, answer) as proxy:
+        env = write_settings(tmp_path, {"http.proxy": proxy.url})
+        workspace = origin.clone("--virtual", env=env)
+        path = workspace.path / "file"
+        with pytest.raises(OSError):
+            path.read_text()
+        with pytest.raises(OSError), path.open("a") as file:
+            file.write("appended")
+        with pytest.raises(OSError):
+            os.truncate(path, 17)
+        assert workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("content, endpoint, max_attempt_count", [
+    (b"small", "/objects", 2),
+    (LARGE_CONTENT, "/manifest/", 3),
+    (LARGE_CONTENT, "/chunks", 2),
+], ids=["small", "manifest", "chunks"])
+def test_failing_read_waits_for_one_retry_timeout(
+    git, start_cluster, daemon, tmp_path, content, endpoint, max_attempt_count
+):
+    """One timeout allows two attempts here, and the fallback for a manifest adds one."""
+    cluster, origin = start_private_origin(git, start_cluster, tmp_path)
+    origin.commit({"src/file": content})
+    is_refusing = threading.Event()
+    refused_paths = []
+
+    def answer(request, forward):
+        if is_refusing.is_set() and endpoint in request.path:
+            refused_paths.append(request.path)
+            time.sleep(0.3)
+            return 503, b"no quorum"
+        return forward()
+
+    with ScriptedProxy(cluster, answer) as proxy:
+        settings = {"http.proxy": proxy.url, "weir.retryTimeout": "200ms"}
+        workspace = origin.clone("--virtual", env=write_settings(tmp_path, settings))
+        is_refusing.set()
+        with (workspace.path / "src/file").open("rb", buffering=0) as file:
+            with pytest.raises(OSError):
+                file.read(1)
+            assert 0 < len(refused_paths) <= max_attempt_count
+            is_refusing.clear()
+            assert file.read(1) == content[:1]
 
 
 def test_lost_blob_fails_no_other_file_of_its_bundle(git, start_cluster, daemon, tmp_path):

@@ -73,9 +73,11 @@ git::Manifest download_verified_manifest(Remote& remote, const git::ObjectId& id
   if (Bytes encoded; host_store != nullptr && host_store->try_read_response(key, encoded)) {
     return git::Manifest::decode(id.get_algorithm(), encoded);
   }
+  const Clock::time_point start_time = Clock::now();
   std::optional<git::Manifest> manifest = try_download_from_voter(remote, id);
   if (!manifest) {
-    manifest = download_manifest(remote, id);
+    Remote fallback = remote.for_fallback(start_time);
+    manifest = download_manifest(fallback, id);
     verify_whole_blob(remote, id, *manifest);
   }
   if (host_store != nullptr) {

@@ -74,21 +74,23 @@ void LargeBlobReader::read_at(uint64_t offset, MutableByteView output, size_t ma
     }
     drop_old_batches();
     lock.unlock();
+    const bool is_in_flight =
+        batch.content.wait_for(Milliseconds(0)) == std::future_status::timeout;
     try {
       const size_t count =
           batch.content.get().copy(output.data(), output.size(), offset - offsets_[begin]);
       offset += count;
       output = output.subspan(count);
       count_returned_bytes(begin, count);
-    } catch (const Error&) {
+    } catch (const Error& error) {
       // The failed batch may be an old read-ahead, so it is dropped, and the reader waits for a new
-      // request.
+      // request, unless it has just waited for the retries of this one.
       lock.lock();
       const auto failed = batches_.find(begin);
       if (failed != batches_.end()) {
         batches_.erase(failed);
       }
-      if (!batch.is_read_ahead) {
+      if (!batch.is_read_ahead || (is_in_flight && is_outage(error.get_code()))) {
         throw;
       }
     }

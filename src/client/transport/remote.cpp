@@ -81,6 +81,12 @@ Remote Remote::with_stop_token(std::stop_token stop_token) const {
   return copy;
 }
 
+Remote Remote::for_fallback(Clock::time_point start_time) const {
+  Remote copy = *this;
+  copy.spent_retry_time_ = std::chrono::floor<Milliseconds>(Clock::now() - start_time);
+  return copy;
+}
+
 Remote Remote::for_transfer(bool is_small) const {
   const Milliseconds max_time =
       state_->nodes.has_busy_node() ? kMaxBusyNearRoundTripTime : kMaxNearRoundTripTime;
@@ -287,7 +293,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
 }
 
 RetryPolicy Remote::create_retry_policy() const {
-  return RetryPolicy(state_->options.retry_timeout,
+  return RetryPolicy(state_->options.retry_timeout - spent_retry_time_,
                      state_->last_response_time.load() > Clock::now() - kRecentContactPeriod);
 }
 

@@ -85,6 +85,10 @@ class Remote {
   Remote with_stop_token(std::stop_token stop_token) const;
   const std::stop_token& get_stop_token() const { return stop_token_; }
 
+  // Returns a copy for the fallback of a request that began at `start_time`. It has only the rest
+  // of the retry timeout, but at least one attempt for each node.
+  Remote for_fallback(Clock::time_point start_time) const;
+
   // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they
   // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
   // Those of any transfer take turns while the nodes refuse them as overloaded.
@@ -160,6 +164,7 @@ class Remote {
 
   std::shared_ptr<State> state_;
   std::stop_token stop_token_;
+  Milliseconds spent_retry_time_{0};
   std::shared_ptr<TransferQueue> queue_;  // Null if downloads never take turns.
 };
 

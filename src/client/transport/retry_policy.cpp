@@ -67,7 +67,9 @@ Milliseconds RetryPolicy::finish_round() {
     throw Error(ErrorCode::unavailable, "no node is reachable ({} tried): {}", failed_nodes_.size(),
                 error_->what());
   }
-  const Milliseconds delay = std::min(retry_after_, kMaxRetryAfter) + backoff_.get_next_delay();
+  const Milliseconds delay =
+      std::min(std::min(retry_after_, kMaxRetryAfter) + backoff_.get_next_delay(),
+               std::chrono::ceil<Milliseconds>(*deadline_ - now));
   failed_nodes_.clear();
   has_reachable_node_ = false;
   has_busy_node_ = false;

@@ -42,7 +42,16 @@ Bytes MountedBlobReader::read_range(const MountedBlob& blob, uint64_t offset, si
                                          : std::nullopt) {
     return std::move(*content);
   }
-  return run_cancellably(std::bind_front(&MountedBlobReader::load_range, this, blob, offset, size));
+  failed_reads_.throw_if_repeated(blob.id, offset);
+  try {
+    return run_cancellably(
+        std::bind_front(&MountedBlobReader::load_range, this, blob, offset, size));
+  } catch (const Error& error) {
+    if (is_outage(error.get_code())) {
+      failed_reads_.record_failure(blob.id, offset, size, error);
+    }
+    throw;
+  }
 }
 
 void MountedBlobReader::record_cached_read(const MountedBlob& blob) {

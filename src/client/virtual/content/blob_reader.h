@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/virtual/content/failed_reads.h"
 #include "client/virtual/content/open_large_blobs.h"
 #include "client/virtual/content/prefetcher.h"
 #include "util/single_flight.h"
@@ -53,6 +54,7 @@ class MountedBlobReader {
   Prefetcher& prefetcher_;
   ReadHistory& history_;
   OpenLargeBlobs large_blobs_;
+  FailedReads failed_reads_;
   // The kernel caches what it has read, so this only bridges the requests for one file.
   LruCache<git::ObjectId, SmallBlob> small_blobs_;
   SingleFlight<git::ObjectId, std::shared_ptr<const SmallBlob>> small_loads_;

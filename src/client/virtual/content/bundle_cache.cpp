@@ -91,8 +91,8 @@ std::optional<Bytes> BundleCache::try_read_blob(const git::ObjectId& id) {
 LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
                                   const BundleDirectory& directory) {
   const uint64_t checksum = compute_checksum(key);
-  // Also after a failure, which may concern only another blob of the bundle. The kernel repeats a
-  // failed read, and that one then asks for its blob alone.
+  const Clock::time_point start_time = Clock::now();
+  // Also after a failure, which may concern only another blob of the bundle.
   absl::Cleanup remember_miss = [&] {
     const std::scoped_lock miss_lock(mutex_);
     remember_key(missed_keys_, checksum);
@@ -110,13 +110,23 @@ LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
   lock.unlock();
   LoadedBlob loaded;
   if (is_first_miss) {
-    loaded.was_missed = fetch_blobs(plan_request(key, directory), {});
+    try {
+      Remote remote = fetcher_.get_remote().for_fallback(start_time);
+      std::vector<RequestedBlob> blobs = plan_request(key, directory);
+      loaded.was_missed = !blobs.empty() && blobs_->fetch(remote, std::move(blobs));
+    } catch (const Error& error) {
+      // A node that cannot read one blob refuses the whole bundle, as in an outage.
+      if (key == id.get_bytes() || !is_outage(error.get_code())) {
+        throw;
+      }
+    }
     loaded.was_missed |= blobs_->wait_for_fetch(id);
   }
   std::move(remember_miss).Invoke();
   loaded.content = try_read_blob(id);
   if (!loaded.content) {
-    blobs_->download(fetcher_.get_remote(), {{id}}, key == id.get_bytes());
+    Remote remote = fetcher_.get_remote().for_fallback(start_time);
+    blobs_->download(remote, {{id}}, key == id.get_bytes());
     loaded = {try_read_blob(id), /*was_missed=*/true};
   }
   return loaded;

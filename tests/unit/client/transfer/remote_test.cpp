@@ -331,6 +331,14 @@ TEST(RetryPolicyTest, TheDelayIsAtLeastRetryAfter) {
   EXPECT_TRUE(policy.get_failed_nodes().empty());
 }
 
+TEST(RetryPolicyTest, NoDelayOutlastsTheTimeout) {
+  RetryPolicy policy(std::chrono::seconds(30));
+  policy.record_failure(
+      0, Error(ErrorCode::overloaded, "busy").with_retry_after(std::chrono::seconds(60)),
+      FailureKind::failed);
+  EXPECT_LE(policy.finish_round(), std::chrono::seconds(30));
+}
+
 TEST(RetryPolicyTest, TheConnectTimeoutGrowsWhileNoNodeIsReachable) {
   RetryPolicy policy(std::chrono::minutes(1));
   const Milliseconds first_timeout = policy.get_connect_timeout();
