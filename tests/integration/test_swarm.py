@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import fcntl
-import json
 import os
 import random
 import signal
@@ -14,42 +13,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import run_command, run_weir
+from support import run_command
+from support.hosts import FILE_COUNT, Host, get_node_share, make_files
 from support.http import send_request
 from support.packs import encode_varint
 from support.programs import is_sanitized, make_clock_environment
-from support.workspaces import Origin, Workspace
-
-FILE_COUNT = 1500
-
-
-class Host:
-    def __init__(self, origin, name, config="peerNetwork = 127.0.0.0/8"):
-        self.origin = origin
-        self.home = origin.directory / name
-        self.home.mkdir()
-        (self.home / "config").write_text(f"[weir]\n{config}\n")
-        self.env = {
-            "GIT_CONFIG_GLOBAL": str(self.home / "config"),
-            "XDG_CACHE_HOME": str(self.home / "cache"),
-            "XDG_STATE_HOME": str(self.home / "state"),
-        }
-        self.workspace = Workspace(origin.git, self.home / "workspace")
-
-    def run_weir(self, *arguments):
-        return json.loads(run_weir("--json", *arguments, env=self.env).stdout)
-
-    def clone(self, *options):
-        return self.run_weir("clone", self.origin.url, self.workspace.path, *options)["transfer"]
-
-    def sync(self):
-        return self.run_weir("-C", self.workspace.path, "sync", "main")["transfer"]
-
-    def get_daemon_status(self):
-        return self.run_weir("daemon", "status")
-
-    def list_pieces(self):
-        return sorted(self.home.glob("cache/weir/*/pieces-*/*"))
+from support.workspaces import Origin
 
 
 @pytest.fixture
@@ -62,17 +31,6 @@ def add_host(origin):
             return host
 
         yield add
-
-
-def make_files(seed, count=FILE_COUNT):
-    generator = random.Random(seed)
-    paths = [f"d{index % 3}/e{index % 30}/f{index}" for index in range(count)]
-    return {path: generator.randbytes(3000) for path in paths}
-
-
-def get_node_share(transfer):
-    node_bytes = transfer["received_bytes"]
-    return node_bytes / (node_bytes + transfer["peer_received_bytes"])
 
 
 def test_hosts_with_different_bases_and_profiles_share_a_merge(origin, add_host):

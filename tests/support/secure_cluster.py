@@ -16,7 +16,7 @@ class SecureCluster:
         self.cluster = cluster
         self.ca_file = str(cluster.tls_directory / "ca.pem")
         self.tls_context = ssl.create_default_context(cafile=self.ca_file)
-        self.admin_token = (cluster.directory / "admin-token").read_text()
+        self.admin_token = (cluster.directory / "admin-token").read_text().strip()
         for name in ("game", "other"):
             self.run_admin("repo", "create", name)
 
