@@ -26,6 +26,13 @@ std::optional<std::string> find_redirect_url(const net::ResponseStream& response
                                : std::nullopt;
 }
 
+ResponseKind get_response_kind(const RemoteRequest& request) {
+  if (request.endpoint == wire::kRefsEndpoint) {
+    return ResponseKind::refs;
+  }
+  return request.endpoint == wire::kNodesEndpoint ? ResponseKind::node_list : ResponseKind::other;
+}
+
 }  // namespace
 
 void Remote::Attempt::set_delay_callback(Milliseconds delay, std::function<void()> callback) {
@@ -98,9 +105,25 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     redirect_url_ = find_redirect_url(*response_, request_.url, suffix);
     throw net::make_response_error(response_->get_status(), response_->get_headers(), message);
   }
+  check_history(request);
+}
+
+void Remote::Attempt::check_history(const RemoteRequest& request) {
+  const auto history = wire::HistoryIdentity::try_parse(
+      response_->get_headers().find(wire::kHistoryHeader).value_or(""));
+  if (history && !remote_.directory.accept_response(node_, get_response_kind(request), *history)) {
+    has_other_history_ = true;
+    is_refused_ = true;
+    throw Error(ErrorCode::unavailable,
+                "{} serves another history than the one that this client has used at {}",
+                remote_.nodes.get_url(node_), net::strip_credentials(remote_.url));
+  }
 }
 
 std::optional<FailureKind> Remote::Attempt::classify_failure(const Error& error) const {
+  if (has_other_history_) {
+    return FailureKind::foreign;
+  }
   const ErrorCode code = error.get_code();
   if (!is_reachable_ && code == ErrorCode::permission_denied) {
     return FailureKind::untrusted;

@@ -52,6 +52,8 @@ class Remote::Attempt final : public Source {
   std::optional<FailureKind> classify_failure(const Error& error) const;
 
  private:
+  // Throws unavailable if the response has refs of another history than the remote's.
+  void check_history(const RemoteRequest& request);
   // Returns its argument.
   size_t record_progress(size_t received_bytes);
   void run_delay_callback_if_due();
@@ -74,6 +76,7 @@ class Remote::Attempt final : public Source {
   bool is_reachable_ = false;
   bool is_refused_ = false;
   bool is_queue_advancing_ = false;
+  bool has_other_history_ = false;
   std::optional<std::string> redirect_url_;
 };
 

@@ -29,6 +29,7 @@ NodeDirectory::NodeDirectory(std::string_view url, NodeDirectoryOptions options)
   const std::string entry_url = nodes_.get_url(0);
   if (!options_.node_file.empty()) {
     remembered_ = read_node_file(options_.node_file, entry_url);
+    history_ = remembered_.history;
     nodes_.add_nodes(select_usable_urls(remembered_.urls));
   }
   for (const std::vector<std::string>& cluster : options_.configured_clusters) {
@@ -72,6 +73,42 @@ void NodeDirectory::follow_redirect(std::string_view url) {
                 net::strip_credentials(url));
   }
   set_url(url);
+}
+
+bool NodeDirectory::accept_response(NodeIndex node, ResponseKind kind,
+                                    const wire::HistoryIdentity& history) {
+  const std::scoped_lock lock(mutex_);
+  if (kind == ResponseKind::node_list) {
+    listed_history_ = history;
+  }
+  if (!history_) {
+    if (kind == ResponseKind::other) {
+      return true;
+    }
+    // A file that states no history may list the nodes of any.
+    if (node == entry_node_ && !remembered_.urls.empty()) {
+      switch_history(node, history);
+    }
+    history_ = history;
+  } else if (history != *history_) {
+    // An old voter outlives a recovery, but has no quorum, without which it serves no refs.
+    const bool is_current = kind == ResponseKind::refs || !history_->is_later_than(history);
+    if (history.is_later_than(*history_) || (node == entry_node_ && is_current)) {
+      switch_history(node, history);
+    }
+  }
+  return history == *history_ || kind != ResponseKind::refs;
+}
+
+void NodeDirectory::switch_history(NodeIndex node, const wire::HistoryIdentity& history) {
+  history_ = history;
+  const std::string url = nodes_.get_url(node);
+  nodes_.add_nodes({url});
+  nodes_.retire_other_nodes({url, nodes_.get_url(entry_node_)});
+  has_applied_remembered_distances_ = true;
+  has_distances_ = false;
+  refresh_time_ = Deadline::min();
+  update_node_file({.urls = {url}, .history = history});
 }
 
 // Requests carry credentials, so a node with another scheme, which may lack TLS, is not used.
@@ -134,16 +171,23 @@ void NodeDirectory::refresh(absl::FunctionRef<std::vector<std::string>()> downlo
   if (urls.empty()) {
     urls = select_usable_urls(download_urls());
   }
-  std::move(allow_next_refresh).Cancel();
-  if (!urls.empty()) {
-    nodes_.add_nodes(urls);
-    std::vector<std::string> kept_urls = urls;
-    kept_urls.push_back(nodes_.get_url(get_entry_node()));
-    nodes_.retire_other_nodes(kept_urls);
+  RememberedNodes learned{.urls = urls, .unix_time = get_unix_time()};
+  {
+    const std::scoped_lock lock(mutex_);
+    if (listed_history_ && listed_history_ != history_) {
+      return;
+    }
+    learned.history = history_;
+    refresh_time_ = get_deadline_after(kRefreshInterval);
+    if (!urls.empty()) {
+      nodes_.add_nodes(urls);
+      std::vector<std::string> kept_urls = urls;
+      kept_urls.push_back(nodes_.get_url(entry_node_));
+      nodes_.retire_other_nodes(kept_urls);
+    }
   }
-  const RememberedNodes learned{.urls = urls,
-                                .near_urls = nodes_.get_count() > 1 ? measure_distances() : urls,
-                                .unix_time = get_unix_time()};
+  std::move(allow_next_refresh).Cancel();
+  learned.near_urls = nodes_.get_count() > 1 ? measure_distances() : urls;
   if (!urls.empty()) {
     remember_nodes(learned, nodes_.get_count() > known_node_count);
   }
@@ -192,14 +236,26 @@ std::vector<std::string> NodeDirectory::ask_remembered_cluster(
   return {};
 }
 
-// After a redirect the nodes belong to another URL, and may need other credentials.
 void NodeDirectory::remember_nodes(const RememberedNodes& nodes, bool has_new_node) const {
+  const std::scoped_lock lock(mutex_);
+  if (!options_.node_file.empty()) {
+    // Another thread or process may have switched the history since the list was received.
+    const auto saved_history = read_node_file(options_.node_file, nodes_.get_url(0)).history;
+    if (saved_history && saved_history != nodes.history) {
+      return;
+    }
+  }
+  update_node_file(nodes);
+  if (!options_.cluster_file.empty() && has_new_node) {
+    update_cluster_file(options_.cluster_file, nodes_.get_url(entry_node_), nodes.urls);
+  }
+}
+
+// After a redirect the nodes belong to another URL, and may need other credentials.
+void NodeDirectory::update_node_file(const RememberedNodes& nodes) const {
   if (!options_.node_file.empty() && options_.updates_node_file) {
     write_node_file(options_.node_file, nodes_.get_url(0),
-                    get_entry_node() == 0 ? nodes : RememberedNodes());
-  }
-  if (!options_.cluster_file.empty() && has_new_node) {
-    update_cluster_file(options_.cluster_file, nodes_.get_url(get_entry_node()), nodes.urls);
+                    entry_node_ == 0 ? nodes : RememberedNodes());
   }
 }
 

@@ -1,4 +1,9 @@
 // Knows where a repository is: the node in its URL, the cluster's other nodes, and redirects.
+//
+// Safety argument. The nodes belong to one history, and refs of any other are refused. The history
+// changes only if the node in the URL shows another, or if any node shows a later recovery of the
+// same cluster. The nodes and their file are then replaced before the response is used, and a
+// process that has not noticed does not overwrite that file.
 
 #pragma once
 
@@ -26,6 +31,8 @@ struct NodeDirectoryOptions {
 // Returns the nodes that `node_file` has for the cluster at `url`, or none.
 std::vector<std::string> read_remembered_nodes(const Path& node_file, std::string_view url);
 
+enum class ResponseKind : uint8_t { refs, node_list, other };
+
 // A node's URL is SCHEME://HOST:PORT, and for the *entry node*, which the repository's URL names,
 // also the path prefix of a proxy. Thread-safe.
 class NodeDirectory {
@@ -44,16 +51,20 @@ class NodeDirectory {
   // Makes `url` the repository's URL, and removes the nodes of the old one. Throws invalid_input if
   // that would drop TLS.
   void follow_redirect(std::string_view url);
+  // Takes note of a successful response of `node`. Returns false if its content must not be used.
+  bool accept_response(NodeIndex node, ResponseKind kind, const wire::HistoryIdentity& history);
 
  private:
   void set_url(std::string_view url);
-  void apply_remembered_distances();  // Requires `mutex_`.
+  void switch_history(NodeIndex node, const wire::HistoryIdentity& history);  // Requires `mutex_`.
+  void apply_remembered_distances();                                          // Requires `mutex_`.
   // Returns the URLs of the near nodes.
   std::vector<std::string> measure_distances();
   std::vector<std::string> select_usable_urls(const std::vector<std::string>& urls) const;
   std::vector<std::string> ask_remembered_cluster(
       absl::FunctionRef<std::vector<std::string>()> download_urls);
   void remember_nodes(const RememberedNodes& nodes, bool has_new_node) const;
+  void update_node_file(const RememberedNodes& nodes) const;  // Requires `mutex_`.
 
   const NodeDirectoryOptions options_;
   NodeSet nodes_;
@@ -63,6 +74,9 @@ class NodeDirectory {
   mutable std::mutex mutex_;
   NodeIndex entry_node_ = 0;  // Only a redirect changes it.
   std::string repository_path_;
+  // Both are unset until a node states one, which those of release 0.2.0 do not.
+  std::optional<wire::HistoryIdentity> history_;
+  std::optional<wire::HistoryIdentity> listed_history_;  // Of the latest node list received.
   bool has_applied_remembered_distances_ = false;
   Deadline refresh_time_ = Deadline::min();
 };

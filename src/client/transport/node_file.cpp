@@ -22,6 +22,7 @@ constexpr size_t kMaxClusterCount = 32;
 
 constexpr std::string_view kNearPrefix = "near ";
 constexpr std::string_view kTimePrefix = "time ";
+constexpr std::string_view kHistoryPrefix = "history ";
 
 // A node file is this line, then one node URL a line, then lines with the prefixes above. A reader
 // skips any other line.
@@ -43,14 +44,18 @@ Lines read_lines(const Path& path, std::string_view header) {
   }
 }
 
-void write_lines(const Path& path, std::string_view header, const Lines& lines) {
+void write_lines(const Path& path, std::string_view header, const Lines& lines,
+                 bool is_durable = false) {
   const std::string content = fmt::format("{}\n{}\n", header, fmt::join(lines, "\n"));
   try {
-    // A lost or empty file only costs a request, so it is not synced.
+    // A lost or empty file only costs a request, so its content is not synced.
     std::ranges::for_each(list_stale_staged_files(path.parent_path()), remove_file);
     StagedFile staged(path.parent_path());
     staged.get_file().write(content);
     staged.rename_to(path);
+    if (is_durable) {
+      sync_directory(path.parent_path());
+    }
   } catch (const std::runtime_error&) {
     return;  // A read-only workspace or home directory does not prevent a fetch.
   }
@@ -66,6 +71,8 @@ RememberedNodes read_node_file(const Path& path, std::string_view repository_url
     } else if (line.starts_with(kTimePrefix)) {
       nodes.unix_time =
           static_cast<int64_t>(parse_unsigned(line.substr(kTimePrefix.size())).value_or(0));
+    } else if (line.starts_with(kHistoryPrefix)) {
+      nodes.history = wire::HistoryIdentity::try_parse(line.substr(kHistoryPrefix.size()));
     } else if (net::Url::try_parse(line, 0)) {
       nodes.urls.push_back(line);
     }
@@ -75,12 +82,18 @@ RememberedNodes read_node_file(const Path& path, std::string_view repository_url
 
 void write_node_file(const Path& path, std::string_view repository_url,
                      const RememberedNodes& nodes) {
+  // A power loss must not bring back the nodes of an abandoned history.
+  const RememberedNodes previous = read_node_file(path, repository_url);
+  const bool is_other_history = !previous.urls.empty() && previous.history != nodes.history;
   Lines lines = nodes.urls;
   for (const std::string& url : nodes.near_urls) {
     lines.push_back(fmt::format("{}{}", kNearPrefix, url));
   }
   lines.push_back(fmt::format("{}{}", kTimePrefix, nodes.unix_time));
-  write_lines(path, format_node_file_header(repository_url), lines);
+  if (nodes.history) {
+    lines.push_back(fmt::format("{}{}", kHistoryPrefix, nodes.history->to_string()));
+  }
+  write_lines(path, format_node_file_header(repository_url), lines, is_other_history);
 }
 
 std::vector<std::string> read_cluster_file(const Path& path, std::string_view entry_url) {

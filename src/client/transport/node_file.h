@@ -6,13 +6,15 @@
 #include <vector>
 
 #include "util/file.h"
+#include "wire/history_identity.h"
 
 namespace weir::client {
 
 struct RememberedNodes {
   std::vector<std::string> urls;
   std::vector<std::string> near_urls;
-  int64_t unix_time = 0;  // When both were learned.
+  int64_t unix_time = 0;                         // When both were learned.
+  std::optional<wire::HistoryIdentity> history;  // Of the node that gave the list.
 };
 
 // A workspace's node file lists the nodes behind one URL, and is ignored for any other.

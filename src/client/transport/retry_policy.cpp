@@ -35,9 +35,10 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
   }
   failed_nodes_.push_back(node);
   has_silent_node_ |= kind == FailureKind::silent;
-  if (is_reachable || !has_reachable_node_) {
+  if (is_reachable || (!has_reachable_node_ && !has_foreign_node_)) {
     error_ = error;
   }
+  has_foreign_node_ |= kind == FailureKind::foreign;
   if (is_reachable) {
     has_reachable_node_ = true;
     last_contact_time_ = Clock::now();
@@ -74,6 +75,7 @@ Milliseconds RetryPolicy::finish_round() {
   has_reachable_node_ = false;
   has_busy_node_ = false;
   has_silent_node_ = false;
+  has_foreign_node_ = false;
   retry_after_ = {};
   return delay;
 }

@@ -18,6 +18,7 @@ enum class FailureKind : uint8_t {
   unreachable,  // It refused the connection, or has no address or route.
   silent,       // The connection or its TLS handshake timed out.
   untrusted,    // Its certificate, or the proxy's credentials, are wrong. Waiting cannot help.
+  foreign,      // It serves another history, so the expected node is unreachable.
 };
 
 // Attempts come in rounds. Within a round each node is tried once, with no delay; between rounds
@@ -63,6 +64,7 @@ class RetryPolicy {
   bool has_reachable_node_ = false;
   bool has_busy_node_ = false;
   bool has_silent_node_ = false;
+  bool has_foreign_node_ = false;
   Milliseconds retry_after_{0};
 };
 

@@ -8,6 +8,7 @@ namespace weir::replication {
 namespace {
 
 constexpr Table<HistoryId> kHistoryId{TableId::history_id};
+constexpr Table<HistoryId> kFirstHistoryId{TableId::first_history_id};
 
 // More than the abandoned history can have added to any counter.
 constexpr uint64_t kCounterGap = uint64_t{1} << 32;
@@ -21,7 +22,14 @@ HistoryId get_history_id(const State& state) {
   return state.find(kHistoryId.make_key()).value_or(HistoryId{});
 }
 
+HistoryId get_first_history_id(const State& state) {
+  return state.find(kFirstHistoryId.make_key()).value_or(get_history_id(state));
+}
+
 void begin_history(State& state) {
+  if (const HistoryId first_id = get_first_history_id(state); first_id != HistoryId{}) {
+    state.put(kFirstHistoryId.make_key(), first_id);
+  }
   state.put(kHistoryId.make_key(), HistoryId::generate());
   state.skip_ids_through(state.get_last_id() + kCounterGap + (generate_nonce() % kIdOffsetLimit));
   // Every other node sees a trimmed log, and asks for a snapshot.

@@ -62,6 +62,7 @@ enum class TableId : uint8_t {
   history_id = 60,
   writer_tokens = 61,
   expired_change_ids = 62,
+  first_history_id = 63,
   erased_repositories = 70,
   last_backup = 71,
 };

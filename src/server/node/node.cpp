@@ -128,7 +128,7 @@ Node::Node(NodeConfig config)
                       : authorize_everyone,
                   peers_.is_edge() ? std::bind_front(&WriteForwarder::forward_to_voter, &forwarder_)
                                    : net::Handler(),
-                  admission_, metrics_) {
+                  replica_, admission_, metrics_) {
   if (!peers_.is_edge()) {
     repair_task_.emplace("segment repair", kRepairInterval,
                          std::bind_front(&Node::repair_segments, this));

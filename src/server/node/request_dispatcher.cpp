@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/model/history.h"
 #include "server/http/credentials.h"
 #include "util/clock.h"
 #include "util/text.h"
+#include "wire/history_identity.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -16,6 +18,15 @@ std::string describe_request(const net::Request& request) {
                      quote_text(request.identity));
 }
 
+void set_history_header(const replication::State& state, net::Response& response) {
+  const wire::HistoryIdentity history{.id = get_history_id(state).value,
+                                      .first_id = get_first_history_id(state).value,
+                                      .recovery_count = count_recoveries(get_membership(state))};
+  if (history.id != 0) {
+    response.headers.set(wire::kHistoryHeader, history.to_string());
+  }
+}
+
 }  // namespace
 
 bool is_essential_request(const net::Request& request) {
@@ -24,9 +35,11 @@ bool is_essential_request(const net::Request& request) {
 }
 
 RequestDispatcher::RequestDispatcher(Authorizer authorizer, net::Handler forward,
+                                     const replication::ReplicatedLog& log,
                                      AdmissionController& admission, Metrics& metrics)
     : router_(std::move(authorizer), std::bind_front(&RequestDispatcher::invoke_route, this)),
       forward_(std::move(forward)),
+      log_(log),
       admission_(admission),
       metrics_(metrics),
       repository_request_count_(metrics.add_counter("weir_repository_requests_total",
@@ -65,6 +78,7 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
   if (route.pattern.starts_with("/{repository}")) {
     repository_request_count_.Increment();
     response.on_body_sent = [this](size_t size) { repository_sent_bytes_.Increment(size); };
+    set_history_header(*log_.get_state(), response);
   }
   // The work behind a call from another node has been admitted there.
   std::optional<AdmissionController::RequestScope> scope;

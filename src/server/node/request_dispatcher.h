@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/replicated_log.h"
 #include "server/http/admission.h"
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
@@ -15,7 +16,8 @@ class RequestDispatcher {
  public:
   // `forward` handles the routes that need a voter, and is empty on a voter. The references must
   // outlive the dispatcher.
-  RequestDispatcher(Authorizer authorizer, net::Handler forward, AdmissionController& admission,
+  RequestDispatcher(Authorizer authorizer, net::Handler forward,
+                    const replication::ReplicatedLog& log, AdmissionController& admission,
                     Metrics& metrics);
 
   Router& get_router() { return router_; }
@@ -28,6 +30,7 @@ class RequestDispatcher {
 
   Router router_;
   const net::Handler forward_;
+  const replication::ReplicatedLog& log_;
   AdmissionController& admission_;
   Metrics& metrics_;
   prometheus::Counter& repository_request_count_;
