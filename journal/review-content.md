@@ -5,7 +5,7 @@ One pass by the method of the [workspace reviews](review-workspaces.md), over pa
 **Read:** `transport`, `host_store`, `fetch`, `large_files`, `following`, `daemon` and `swarm` of `src/client`; the mount's `content/`, `fuse/` and processes; eviction,
 maintenance, read lists and the flush marker; the HTTP client. **Not read:** the mount's `tree/`, `git/` and `state/`, submodules and locks.
 
-**Result:** 18 faults were reproduced: no loss, 4 wrong answers, 2 leaks, 6 outages and 6 of time or space. 15 are fixed, each with a test in `test_content_faults.py` or `remote_test.cpp`.
+**Result:** 18 faults were reproduced: no loss, 4 wrong answers, 2 leaks, 6 outages and 6 of time or space. 15 were fixed at once, each with a test in `test_content_faults.py` or `remote_test.cpp`, and two [later](#the-open-faults).
 The pass is not clean, so these parts need another.
 
 ## Promises
@@ -45,16 +45,43 @@ which was tuned in [the storm](studio-storm.md), so the loop keeps two calls to 
 **A wrong guess.** The first fix for the lost blob fell back to a single request unless the error was an outage. A node answers 503 for a blob that it cannot read,
 so the client cannot tell the two apart. Falling back after a shorter time would turn each refused bundle of a storm into up to 256 requests.
 
+## The open faults
+
+Another model reproduced these and wrote the fixes. No one else has reviewed those.
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| The URL's name is pointed at another cluster while the old one runs. Fetches reached either, and `origin/main` went back | Responses state their history, and a saved node list belongs to one (`test_moved_names.py`) | See below |
+| A read in a mount failed after twice `weir.retryTimeout`: 4 attempts where one timeout allows 2 | The kernel's repetition gets the error of the read ahead, once and within 0.5 s | Failing every read of the blob for a while, which fails a program's own retry unasked. Direct I/O, which loses the page cache |
+| The first read of a large file took four times: 8 attempts | The fallback from the voters to any node gets the rest of the timeout, and at least one attempt for each node: 3 attempts | No fallback after an outage: an edge may have the file while the voters are cut off |
+| That first fix failed the other files of a bundle with a lost blob, which had relied on the kernel's repetition | After a refused bundle, the read itself asks for its blob alone, with the rest of the timeout | |
+| `Retry-After` could outlast the timeout | The last attempt is at the timeout | |
+| Under `tree:0`, `weir verify` accepted a lost subtree of an unpushed commit, and exited with 4 for a lost root tree | A fetched object or the server must have each absent tree that a local object names | Comparing with the parent's trees, which may be absent too |
+
+| Rule for the node list | Why not |
+|---|---|
+| Ask the URL's node in each command | It costs the storm its even spread, or a second connection |
+| An id of the cluster, which a recovery keeps | A clone from disk images, the likeliest new owner of a name, would have the same |
+| The history's id, changed only by the URL's node | After a recovery that node may be dead, and every survivor would be refused |
+| Any response of the URL's node changes it | An old voter may still send a node list after a recovery. Only refs prove a quorum |
+| Any node with more recoveries changes it | An unrelated cluster at a remembered address would win. So a recovery now keeps the id of the first history |
+
+A workspace still uses the old cluster until a command draws the URL's node. That is a consistent view, and no client can know better without asking.
+
+**Transfer between hosts, with TLS and tokens,** showed no fault (`test_swarm_tokens.py`): a revoked token of a reader, of a mount and of a source;
+a token for another repository with equal piece ids; flipped, swapped and truncated pieces; and a killed source. The hosts were daemons with their own stores on one machine.
+A random run had six hosts, two of them with mounts, and 25 rounds, each with a revocation. Under 19 kills and 45 damaged stores, 151 syncs gave the right files,
+and the other 24 were those of the revoked host.
+
 ## Open
 
 | Harm | Fault | Why it is open |
 |---|---|---|
-| Wrong answer, reproduced | The URL's name is pointed at another cluster while the old one runs. Fetches then reach either, and `origin/main` went back | The remembered nodes cannot know. Only the URL's node can tell, and asking it in each command costs the storm its even spread. [connections.md](../docs/users/connections.md) has the rule |
 | Time, reproduced | A paused clone delayed another by 121 s: 60 s for each of two locks | A waiter cannot tell a paused holder from a slow one. That needs a heartbeat |
-| Time, reproduced | A read in a mount fails after twice `weir.retryTimeout`, and the first one of a large file after four times | The kernel repeats the read, and the chunk list is asked of a voter and then of any node |
+| Time, read | Programs that wait for one page of a mounted file each wait for `weir.retryTimeout` in turn | Their reads look like a program's own retry, which must reach the network |
 | Time, read | The first read in a bundle with a lost blob still waits for `weir.retryTimeout` | The protocol has no record for one unreadable blob |
-| Outage, read | A node that states a wrong size with a right checksum fails that file until `weir-virtual/sizes` is deleted | Nodes are trusted not to lie |
-| Time, read | A process that is paused inside its lock on a directory of the store blocks the others with no timeout. `Retry-After` may outlast `weir.retryTimeout` by 60 s | Not reproduced |
+| Outage, reproduced | A node that states a wrong size with a right checksum, or none, fails that file until `weir-virtual/sizes` is deleted | Nodes are trusted not to lie. `stat` shows that size; a read, an append and a truncation fail |
+| Time, read | A process that is paused inside its lock on a directory of the store blocks the others with no timeout. | Not reproduced |
 
 ## What held
 
@@ -68,4 +95,4 @@ so the client cannot tell the two apart. Falling back after a shorter time would
 | `weir evict` on a full disk, then the expiry of a local commit's base | The commit could be checked out |
 | Read lists with absolute, repeated, binary and very deep paths | No failure |
 
-Transfer between hosts was read, credentials included, and showed no fault. It was not run with tokens or between several hosts, and no real power loss was injected.
+No real power loss was injected.

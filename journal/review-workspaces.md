@@ -326,7 +326,7 @@ A seventh model reproduced each of them, and wrote the fixes. No one else has re
 | Not fixed | Class |
 |---|---|
 | A force-push between the check of `-o unlock` and the push can still release an edited file | It gets the warning of a save |
-| Under `tree:0`, `weir verify` takes a lost subtree of an unpushed commit for a promised one | Other, by reading |
+| Under `tree:0`, `weir verify` takes a lost subtree of an unpushed commit for a promised one | Fixed later ([review-content.md](review-content.md#the-open-faults)) |
 
 ## Pass 7
 
