@@ -247,6 +247,11 @@ ObjectSet ObjectReader::list_segment_objects(const SegmentId& id) const {
   return {};
 }
 
+uint64_t ObjectReader::count_deleted_entries(const SegmentId& id) const {
+  const IndexedSegment* indexed = index_->find_segment(id);
+  return indexed != nullptr ? index_->get_deleted_indexes(*indexed).cardinality() : 0;
+}
+
 ObjectSet ObjectReader::list_stored_entries(const SegmentId& id) const {
   if (const IndexedSegment* indexed = index_->find_segment(id)) {
     return list_entries(*index_, *indexed, get_entry_ordinals(id).first_chunk);

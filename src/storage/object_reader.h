@@ -110,6 +110,8 @@ class ObjectReader {
   ObjectSet list_segment_objects(const SegmentId& id) const;
   // The same with its chunks. Neither result has deleted entries.
   ObjectSet list_stored_entries(const SegmentId& id) const;
+  // It only grows. Returns 0 unless the segment is among list_object_segments().
+  uint64_t count_deleted_entries(const SegmentId& id) const;
 
  private:
   std::shared_ptr<const ObjectIndex> index_;

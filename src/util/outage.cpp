@@ -42,12 +42,12 @@ void retry_during_outage(absl::FunctionRef<void()> read) {
   }
 }
 
-void skip_during_outage(absl::FunctionRef<void()> read) {
+void skip_if_unreadable(absl::FunctionRef<void()> read) {
   retry_during_outage([&] {
     try {
       read();
     } catch (const Error& error) {
-      if (!is_outage(error)) {
+      if (error.get_code() != ErrorCode::unavailable && error.get_code() != ErrorCode::corruption) {
         throw;
       }
     }

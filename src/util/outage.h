@@ -23,9 +23,9 @@ bool is_outage(const Error& error);
 // in a call of its own, and the claim is released during the wait.
 void retry_during_outage(absl::FunctionRef<void()> read);
 
-// For a read that only saves work, such as that of a delta's base: an outage ends it at once,
-// without an error.
-void skip_during_outage(absl::FunctionRef<void()> read);
+// For a read that only saves work, such as that of a delta's base: an outage or damaged bytes
+// end it at once, without an error.
+void skip_if_unreadable(absl::FunctionRef<void()> read);
 
 // Serves the thread that constructed it, which must also destroy it. A thread has at most one.
 class OutageHandler {

@@ -2,11 +2,10 @@
 
 import os
 import random
-import zlib
 
 import pytest
 from support import run_weir, wait_until
-from support.damage import find_largest_file, flip_bit, make_repair_commit
+from support.damage import damage_entry, find_largest_file, flip_bit, make_repair_commit
 from support.packs import ZERO_ID, HeldPush, encode_pack, encode_push, make_change
 from support.packs import push_change, send_push
 from support.users import User
@@ -261,10 +260,6 @@ def test_adding_a_voter_ends_although_an_object_is_lost(git, start_cluster, tmp_
     result = run_weir("admin", "--url", url, "member", "add", voter.url, check=False)
 
     assert result.returncode != 0 and project.segment.stem in result.stderr
-
-
-def damage_entry(segment, stored_object):
-    flip_bit(segment, segment.read_bytes().index(zlib.compress(stored_object.content, 1)) + 10)
 
 
 def test_a_lost_commit_is_pushed_again_from_a_shallow_repository(git, start_cluster, tmp_path):

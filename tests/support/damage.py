@@ -1,10 +1,12 @@
 """Damages files as a disk would, and repairs lost objects as an operator would."""
 
 import os
+import zlib
 from pathlib import Path
 from typing import Iterable
 
 from support.git import GitRepository
+from support.packs import GitObject
 
 
 def flip_bit(path: Path, offset: int) -> None:
@@ -14,6 +16,11 @@ def flip_bit(path: Path, offset: int) -> None:
         byte = file.read(1)[0]
         file.seek(position)
         file.write(bytes([byte ^ 16]))
+
+
+def damage_entry(segment: Path, stored_object: GitObject) -> None:
+    """`stored_object` must have been pushed by `encode_pack`."""
+    flip_bit(segment, segment.read_bytes().index(zlib.compress(stored_object.content, 1)) + 10)
 
 
 def find_largest_file(paths: Iterable[Path]) -> Path:

@@ -136,17 +136,19 @@ wire::HistoryPlan HistoryPlanner::plan(replication::RepositoryId repository,
     return segment->get_info().history.get_count() < kMinKnownSegmentObjectCount;
   });
   std::vector<std::shared_ptr<const KnownRuns>> segment_runs(segments.size());
+  const auto make_key = [&](const storage::Segment& segment) {
+    return SegmentKey{repository, segment.get_id(), reader.count_deleted_entries(segment.get_id())};
+  };
   std::vector<size_t> uncut_indexes;
   for (size_t index = 0; index < segments.size(); ++index) {
-    segment_runs[index] = known_runs_.find({repository, segments[index]->get_id()});
+    segment_runs[index] = known_runs_.find(make_key(*segments[index]));
     if (!segment_runs[index]) {
       uncut_indexes.push_back(index);
     }
   }
   run_on_threads(uncut_indexes.size(), get_core_count(), [&](size_t task) {
     const storage::Segment& segment = *segments[uncut_indexes[task]];
-    segment_runs[uncut_indexes[task]] =
-        get_known_runs({repository, segment.get_id()}, reader, segment);
+    segment_runs[uncut_indexes[task]] = get_known_runs(make_key(segment), reader, segment);
   });
   RunsByKind runs;
   for (const std::shared_ptr<const KnownRuns>& known_runs : segment_runs) {
@@ -204,7 +206,8 @@ HistoryPlanner::KnownRuns HistoryPlanner::cut_segment(const storage::ObjectReade
                                                       const storage::Segment& segment) {
   KnownRuns runs;
   const ObjectsByKind history = split_by_kind(
-      reader, list_objects(reader, segment.get_id(), {&segment.get_info().history, 1}));
+      reader, list_objects(reader, segment.get_id(), {&segment.get_info().history, 1}) &
+                  reader.list_segment_objects(segment.get_id()));
   for (const wire::SliceKind kind : {wire::SliceKind::commits, wire::SliceKind::history}) {
     for (storage::HistoryRun& run : storage::cut_history_runs(
              reader, kind == wire::SliceKind::commits ? history.commits : history.others,

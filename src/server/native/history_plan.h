@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <tuple>
+
 #include "replication/model/repositories.h"
 #include "storage/pack/history_run.h"
 #include "util/lru_cache.h"
@@ -29,7 +31,8 @@ class HistoryPlanner {
     wire::SliceKind kind;  // commits or history.
   };
   using KnownRuns = std::vector<KnownRun>;
-  using SegmentKey = std::pair<replication::RepositoryId, storage::SegmentId>;
+  // The last element counts the segment's deleted entries, which no run may have.
+  using SegmentKey = std::tuple<replication::RepositoryId, storage::SegmentId, uint64_t>;
 
   std::shared_ptr<const KnownRuns> get_known_runs(const SegmentKey& key,
                                                   const storage::ObjectReader& reader,

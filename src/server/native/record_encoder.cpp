@@ -41,7 +41,7 @@ Bytes encode_entry(const storage::ObjectReader& reader, storage::Ordinal ordinal
                    const git::ObjectId& base_id, bool* is_base_useless) {
   std::optional<Bytes> delta;
   bool was_compared = false;
-  skip_during_outage([&] {
+  skip_if_unreadable([&] {
     const std::optional<storage::Ordinal> base = reader.find(base_id);
     if (base && is_small_blob(reader, *base) && is_small_blob(reader, ordinal)) {
       delta = encode_delta_entry(reader, ordinal, *base, base_id);

@@ -49,7 +49,7 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
   }
   try {
     const auto fetch = [&](auto missing) { return fetch_records(repository, missing, affinity); };
-    skip_during_outage([&] { records_.insert_missing_deltas(repository.get_id(), blobs, fetch); });
+    skip_if_unreadable([&] { records_.insert_missing_deltas(repository.get_id(), blobs, fetch); });
   } catch (const Error& error) {
     spdlog::debug("cannot fill records: {}", error.what());
   }
@@ -65,8 +65,8 @@ void RecordFiller::fill_records(const Repository& repository, const storage::Obj
       }
     }
   }
-  // An outage of the object store is ignored here, since it may affect only the delta bases.
-  skip_during_outage([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
+  // A read that fails is ignored here, since it may affect only the delta bases.
+  skip_if_unreadable([&] { edge_cache_->prefetch_entries(repository.get_id(), entries); });
 }
 
 std::vector<Bytes> RecordFiller::fetch_records(const Repository& repository,

@@ -209,7 +209,12 @@ void EntryEncoder::copy_block(const Segment& segment, std::span<const Step> step
   const EntryRange block{steps.front().index, steps.back().index + 1};
   const uint64_t block_size = table.get_stored_size(block);
   block_buffer_.resize(std::max(block_buffer_.size(), block_size));
-  segment.read_entries(block, {block_buffer_.data(), block_size});
+  segment.salvage_entries(block, {block_buffer_.data(), block_size},
+                          [&](EntryIndex lost_index, const Error& error) {
+                            if (std::ranges::count(steps, lost_index, &Step::index) > 0) {
+                              throw error;
+                            }
+                          });
 
   ByteView pending;  // Already counted in `output_offset_`.
   for (const Step& step : steps) {

@@ -55,7 +55,7 @@ ContentPointer reencode_entry(const Reencoding& reencoding) {
     }
     std::optional<Bytes> delta_entry;
     if (reencoding.base) {
-      skip_during_outage(
+      skip_if_unreadable(
           [&] { delta_entry = encode_delta_entry(reencoding.object, *reencoding.base); });
     }
     auto entry = std::make_shared<Bytes>(delta_entry ? std::move(*delta_entry)

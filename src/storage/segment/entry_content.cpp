@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "git/delta.h"
@@ -33,7 +34,11 @@ class ChainReader {
     is_span_buffered_ = table.get_stored_size(span_) <= std::min(max_span_bytes, 8 * kMebibyte);
     if (is_span_buffered_) {
       buffer_.resize(table.get_stored_size(span_));
-      segment.read_entries(span_, buffer_);
+      segment.salvage_entries(span_, buffer_, [&](EntryIndex lost_index, const Error& error) {
+        if (std::ranges::count(chain, lost_index) > 0) {
+          throw error;
+        }
+      });
     }
   }
 
