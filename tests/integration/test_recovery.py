@@ -8,7 +8,7 @@ from support import run_weir, wait_until
 from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_push, push_change
 from support.programs import find_program, run_command
 from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
-from support.voters import wait_for_log_line
+from support.voters import copy_data_directory, find_leader, start_new_voter, wait_for_log_line
 
 MAIN = "refs/heads/main"
 MEBIBYTE = 1 << 20
@@ -233,3 +233,74 @@ def test_old_voters_that_reach_only_the_bucket_accept_no_push(start_project):
 
     for node in others:
         check_push_is_refused(node, project.name)
+
+
+def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    recover_first_voter(cluster)
+    survivor.start()
+    for node in others:
+        url = start_new_voter(cluster, reused_name=node.name).url
+        run_weir("admin", "--url", survivor.url, "member", "add", url)
+
+    start_old_voters(others)
+
+    for node in others:
+        body = encode_push([(ZERO_ID, tip, "refs/heads/copy")], encode_pack([]))
+        assert "ok refs/heads/copy" not in post_push(node.get_repository_url(name), body).text
+        check_push_is_refused(node, name)
+
+
+def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path):
+    """The image's Raft position is later than any of the new history."""
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    for _ in range(3):  # Each election raises the Raft term.
+        find_leader(cluster).restart()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    image = copy_data_directory(others[0], tmp_path / "image")
+    recover_first_voter(cluster)
+    survivor.start()
+    for node in others:
+        assert add_former_voter(survivor, node).returncode == 0
+    others[0].kill()
+    replace_data_directory(others[0], image)
+    tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
+
+    others[0].start()
+
+    assert wait_until(lambda: read_ref(others[0], name, MAIN), "the voter is current") == tip
+
+
+def test_going_on_with_the_old_cluster(start_cluster):
+    """Follows "Old voters" of docs/operators/operations.md."""
+    cluster = start_cluster(edges=1)
+    (survivor, *others), [edge] = cluster.voters, cluster.edges
+    name = cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    edge.stop()
+    recover_first_voter(cluster)
+    survivor.start()
+    edge.start()
+    start_old_voters(others)
+    for node in others:
+        check_push_is_refused(node, name)
+
+    for node in cluster.nodes:
+        node.stop()
+    shutil.rmtree(survivor.data_dir)
+    shutil.rmtree(edge.data_dir / "state")
+    for node in others:
+        (node.data_dir / "etcd" / "superseded").unlink()
+    for node in cluster.nodes:
+        node.start(wait=False)
+    for node in cluster.nodes:
+        node.wait_until_ready()
+
+    tip = push_change(cluster.get_url(name, 1), MAIN, b"second", tip)[0].id
+    assert [read_ref(node, name, MAIN) for node in cluster.nodes] == [tip] * 4

@@ -71,8 +71,11 @@ def delete_markers(cluster: Cluster) -> None:
     shutil.rmtree(cluster.directory / "runtime")
 
 
-def start_new_voter(cluster: Cluster) -> Node:
-    """Starts a voter that is not a member yet, on the cluster's next free ports."""
+def start_new_voter(cluster: Cluster, reused_name: Optional[str] = None) -> Node:
+    """Starts a voter that is not a member yet, on the cluster's next free ports.
+
+    With `reused_name` it has the name of a former voter, but its own files and addresses.
+    """
     first = cluster.nodes[0]
     text = first.config.read_text()
     own_settings, separator, voter_list = text.partition("[[voters]]")
@@ -82,7 +85,11 @@ def start_new_voter(cluster: Cluster) -> Node:
         own_settings = own_settings.replace(match, str(int(match) + step))
     name = f"voter{len(cluster.voters) + 1}"
     config = first.config.with_stem(name)
-    config.write_text(own_settings.replace(first.name, name) + separator + voter_list)
+    own_settings = own_settings.replace(first.name, name)
+    if reused_name:
+        own_settings = own_settings.replace(f"name = '{name}'", f"name = '{reused_name}'")
+        voter_list = voter_list.partition(separator)[0]
+    config.write_text(own_settings + separator + voter_list)
     url = first.url.replace(str(node_port), str(node_port + len(cluster.nodes)))
     data_directory = first.data_dir.with_name(name)
     node = Node(

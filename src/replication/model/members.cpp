@@ -14,10 +14,6 @@ constexpr Table<Membership> kMembership{TableId::membership};
               quote_text(member.name), to_string(member.phase));
 }
 
-bool has_same_addresses(const Member& left, const Member& right) {
-  return left.url == right.url && left.etcd_peer_url == right.etcd_peer_url;
-}
-
 void check_no_collision(const Member& added, const Member& other) {
   if (added.url == other.url ||
       (added.role == Role::voter && added.etcd_peer_url == other.etcd_peer_url)) {
@@ -40,6 +36,10 @@ std::string_view to_string(MemberPhase phase) {
     return "active";
   }
   return phase == MemberPhase::joining ? "joining" : "leaving";
+}
+
+bool has_same_addresses(const Member& left, const Member& right) {
+  return left.url == right.url && left.etcd_peer_url == right.etcd_peer_url;
 }
 
 const Member* Membership::find_member(std::string_view name) const {

@@ -31,6 +31,8 @@ struct Member {
   }
 };
 
+bool has_same_addresses(const Member& left, const Member& right);
+
 struct Membership {
   uint64_t version = 0;         // Increases with each change. 0 until InitializeMembership.
   std::vector<Member> members;  // Sorted by name.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/etcd/workarounds/exit_cause.h"
+#include "util/text.h"
 
 namespace weir::replication {
 namespace {
@@ -35,7 +36,7 @@ EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState
       applied_state_(applied_state),
       etcd_(etcd),
       peers_(peers),
-      history_fence_(options, applied_state, peers),
+      history_fence_(options, applied_state, peers, [this] { return is_trusted(); }),
       controller_(options.self.name),
       marker_file_(options.runtime_directory, options.data_directory),
       probe_task_("etcd probe", kProbeRetryInterval,
@@ -127,6 +128,19 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
   }
   lock.unlock();
   const VoterSurvey survey = survey_voters(stop_token);
+  if (history_fence_.has_log_of_earlier_history(membership_)) {
+    history_fence_.inspect_membership(membership_, "the membership of the other voters");
+    history_fence_.check_not_superseded();
+    if (std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
+      throw Error(
+          ErrorCode::unavailable,
+          "{} is from before a recovery, and the other voters have no quorum to replace it. "
+          "If that lasts, stop this voter, delete the directory, and start it",
+          quote_text(get_etcd_directory(options_).string()));
+    }
+    const std::scoped_lock suspicion_lock(mutex_);
+    controller_.suspect_disk();
+  }
   lock.lock();
   observe_member();
   const RejoinDecision decision = controller_.decide(survey);

@@ -25,10 +25,11 @@ bool is_successor(const Membership& membership, const Membership& own) {
 }  // namespace
 
 HistoryFence::HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state,
-                           VoterClient& peers)
+                           VoterClient& peers, std::function<bool()> is_trusted)
     : options_(options),
       applied_state_(applied_state),
       peers_(peers),
+      is_trusted_(std::move(is_trusted)),
       marker_path_(get_etcd_directory(options) / "superseded"),
       evidence_(read_file_if_exists(marker_path_)) {}
 
@@ -42,19 +43,24 @@ void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
   }
 }
 
+bool HistoryFence::has_log_of_earlier_history(const Membership& membership) const {
+  return is_successor(membership, get_membership(*applied_state_.get())) &&
+         !WalReader(get_etcd_directory(options_)).refresh().is_empty() &&
+         parse_unsigned(read_file_if_exists(get_join_record_path(options_)).value_or("")) <
+             count_recoveries(membership);
+}
+
 void HistoryFence::inspect_membership(const Membership& membership, std::string_view source) {
-  if (!is_successor(membership, get_membership(*applied_state_.get()))) {
-    return;
-  }
-  const Bytes joined_count = read_file_if_exists(get_join_record_path(options_)).value_or("");
-  if (parse_unsigned(joined_count) >= count_recoveries(membership)) {
+  // Read first: a replacement writes its join record before its member is trusted.
+  const bool is_trusted = is_trusted_();
+  if (!has_log_of_earlier_history(membership)) {
     return;
   }
   // The voters that reach only this one then find it in its status.
   peers_.learn_membership(membership);
-  // The rejoin rules replace the etcd member of a voter that is listed, or that has no log.
-  const bool has_log = !WalReader(get_etcd_directory(options_)).refresh().is_empty();
-  if (!has_log || peers_.get_membership().find_member(options_.self.name) != nullptr) {
+  const Membership latest = peers_.get_membership();
+  const Member* listed = latest.find_member(options_.self.name);
+  if (!is_trusted && listed != nullptr && has_same_addresses(*listed, options_.self)) {
     return;
   }
   const std::scoped_lock lock(mutex_);

@@ -1,12 +1,17 @@
 // Stops a voter whose cluster a recovery has replaced. Old voters that are started with their etcd
 // data would otherwise form a second cluster, and acknowledge pushes that the recovered one lacks.
 //
-// The evidence is a membership of a later history that has the URL of one of this cluster's voters,
-// and does not list this voter. A declared clone has other URLs, and so stops nothing. The finding
-// is a file in the etcd directory: it outlasts a restart, and ends when the operator deletes that
-// directory, as the runbook says, or recovers this voter.
+// The evidence is a membership of a later history that has the URL of one of this cluster's voters.
+// A declared clone has other URLs, and so stops nothing. The finding is a file in the etcd
+// directory: it outlasts a restart, and ends when the operator deletes that directory, as the
+// runbook says, or recovers this voter.
+//
+// A member of the later history that returns with an earlier disk image is not stopped: it is not
+// trusted, and the supervisor replaces its etcd member.
 
 #pragma once
+
+#include <functional>
 
 #include "replication/peer/voter_client.h"
 
@@ -15,14 +20,18 @@ namespace weir::replication {
 // Thread-safe.
 class HistoryFence {
  public:
-  // All arguments must outlive the fence.
-  HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state,
-               VoterClient& peers);
+  // The references must outlive the fence. `is_trusted` says whether the etcd member may vote.
+  HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state, VoterClient& peers,
+               std::function<bool()> is_trusted);
 
   // Passes the membership of each other voter that answers to inspect_membership().
   void inspect_voters(const std::stop_token& stop_token);
   // `source` says where `membership` is from, for the operator.
   void inspect_membership(const Membership& membership, std::string_view source);
+
+  // Whether `membership` is of a later history than this voter's etcd log. The Raft positions of
+  // its voters must then not be compared with this voter's.
+  bool has_log_of_earlier_history(const Membership& membership) const;
 
   // Records that the new, empty etcd directory is for the cluster of `membership`. Until a snapshot
   // arrives, the replicated state may be of an earlier history.
@@ -35,6 +44,7 @@ class HistoryFence {
   const ReplicaOptions& options_;
   const AppliedState& applied_state_;
   VoterClient& peers_;
+  const std::function<bool()> is_trusted_;
   const Path marker_path_;
   mutable std::mutex mutex_;             // Guards `evidence_`.
   std::optional<std::string> evidence_;  // The content of the marker file.
