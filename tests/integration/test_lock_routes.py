@@ -4,7 +4,7 @@ import json
 
 import pytest
 from support import send_request
-from support.users import HERO
+from support.users import HERO, User
 
 
 @pytest.mark.parametrize("ref", ["refs/shelves/bob", "refs/tags/draft", "refs/heads/scratch"])
@@ -457,6 +457,31 @@ def test_trunk_that_is_created_again_keeps_its_locks(alice, bob, run_admin):
     alice.run_weir("lock", HERO)
     bob.push(":main")
     assert "is locked by alice" in bob.get_push_error("HEAD:refs/heads/main")
+
+
+def test_branch_that_becomes_a_lock_scope_is_no_edit_branch(alice, bob, run_admin):
+    push_locked_versions(alice, "release")
+    run_admin("rule", "set", "lock-scope", "release")
+    bob.switch("release", "origin/release")
+    bob.clone.commit_files({HERO: "bob"})
+    bob.push()
+    assert "is locked by alice" in bob.get_push_error("release:main")
+    alice.switch("main")
+    alice.run_weir("lock", HERO)
+
+    run_admin("rule", "remove", "lock-scope", "release")
+    assert "is locked by alice" in bob.get_push_error("release:main")
+
+
+def test_lock_needs_a_default_branch(git, cluster, repository, run_admin, tmp_path):
+    """Otherwise a new branch whose name sorts first would replace the trunk."""
+    seed, url = git.init(tmp_path / "seed"), cluster.get_url(repository)
+    seed.commit_files({HERO: "v1"})
+    seed.run("push", url, "HEAD:refs/heads/trunk")
+    user = User(git, url, tmp_path / "alice", "alice:unused")
+    assert "set-default-branch" in user.get_weir_error("lock", HERO)
+    run_admin("repo", "set-default-branch", "trunk")
+    user.run_weir("lock", HERO)
 
 
 def test_branch_with_a_lock_scope_has_locks_of_its_own(alice, bob, run_admin):

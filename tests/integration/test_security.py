@@ -329,3 +329,20 @@ def test_token_may_come_from_an_extra_header(secure, git, tmp_path):
     git.open(tmp_path / "workspace").run("fetch", env=env)
     config.write_text(config.read_text() + "extraHeader =\n")
     assert run_weir("fetch", cwd=tmp_path / "workspace", env=env, check=False).returncode == 7
+
+
+def test_a_writer_cannot_end_the_protection_of_branches_by_creating_main(secure, git, tmp_path):
+    secure.run_admin("repo", "create", "imported")
+    token = secure.create_token("--write", "imported")
+    url, environment = secure.get_url("imported", token), secure.make_environment(token)
+    local = git.init(tmp_path / "source")
+    local.commit_files({"file": "1"})
+    local.run("push", url, "HEAD:refs/heads/trunk", env=environment)
+
+    for refspec in ("HEAD:refs/heads/main", "HEAD:refs/heads/master", ":trunk"):
+        result = local.run("push", url, refspec, env=environment, check=False)
+        assert result.returncode != 0 and "set-default-branch" in result.stderr
+
+    admin_url = secure.get_url("imported", secure.admin_token.strip())
+    local.run("push", admin_url, "main", env=environment)
+    local.run("push", url, ":trunk", env=environment)

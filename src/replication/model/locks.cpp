@@ -145,6 +145,19 @@ void set_edit_branches(State& state, RepositoryId repository_id, std::string_vie
   }
 }
 
+void erase_edit_branches(State& state, RepositoryId repository_id,
+                         absl::FunctionRef<bool(std::string_view branch)> should_erase) {
+  const State previous_state = state;
+  previous_state.scan(kEditBranches.make_key(repository_id),
+                      [&](ByteView path, const std::string& /*names*/) {
+                        // The key is qualified already, and the empty scope leaves it as it is.
+                        auto branches = list_edit_branches(state, repository_id, "", path);
+                        if (std::erase_if(branches, should_erase) > 0) {
+                          set_edit_branches(state, repository_id, "", path, branches);
+                        }
+                      });
+}
+
 bool LockFence::is_outdated(const State& state, RepositoryId repository_id,
                             std::string_view author) const {
   bool is_covered = false;

@@ -58,6 +58,9 @@ std::vector<std::string> list_edit_branches(const State& state, RepositoryId rep
 // For commands. Below format level 3, `branches` has at most one name.
 void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
                        std::string_view path, std::span<const std::string> branches);
+// For commands: removes the branches that `should_erase` accepts from the records of every path.
+void erase_edit_branches(State& state, RepositoryId repository_id,
+                         absl::FunctionRef<bool(std::string_view branch)> should_erase);
 
 // A push is checked against the locks before it is submitted. This lets the state machine find out
 // whether a lock that was granted since then would have changed the result, at a cost that depends

@@ -83,6 +83,11 @@ std::string get_head_branch(const State& state, const RepositoryRecord& reposito
   return find_first_ref(state, repository.id, "refs/heads/").value_or(repository.default_branch);
 }
 
+bool has_branches_without_default(const State& state, const RepositoryRecord& repository) {
+  return !repository.is_default_branch_final &&
+         find_first_ref(state, repository.id, "refs/heads/").has_value();
+}
+
 void visit_ref_changes(const State& state, RepositoryId repository_id, uint64_t after_id,
                        absl::FunctionRef<bool(const RefChangeRecord& change)> visitor) {
   state.scan(kChanges.make_key(repository_id), kChanges.make_key(repository_id, after_id + 1),

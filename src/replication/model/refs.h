@@ -42,6 +42,8 @@ bool has_refs(const State& state, RepositoryId repository_id);
 // The branch that HEAD names: the default branch, or the first branch while the default branch is
 // neither final nor present. The result does not exist in a repository with no branches.
 std::string get_head_branch(const State& state, const RepositoryRecord& repository);
+// Whether there are branches, and none is known to be the trunk.
+bool has_branches_without_default(const State& state, const RepositoryRecord& repository);
 
 // Visits the retained changes with ids above `after_id`, oldest first, until `visitor` returns
 // false.

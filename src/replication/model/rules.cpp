@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "replication/model/format_level.h"
 #include "replication/model/groups.h"
 #include "replication/model/locks.h"
 #include "replication/model/protection.h"
@@ -32,6 +33,17 @@ void check_rule(const State& state, const Rule& rule) {
     } else {
       check_identity(member);
     }
+  }
+}
+
+// A branch may have been an edit branch before it got its own scope. Others could edit its files
+// since, so it must not count again when it loses that scope.
+void erase_scoped_edit_branches(State& state, const RepositoryRecord& repository) {
+  if (get_format_level(state) >= kEditBranchListFormatLevel) {
+    const proto::RuleSet rules = get_rules(state, repository.id);
+    erase_edit_branches(state, repository.id, [&](std::string_view branch) {
+      return !get_lock_scope(rules, repository, branch).empty();
+    });
   }
 }
 
@@ -116,6 +128,7 @@ Empty ChangeRule::apply(State& state) const {
     list.erase(existing);
     if (rule.kind() == Rule::LOCK_SCOPE) {
       check_lock_scopes(state, repository, rules);
+      erase_scoped_edit_branches(state, repository);
     }
   }
   if (list.size() > kMaxRuleCount) {

@@ -98,7 +98,7 @@ WriteResult write_updates(State& state, const RepositoryRecord& repository,
 }
 
 void adopt_default_branch(const State& state, RepositoryRecord& repository) {
-  for (const char* name : {"refs/heads/main", "refs/heads/master"}) {
+  for (const std::string_view name : kAdoptedBranchNames) {
     if (!repository.is_default_branch_final && find_ref(state, repository.id, name)) {
       repository.default_branch = name;
       repository.is_default_branch_final = true;

@@ -1,9 +1,15 @@
 #pragma once
 
+#include <array>
+
 #include "replication/model/locks.h"
 #include "replication/model/segments.h"
 
 namespace weir::replication {
+
+// The first of these that is pushed becomes the default branch, unless the repository has one.
+inline constexpr std::array<std::string_view, 2> kAdoptedBranchNames = {"refs/heads/main",
+                                                                        "refs/heads/master"};
 
 struct RefUpdate {
   std::string name;

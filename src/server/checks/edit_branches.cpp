@@ -1,6 +1,7 @@
 #include "server/checks/edit_branches.h"
 
 #include "replication/model/refs.h"
+#include "replication/model/rules.h"
 
 namespace weir::server {
 
@@ -12,6 +13,13 @@ std::vector<EditBranch> read_edit_branches(const replication::State& state,
     for (const std::string& name : list_edit_branches(state, repository.id, scope, path)) {
       paths_by_name[name].insert(path);
     }
+  }
+  if (!paths_by_name.empty()) {
+    // A later rule may have given a branch its own scope, in which others can edit the file.
+    const proto::RuleSet rules = get_rules(state, repository.id);
+    std::erase_if(paths_by_name, [&](const auto& entry) {
+      return get_lock_scope(rules, repository, entry.first) != scope;
+    });
   }
   std::vector<EditBranch> branches;
   for (auto& [name, branch_paths] : paths_by_name) {

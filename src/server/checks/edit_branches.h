@@ -16,7 +16,7 @@ struct EditBranch {
   MergeSide get_side() const { return MergeSide::from_stored({tip}); }
 };
 
-// The recorded branches of `paths`, by name. Their versions may have been merged since.
+// The recorded branches of `paths` in `scope`, by name. Their versions may have been merged since.
 std::vector<EditBranch> read_edit_branches(const replication::State& state,
                                            const replication::RepositoryRecord& repository,
                                            std::string_view scope, const PathSet& paths);

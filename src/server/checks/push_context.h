@@ -21,6 +21,7 @@ struct PushContext {
   std::string_view author;
   // For a submit, the commit on which the submitted ones are based. It has been checked before.
   std::optional<git::ObjectId> submit_base;
+  bool is_administrator = false;
 
   // The commit of the ref `name`, or zero.
   git::ObjectId find_tip(std::string_view name) const;

@@ -5,6 +5,7 @@
 #include "git/tree.h"
 #include "replication/model/groups.h"
 #include "replication/model/protection.h"
+#include "replication/model/refs.h"
 #include "server/checks/new_commits.h"
 #include "util/text.h"
 
@@ -42,6 +43,16 @@ bool is_fast_forward(const replication::RefUpdate& update, const git::ObjectSour
   };
   return is_commit(update.old_value) && is_commit(update.new_value) &&
          git::is_ancestor(objects, update.old_value, update.new_value);
+}
+
+// Whether creating the ref `name` would set the default branch, and so unprotect the other
+// branches.
+bool ends_protection_of_branches(const PushContext& context, std::string_view name) {
+  const replication::RepositoryRecord& repository = context.repository;
+  return std::ranges::count(replication::kAdoptedBranchNames, name) > 0 &&
+         has_branches_without_default(context.state, repository) &&
+         std::ranges::count(list_protection_patterns(context.state, repository.id),
+                            replication::kDefaultBranchPattern) > 0;
 }
 
 class FileSizeCheck {
@@ -110,6 +121,11 @@ std::string check_access(const replication::State& state,
 
 std::string check_protection(const PushContext& context, const replication::RefUpdate& update,
                              bool is_import) {
+  if (!context.is_administrator && ends_protection_of_branches(context, update.name)) {
+    return "it would become the default branch, and end the protection of the existing branches; "
+           "an "
+           "administrator must push it or run 'weir admin repo set-default-branch'";
+  }
   if (update.old_value.is_zero() || update.old_value == update.new_value) {
     return "";
   }

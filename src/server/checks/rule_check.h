@@ -15,7 +15,8 @@ std::string check_access(const replication::State& state,
 
 // Returns the refusal if the update deletes a protected ref, moves a protected tag or rewrites a
 // protected branch, or else an empty string. The log then ensures that the old value is the ref's.
-// While the default branch is not set, the pattern HEAD protects every branch, except in an import.
+// While the default branch is not set, the pattern HEAD protects every branch, except in an import,
+// and only an administrator may end that by creating main or master.
 std::string check_protection(const PushContext& context, const replication::RefUpdate& update,
                              bool is_import);
 

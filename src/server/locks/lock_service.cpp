@@ -145,6 +145,11 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
                 "only a maintainer or an administrator can lock with --force");
   }
   const Snapshot snapshot = repository_.read_snapshot();
+  if (has_branches_without_default(*snapshot.state, snapshot.record)) {
+    throw Error(ErrorCode::conflict,
+                "nothing was locked: the repository has no default branch; an administrator sets "
+                "it with 'weir admin repo set-default-branch'");
+  }
   const auto ticket = admission_.admit(CostClass::push);
   const WorkspaceCheck check(repository_, snapshot, paths, branch, bases);
   check.check_paths();

@@ -202,11 +202,16 @@ class Push {
     const auto are_on_branches = [&](std::span<const git::ObjectId> commits) {
       return repository_.get_branches().are_on_branches(snapshot, commits);
     };
-    const PushContext context{
-        *snapshot.state, snapshot.record,
-        rules,           stored,
-        objects,         std::bind_front(&storage::IngestedPack::get_size, &*pack_),
-        are_on_branches, request_.author};
+    const PushContext context{*snapshot.state,
+                              snapshot.record,
+                              rules,
+                              stored,
+                              objects,
+                              std::bind_front(&storage::IngestedPack::get_size, &*pack_),
+                              are_on_branches,
+                              request_.author,
+                              /*submit_base=*/{},
+                              request_.is_administrator};
     PushChecks checks(context, request_.options);
     if (!request_.overrides_protection) {
       if (checks_losses && !request_.options.is_import) {

@@ -17,6 +17,7 @@ struct PushRequest {
   replication::PushIdentity identity;
   bool is_repeated = false;  // Another copy with this identity may have been executed.
   std::string author;
+  bool is_administrator = false;
   bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
   ParsedPushOptions options;
 

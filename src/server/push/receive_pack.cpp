@@ -71,6 +71,7 @@ PushRequest make_push_request(const ReceivePackRequest& commands, const net::Req
       .identity = identity,
       .is_repeated = identity.nonce != 0 && request.headers.find(wire::kRepeatedHeader),
       .author = request.identity,
+      .is_administrator = request.is_administrator,
       .options = parse_push_options(commands.options)};
   push.options.is_import = push.options.is_import && request.is_administrator;
   for (const std::string& option : push.options.ignored_options) {
@@ -108,8 +109,7 @@ Error explain_failure(const ReceivePackRequest& commands, const Error& error) {
 void warn_of_unset_default_branch(Repository& repository, PushReporter& reporter) {
   const replication::StatePtr state = repository.get_replica().get_state();
   const auto record = find_repository(*state, repository.get_id());
-  if (record && !record->is_default_branch_final &&
-      find_ref(*state, record->id, get_head_branch(*state, *record))) {
+  if (record && has_branches_without_default(*state, *record)) {
     reporter.add_warning(
         "the repository has no default branch, so the protection and rules for HEAD cover every "
         "branch; push main or master, or run 'weir admin repo set-default-branch'");
