@@ -283,3 +283,60 @@ while fixing 6 and 7. The fixes are unreviewed.
 
 The test of the runbook for a secret failed once, and then in 2 of 12 runs on the reviewed build: exactly those in which its `weir clone` chose
 the edge, which leases a planned segment for 6 minutes, as documented. It now clones with stock Git, and has the same checks. That change is unreviewed.
+
+## Pass 6
+
+Another model read the operators' pages, locks.md, submit.md, the guarantees, and no journal entry. In the server it read the replicated log, the
+caches of history plans and tree slices, admission, the pipelined push, and every change since 42a83d2. Reading and probing took about 20 minutes.
+It followed only the runbooks for old voters, a lost disk and a lost object, and made no random fault run. **The pass is not clean:** 1 loss,
+4 wrong answers, 0 leaks and 7 outages, all reproduced. Ten are fixed, and the fixes are unreviewed.
+
+| # | Harm | Reproduced | Test |
+|---|---|---|---|
+| 1 | Loss | After a recovery, new voters get the names of the lost ones, as step 6 allows. The old voters return, reach the recovered one, find their names in its membership, and acknowledge a ref update that the recovered cluster lacks | `test_recovery.py` |
+| 2 | Wrong answer | Garbage collection deletes one commit of a segment with 10,000 commits and trees, which frees too little for a rewrite. A `weir clone` of 50,000 objects then fails with `expired`, on any node that has not cached that segment's runs | `test_dead_entries.py` |
+| 3 | Wrong answer | An edit branch gets its own lock scope. Another user edits the file there, and pushes it to the trunk past the lock. The same held after the rule's removal | `test_lock_routes.py` |
+| 4 | Wrong answer | With no default branch, the trunk is the first branch by name. Another user creates an earlier name, and merges it over the locked file | The same |
+| 5 | Wrong answer | With no default branch, any writer creates `main`, and can then delete the protected trunk | `test_security.py` |
+| 6 | Outage | A voter returns with a disk image from before a recovery. It compares its Raft position with those of the new history, takes itself for the most advanced, and never becomes ready | `test_recovery.py` |
+| 7 | Outage | A fetch or sync of a new version fails if the version that the client has is lost on the server | `test_dead_entries.py` |
+| 8 | Outage | A fetch fails if a lost entry lies between two that it needs, or between the links of a delta chain | The same |
+| 9 | Outage | After the repair of a tree, cached runs still name the lost entry, until the segment can be rewritten | The same |
+| 10 | Outage | After "go on with the old cluster", an edge that had followed the recovered one refuses reads. The runbook omitted it | `test_recovery.py` |
+| 11 | Outage, **open** | `weir sync` fails if the workspace's own tree is lost on the server, although the target's is intact. A repair from that workspace should end it | |
+| 12 | Outage, **open** | An edit branch that was merged, or merged and deleted, counts again when somebody pushes an unlocked edit to its name. That blocks locks until it is merged or deleted again | |
+
+Each test failed on the build before its fix, except that of 10, which changed only the page.
+
+| # | Fix | Rejected, or cost |
+|---|---|---|
+| 1, 6 | A voter with a log of an earlier history stops, unless it is listed with its own addresses and is not trusted. That one is always replaced, and never starts by its position | Stopping every such voter is simpler, but one old image would need an operator. It still does if the others have no quorum |
+| 2, 9 | Runs leave out deleted entries, and their cache key counts those | A segment is cut again after each sweep that deletes from it |
+| 3 | Edit branches of another scope are ignored, and erased when a scope's rule is removed | Erasing when the rule is set would miss the rules that exist |
+| 4 | Such a repository grants no lock | Locks from before its first branch, or from an earlier release, stay exposed until the default is set. Refusing in an empty repository too failed 8 tests that lock there |
+| 5 | Only an administrator may create `main` or `master` beside protected branches | |
+| 7 | A read that only saves work may fail for any unreadable bytes, not only in an outage | The file is sent whole |
+| 8 | A failed read is bisected, and only a needed entry fails it | |
+| 11 | None | Treating an unreadable base as empty would make the items of a slice depend on the node. The client would have to plan again without a base |
+| 12 | None | It needs the commit in each record, which is a change of format. The error is on the side of refusal |
+
+| Only read | Harm |
+|---|---|
+| A request that waits for memory does not notice that its client has left, for up to 2 minutes | Slowness |
+| A lost commit that the history index lacks fails each merge of segments in its repository | Slowness |
+| One submit that reads a lost tree fails the others of its batch, which can be repeated | Outage |
+
+| Checked | Result |
+|---|---|
+| Pipelined pushes with duplicates across batches and ref deltas before their bases, then collection and erasure | Right on a voter and an edge |
+| Five kinds of clone by Git and `weir`, syncs, hydration and backups, with collected commits and tags in live segments, before and after restarts and a revival | Right, with the fixes |
+| The log's appends, barriers and snapshots; the order and displacement of queued requests; keepalives; the reads of the store for a push | Only read. No fault |
+
+| Test changed since 42a83d2 | Judgement |
+|---|---|
+| A merge that discards the owner's version, after the edit branch is deleted | Stricter: it is refused until the unlock |
+| The status of a member of another history | Stricter: the old checks remain, and pushes must be refused |
+| The warning for a repository with no default branch | Stricter |
+| `default_branch="main"` in the tests of edges, the store and full disks | As strict: they can still delete their branches |
+| The token checker, the pin client and `delete-without-revocation` | As strict: the same values and the same defect |
+| The clone with stock Git in the runbook for a secret (pass 5) | Not reviewed |
