@@ -3,6 +3,7 @@
 ## Problem
 [Tree slices](tree-slices.md) were measured with one request at a time. The targets are for 3,000 shallow agents at once: a p99 under 10 s across
 a 40,000-file merge, 5 times below Git's, and fresh clones within 1.5 times their roofline. **The 10 s and the clones' target were missed, and the ratio to Git was not measured.**
+The fleet has not run since. The later work, [on one machine](#on-one-machine), cut the server's cost by a tenth to a fifth and ended the clones' failures.
 
 ## Method
 `bench/run fleet --agents 15 --profiles team- --depth 1 --force` on 200 two-core VMs and three 8-core voters, with TLS (P-384) and Linux 7.3. The preset is `studio` with seed 2701:
@@ -40,7 +41,7 @@ A real agent spends 16 to 17 s in the phase `history`. In storm 1 the sampled vo
 
 In 9 s of storm 2, with call stacks, 20% of the samples were under `plan_tree_slices`, and 15% in `futex`; the two overlap. Each distinct base needs a plan of its own, over 45,000 changed trees.
 A plan with haves is of the class `small`, so up to 512 run at once on 8 cores, and they share the 16 mutexes of the subtree cache. `futex_wake` alone has 8%.
-My guess is that it walks long hash chains, since the process has 5,300 threads and recent kernels size a process's futex table by its cores. That was not tested.
+My guess is that it walks long hash chains, since the process has 5,300 threads and recent kernels size a process's futex table by its cores. It is [a small part](#each-change-by-itself) of the cost on one machine.
 The rows with `tree:0` were not profiled on a voter.
 
 ### The agents' cores would bind next
@@ -78,7 +79,7 @@ two minutes. In one interval of under a minute, a voter refused 12,490 of 13,149
 `AdmissionQueue::acquire` 5%. One machine's 15 clones had 172 open connections.
 
 So a transfer whose request is refused twice now sends one request at a time, until 30 s after its last refusal. That leaves 1,000 requests for each voter.
-**Its effect on the fleet was not measured**; a unit test shows only that the requests take turns. I rejected taking turns whenever a node says that it is busy, since 16 requests make it so, and one large clone has up to 32.
+[That was not enough](#mass-clones). I rejected taking turns whenever a node says that it is busy, since 16 requests make it so, and one large clone has up to 32.
 
 With one host store for each machine, which the 15 clones share, none failed. These had the timeout of 10 minutes too:
 
@@ -92,6 +93,103 @@ With one host store for each machine, which the 15 clones share, none failed. Th
 The cores' column is the mean machine's; the third slowest needed 90.9, 71.5, 22.8 and 6.2 s. Only the first row's files were checked at once, and the others after their storm.
 In a profile of 15 real clones, 22% of the samples were the VM's first touch of fresh pages.
 
+## On one machine
+`bench/run compare storm --shallow --bases 1000 --tls` with simulated agents, on `studio` with seed 2701, all 2 million files, 4,000 commits and 100 refs. [benchmarks.md](../docs/benchmarks.md#compare) has the commands.
+One voter has 8 cores and 1,000 agents, which have the other 24 cores of an idle machine. The repository was loaded once, and the voter restarted before each storm, so its caches were cold.
+The merge's objects were already stored. All agents share one token. An agent receives 1.6 MB in 17 requests, and hashes its blobs at once.
+
+Its trees are built and hashed only afterwards, which takes about a minute for a storm. So that was done only in the clones, the rows with `tree:0`, and two cells of the futex table below: the fleet's code with 128 buckets,
+and the new code with 16,384.
+
+**This does not reproduce the fleet's cost.** The fleet's code takes 30 CPU-ms for each agent here, and 150 there. The fleet's figure is the whole VM's: the 2 cores that were busy between storms are about 50 ms of it.
+The rest may be the slower processors, the tunnel, the first touch of pages, 50 times the commits, and plans that hedges repeated. I could not separate those.
+
+### Profile
+Taken on the busy machine, where cache misses cost more.
+
+| Share of the voter's samples | Before, 400 agents | With the bitset and bulk plans, 1,000 agents |
+|---|---|---|
+| `plan_tree_slices`, without misses | 27%, of which 14 are the hash set of ordinals | 15% |
+| Assembling tree slices, and checkout slices | 8%, 7% | 12%, 11% |
+| Misses: trees, subtrees, diffs and records, and libdeflate | 23% | 13% |
+| Writing to sockets, and libcrypto | 5%, 4% | 8%, 5% |
+| Across those: `LruCache::find` | 18% | About 20% |
+
+No single cost is left. `list_ancestors` is only in the client.
+
+### Each change by itself
+Three alternating runs, without watchers.
+
+| The fleet's code with | CPU-ms for each agent | p50, s | p99, s | Decision |
+|---|---|---|---|---|
+| Nothing | 27.6, 32.7, 30.4 | 3.26, 3.81, 3.59 | 3.88, 4.55, 4.29 | |
+| A paged bitset for the planner's 100,000 ordinals, in place of a hash set | 25.2, 25.8, 24.2 | 2.91, 2.98, 2.77 | 3.62, 3.67, 3.47 | Kept |
+| Shallow plans in the class `bulk` | 29.7, 31.4, 30.0 | 2.91, 3.20, 2.99 | 4.02, 4.30, 4.09 | Kept, for the median and the pushes below |
+| The sort keys of `AdmissionQueue` in one array | 28.6, 30.6, 29.5 | 3.26, 3.48, 3.44 | 3.89, 4.11, 4.01 | Dropped: within the range |
+| No move of an LRU entry that is in the newest quarter | 28.2, 33.7, 32.3 | 3.33, 4.02, 3.80 | 3.99, 4.75, 4.55 | Dropped: no gain |
+| All four | 23.8, 24.5, 28.0 | 2.42, 2.45, 2.79 | 3.28, 3.31, 3.80 | |
+
+With three voters on 6 cores and 750 agents, bulk plans cut a small push's p99 from 2.22, 3.07 and 0.38 s to 0.59, 0.39 and 0.31 s, and a blob read's from 193 to 351 ms to 124 to 152 ms. The agents' p99 was
+4.95 to 5.63 s before, and 5.15 to 6.17 s after. The price is that a shallow fetch with nothing to download now waits behind bulk requests.
+
+**The futex table** has four buckets for each core of the machine: 128 here, and 32 on a voter of the fleet. With 3,000 watchers, CPU-ms for each agent:
+
+| Buckets | 32 | 128 | 16,384 |
+|---|---|---|---|
+| The fleet's code | 38.0, 34.4 | 35.3, 30.4 | 34.8, 34.2 |
+| With the bitset and bulk plans | 30.9, 37.0 | 29.6, 29.1 | 26.6, 31.7 |
+
+With `prctl(PR_FUTEX_HASH)`, 16,384 beat 32 in each of the four pairs, by 0.2 to 5.3 ms, and were no better than 128. A node does not make that call yet.
+The host was busy in this series, most of all in the new code's runs. It delayed a third pair so much that most of its storms did not run; the two that did had a p99 of 13.7 s (the fleet's code) and 6.8 s (new, 32 buckets).
+
+**`tree:0` gained nothing**, since its plans are small: 20.1 and 20.0 ms before, 19.7 and 20.2 after, with a p99 of 2.8 to 2.9 s.
+
+**Sharing the merge's part of a plan** was not built. The merge changes all of about 900 subtrees, and 1,000 commits change most of them again, so distant bases have few in common. What they share is already cached.
+
+**Connections.** With one voter an agent opens 1.0, and with three 4.7 to 5.0, before and after. Three of those only measure distances and have no handshake, since a simulated agent remembers no nodes.
+The fleet's 4.8 also counted every accepted connection, so I do not know how many of them had a handshake.
+
+### Result
+One voter's share, with 3,000 watchers on Weir:
+
+| Server | Storms | p50, s | p99, s | CPU-ms for each agent |
+|---|---|---|---|---|
+| The fleet's code, in the series above | 2 | 4.08, 3.57 | 4.90, 4.31 | 35.3, 30.4 |
+| With the bitset and bulk plans, in that series | 2 | 2.98, 2.94 | 4.06, 4.02 | 29.6, 29.1 |
+| The fleet's code, in a later series | 3 | 4.65, 4.55, 4.11 | 5.57, 5.49, 5.01 | 40.2, 39.1, 36.4 |
+| Tuned Git 2.56, in the later series | 1 | Over 300 | Over 300 | Over 2,290 |
+
+**Git was stopped after five minutes, when 184 of the 1,000 had finished.** It had sent 26 GB, and its 8 cores were busy throughout. It had answered 3,056 requests, including those of the background load, and the agents
+need 4,000; most were waiting for the last, for their blobs. Its agents are simulated too, and ask for a thin pack of depth 1 from their own bases.
+
+The new code has no figure in the later series. My script moved the branch back between storms, which a repository without a default branch had begun to refuse.
+Three voters on 3 cores with 1,125 agents, three times the fleet's load for each core, have figures only for the fleet's code: a p99 of 13.9 to 17.4 s in five storms, at 37 to 45 CPU-ms. So a longer queue hardly raises the cost.
+
+The voter's cores still bind: 29 ms for each agent is 3.6 s of 8 cores. I estimate the handshake, the encryption and the copies at 5 ms.
+
+### Mass clones
+A twelfth of the fleet, on the busy machine: 250 clones of 97 MB with 8 requests each, three voters with a twelfth of the slots, queue and connections, and one link of 1,150 Mbit/s. The bytes need 169 s of it.
+The clients have their default settings.
+
+| Client and server | Failed | p99 of the others, s | p99 over the link's time | Connections | Refusals by the first voter |
+|---|---|---|---|---|---|
+| Requests never take turns, as in attempts 1 and 2 | **87** | 193 | | 27,352 | 12,374 |
+| Turns after two refusals | **15** | 203 | | 10,006 | 2,146 |
+| Also no timeout while a queue advances; three runs | **0**, **0**, **0** | 192, 179, 200 | 1.14, 1.06, 1.18 | 8,774 to 10,092 | 2,068 to 2,226 |
+
+The first row is today's client with the count of refusals set out of reach, which behaves as the parent of 135f8198. Turns end the collapse, but not the failures. A node serves the oldest transfers first, and a refused one
+loses its age. So some clones are refused until the others have finished, which takes longer than any fixed timeout if there are enough of them.
+
+A refusal now says whether a bulk request has ended in the last 10 s, and the timeout counts from the last one that said so. A node that serves nobody still causes an error.
+
+| Other option, not built | Why not |
+|---|---|
+| A longer default timeout | It moves the limit, and delays the error in an outage |
+| Keeping a request in the queue for longer than 5 s | A full queue still refuses, and the refusal is what moves a client to another node |
+| No timeout for any refusal as overloaded | A node whose slots are held by stalled clients would hang every command |
+
+Under overload that never ends, a client can now wait without a limit. A clone still opens 35 to 40 connections here, and a small push has a p99 of 2.6 to 5.4 s beside the clones.
+
 ## What failed
 - Two agent machines showed neither the cost of the plans nor the collapse. A rehearsal needs the fleet's number of requests for each server core.
 - My guess from that rehearsal was that the agents' cores would bind the storm.
@@ -99,3 +197,4 @@ In a profile of 15 real clones, 22% of the samples were the VM's first touch of 
 - The observer's and the watchers' records were not copied before that, so there are no latencies of pushes and reads during these storms. In the rehearsal, 1,240 simulated pushes had a p99 of
   0.19 s, and no watcher lost its connection.
 - The storm of [3,000 agents with whole histories](storm-3000.md) was not repeated with default maintenance.
+- On one machine I expected to see the fleet's cost, and the lookups in the caches to be worth removing. The profile of a busy machine overstated them.
