@@ -123,8 +123,7 @@ std::string check_protection(const PushContext& context, const replication::RefU
                              bool is_import) {
   if (!context.is_administrator && ends_protection_of_branches(context, update.name)) {
     return "it would become the default branch, and end the protection of the existing branches; "
-           "an "
-           "administrator must push it or run 'weir admin repo set-default-branch'";
+           "an administrator must push it or run 'weir admin repo set-default-branch'";
   }
   if (update.old_value.is_zero() || update.old_value == update.new_value) {
     return "";
