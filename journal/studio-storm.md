@@ -176,6 +176,7 @@ The clients have their default settings.
 | Requests never take turns, as in attempts 1 and 2 | **87** | 193 | | 27,352 | 12,374 |
 | Turns after two refusals | **15** | 203 | | 10,006 | 2,146 |
 | Also no timeout while a queue advances; three runs | **0**, **0**, **0** | 192, 179, 200 | 1.14, 1.06, 1.18 | 8,774 to 10,092 | 2,068 to 2,226 |
+| The same after later changes of the transport, on a quieter machine | **0** | 170 | 1.01 | 7,910 | 2,162 |
 
 The first row is today's client with the count of refusals set out of reach, which behaves as the parent of 135f8198. Turns end the collapse, but not the failures. A node serves the oldest transfers first, and a refused one
 loses its age. So some clones are refused until the others have finished, which takes longer than any fixed timeout if there are enough of them.
@@ -188,7 +189,7 @@ A refusal now says whether a bulk request has ended in the last 10 s, and the ti
 | Keeping a request in the queue for longer than 5 s | A full queue still refuses, and the refusal is what moves a client to another node |
 | No timeout for any refusal as overloaded | A node whose slots are held by stalled clients would hang every command |
 
-Under overload that never ends, a client can now wait without a limit. A clone still opens 35 to 40 connections here, and a small push has a p99 of 2.6 to 5.4 s beside the clones.
+Under overload that never ends, a client can now wait without a limit. A clone still opens 31 to 40 connections here, and a small push has a p99 of 2.4 to 5.4 s beside the clones.
 
 ## What failed
 - Two agent machines showed neither the cost of the plans nor the collapse. A rehearsal needs the fleet's number of requests for each server core.
