@@ -139,7 +139,7 @@ With three voters on 6 cores and 750 agents, bulk plans cut a small push's p99 f
 | The fleet's code | 38.0, 34.4 | 35.3, 30.4 | 34.8, 34.2 |
 | With the bitset and bulk plans | 30.9, 37.0 | 29.6, 29.1 | 26.6, 31.7 |
 
-With `prctl(PR_FUTEX_HASH)`, 16,384 beat 32 in each of the four pairs, by 0.2 to 5.3 ms, and were no better than 128. A node does not make that call yet.
+With `prctl(PR_FUTEX_HASH)`, 16,384 beat 32 in each of the four pairs, by 0.2 to 5.3 ms, and were no better than 128. A node does not make that call, since the gain is within the range of the runs.
 The host was busy in this series, most of all in the new code's runs. It delayed a third pair so much that most of its storms did not run; the two that did had a p99 of 13.7 s (the fleet's code) and 6.8 s (new, 32 buckets).
 
 **`tree:0` gained nothing**, since its plans are small: 20.1 and 20.0 ms before, 19.7 and 20.2 after, with a p99 of 2.8 to 2.9 s.
