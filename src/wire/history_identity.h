@@ -11,6 +11,10 @@ namespace weir::wire {
 
 // In each successful response about a repository, from format level 3 on.
 inline constexpr std::string_view kHistoryHeader = "Weir-History";
+// In a request: the client's history. A node of any other but a later one does nothing, and answers
+// with kOtherHistoryStatus.
+inline constexpr std::string_view kIfHistoryHeader = "Weir-If-History";
+inline constexpr int kOtherHistoryStatus = 421;
 
 struct HistoryIdentity {
   uint64_t id = 0;

@@ -3,11 +3,12 @@
 import contextlib
 import socket
 import socketserver
+import subprocess
 import threading
 import urllib.parse
 
 import pytest
-from support.programs import find_program, run_command
+from support.programs import find_program, make_environment, run_command
 from support.relay_proxy import relay_bytes
 from support.waiting import wait_until
 from support.workspaces import Origin
@@ -33,6 +34,12 @@ def run_alias(node):
             yield alias
         finally:
             alias.shutdown()
+
+
+def remember_node(workspace, node):
+    """The workspace then has the address of one of its nodes, at which `node` listens by now."""
+    with (workspace.path / ".git/weir/nodes").open("a") as node_file:
+        node_file.write(f"{node.url}\nnear {node.url}\n")
 
 
 def fetch_main(workspace, program="weir"):
@@ -67,12 +74,49 @@ def test_a_remembered_node_of_another_cluster_gives_no_refs(git, start_cluster, 
     commit = origin.commit({"file": "own"})
     create_origin(git, other, tmp_path / "other").commit({"file": "other"})
     workspace = origin.clone()
-    with (workspace.path / ".git/weir/nodes").open("a") as node_file:
-        node_file.write(f"{other.nodes[0].url}\nnear {other.nodes[0].url}\n")
+    remember_node(workspace, other.nodes[0])
     assert {fetch_main(workspace) for _ in range(FETCH_COUNT)} == {commit}
     own.nodes[0].kill()
     result = workspace.run_weir("fetch", check=False)
     assert result.returncode == 6 and "another history" in result.stderr
+    command = [find_program("weir"), "-C", workspace.path, "watch", "--from=0", "-n1"]
+    with subprocess.Popen(
+        command, env=make_environment({}), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    ) as watch:
+        first_line = watch.stdout.readline()
+        watch.kill()
+    assert b"another history" in first_line
+
+
+@pytest.mark.parametrize("has_repository", [False, True])
+def test_a_remembered_node_of_another_cluster_fails_no_sync(
+    git, start_cluster, tmp_path, has_repository
+):
+    own, other = start_cluster(voters=1), start_cluster(voters=1)
+    origin = create_origin(git, own, tmp_path / "own")
+    origin.commit({"file": "own"})
+    other.create_repository("game" if has_repository else "tools")
+    workspace = origin.clone()
+    remember_node(workspace, other.nodes[0])
+    for index in range(FETCH_COUNT // 2):
+        workspace.run_weir("sync", "--force", origin.commit({"file": str(index)}))
+
+
+def test_a_push_does_not_fail_over_to_another_cluster(git, start_cluster, tmp_path):
+    own, other = start_cluster(voters=1), start_cluster(voters=1)
+    origin = create_origin(git, own, tmp_path / "own")
+    commit = origin.commit({"file": "own"})
+    other_url = other.get_url(other.create_repository("game"))
+    origin.source.run("push", "-q", other_url, "main")
+    workspace = origin.clone()
+    remember_node(workspace, other.nodes[0])
+    workspace.commit_files({"file": "mine"})
+    hook = workspace.path / ".git/hooks/pre-push"
+    hook.parent.mkdir(exist_ok=True)
+    hook.write_text(f"#!/bin/sh\nkill -9 {own.nodes[0].pid}\n")
+    hook.chmod(0o755)
+    assert workspace.run("push", "origin", "HEAD:main", check=False).returncode != 0
+    assert origin.source.get_output("ls-remote", other_url, "main").startswith(commit)
 
 
 @pytest.mark.parametrize("is_entry_node_up", [False, True])

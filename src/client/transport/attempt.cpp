@@ -77,6 +77,9 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   if (request.needs_idle_node || remote_.options.needs_idle_node) {
     request_.headers.set(wire::kIfIdleHeader, "1");
   }
+  if (const auto history = remote_.directory.find_required_history(node_)) {
+    request_.headers.set(wire::kIfHistoryHeader, history->to_string());
+  }
   ++remote_.request_count;
   remote_.sent_bytes += request_.body.size();
   try {
@@ -97,6 +100,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     remote_.nodes.mark_busy(node_);
   }
 
+  check_history(request);
   if (response_->get_status() / 100 != 2) {
     Bytes message(kMaxErrorBodyBytes, '\0');
     message.resize(read_fully(*this, message));
@@ -105,17 +109,20 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     redirect_url_ = find_redirect_url(*response_, request_.url, suffix);
     throw net::make_response_error(response_->get_status(), response_->get_headers(), message);
   }
-  check_history(request);
 }
 
 void Remote::Attempt::check_history(const RemoteRequest& request) {
   const auto history = wire::HistoryIdentity::try_parse(
       response_->get_headers().find(wire::kHistoryHeader).value_or(""));
-  if (history && !remote_.directory.accept_response(node_, get_response_kind(request), *history)) {
+  const bool is_misdirected = response_->get_status() == wire::kOtherHistoryStatus &&
+                              request_.headers.find(wire::kIfHistoryHeader);
+  if (is_misdirected || (history && !remote_.directory.accept_response(
+                                        node_, get_response_kind(request), *history))) {
     has_other_history_ = true;
     is_refused_ = true;
     throw Error(ErrorCode::unavailable,
-                "{} serves another history than the one that this client has used at {}",
+                "{} serves another history than the one that this client has used at {}; if "
+                "that is intended, make it the remote's URL",
                 remote_.nodes.get_url(node_), net::strip_credentials(remote_.url));
   }
 }

@@ -52,7 +52,7 @@ class Remote::Attempt final : public Source {
   std::optional<FailureKind> classify_failure(const Error& error) const;
 
  private:
-  // Throws unavailable if the response has refs of another history than the remote's.
+  // Throws unavailable if the node has refused the remote's history, or sends refs of another.
   void check_history(const RemoteRequest& request);
   // Returns its argument.
   size_t record_progress(size_t received_bytes);

@@ -75,6 +75,11 @@ void NodeDirectory::follow_redirect(std::string_view url) {
   set_url(url);
 }
 
+std::optional<wire::HistoryIdentity> NodeDirectory::find_required_history(NodeIndex node) const {
+  const std::scoped_lock lock(mutex_);
+  return node == entry_node_ ? std::nullopt : history_;
+}
+
 bool NodeDirectory::accept_response(NodeIndex node, ResponseKind kind,
                                     const wire::HistoryIdentity& history) {
   const std::scoped_lock lock(mutex_);

@@ -1,9 +1,9 @@
 // Knows where a repository is: the node in its URL, the cluster's other nodes, and redirects.
 //
-// Safety argument. The nodes belong to one history, and refs of any other are refused. The history
-// changes only if the node in the URL shows another, or if any node shows a later recovery of the
-// same cluster. The nodes and their file are then replaced before the response is used, and a
-// process that has not noticed does not overwrite that file.
+// Safety argument. The nodes belong to one history, and a node of any other refuses each request.
+// The history changes only if the node in the URL shows another, or if any node shows a later
+// recovery of the same cluster. The nodes and their file are then replaced before the response is
+// used, and a process that has not noticed does not overwrite that file.
 
 #pragma once
 
@@ -51,6 +51,8 @@ class NodeDirectory {
   // Makes `url` the repository's URL, and removes the nodes of the old one. Throws invalid_input if
   // that would drop TLS.
   void follow_redirect(std::string_view url);
+  // Returns the history that a request to `node` must require. The entry node may serve any.
+  std::optional<wire::HistoryIdentity> find_required_history(NodeIndex node) const;
   // Takes note of a successful response of `node`. Returns false if its content must not be used.
   bool accept_response(NodeIndex node, ResponseKind kind, const wire::HistoryIdentity& history);
 

@@ -18,13 +18,18 @@ std::string describe_request(const net::Request& request) {
                      quote_text(request.identity));
 }
 
-void set_history_header(const replication::State& state, net::Response& response) {
+std::optional<wire::HistoryIdentity> find_history(const replication::State& state) {
   const wire::HistoryIdentity history{.id = get_history_id(state).value,
                                       .first_id = get_first_history_id(state).value,
                                       .recovery_count = count_recoveries(get_membership(state))};
-  if (history.id != 0) {
-    response.headers.set(wire::kHistoryHeader, history.to_string());
-  }
+  return history.id != 0 ? std::optional(history) : std::nullopt;
+}
+
+bool expects_other_history(const net::Request& request, const replication::ReplicatedLog& log) {
+  const auto expected =
+      wire::HistoryIdentity::try_parse(request.headers.find(wire::kIfHistoryHeader).value_or(""));
+  const auto history = expected ? find_history(*log.get_state()) : std::nullopt;
+  return history && history != expected && !history->is_later_than(*expected);
 }
 
 }  // namespace
@@ -48,6 +53,13 @@ RequestDispatcher::RequestDispatcher(Authorizer authorizer, net::Handler forward
                                                  "Response body bytes of those requests")) {}
 
 void RequestDispatcher::handle_request(net::Request& request, net::Response& response) {
+  // Before the authorization: a client erases a token that any node refuses.
+  if (expects_other_history(request, log_)) {
+    response.status = wire::kOtherHistoryStatus;
+    response.headers.set("Cache-Control", "no-store");
+    response.send(net::kTextContentType, "this node serves another history\n");
+    return;
+  }
   if (admission_.is_busy()) {
     if (request.headers.find(wire::kIfIdleHeader)) {
       throw Error(ErrorCode::overloaded, "the node is busy, and the request has the header {}",
@@ -78,7 +90,9 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
   if (route.pattern.starts_with("/{repository}")) {
     repository_request_count_.Increment();
     response.on_body_sent = [this](size_t size) { repository_sent_bytes_.Increment(size); };
-    set_history_header(*log_.get_state(), response);
+    if (const auto history = find_history(*log_.get_state())) {
+      response.headers.set(wire::kHistoryHeader, history->to_string());
+    }
   }
   // The work behind a call from another node has been admitted there.
   std::optional<AdmissionController::RequestScope> scope;
