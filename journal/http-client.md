@@ -40,9 +40,9 @@ These runs used libcurl 7.88 on a loaded machine, with `weir.retryTimeout=3s`:
 |---|---|
 | Let the mock read the body | It would have hidden both failures |
 | Send Basic unasked | It exposes a password that Digest or NTLM would protect |
-| `Expect: 100-continue` for every large body | Not tried. Two more round trips for each upload, and 1 s behind a proxy that does not relay the interim response |
-| **Reuse the method of the last challenge** | Chosen. With Basic it also halves the number of requests |
-| **`Expect` only before the client's first response** | Chosen too, since the first request of a lazy fetch can be a long list of ids |
+| `Expect: 100-continue` for every large body | Chosen for every method but Basic. Two more round trips for each upload, and 1 s behind a proxy that does not relay the interim response. Behind Squid 5.7 with Digest, 5 of 5 pushes of 7 MiB and a restore worked |
+| **Reuse the method of the last challenge** | Chosen for Basic, where it also halves the number of requests. With Digest alone, libcurl first sends each POST without its body. A proxy that remembers the client forwarded that, and the node answered 400 |
+| **`Expect` before the client's first response** | Chosen too, since the first request of a lazy fetch can be a long list of ids |
 
 The mock now counts the refused requests whose body was in flight, so the test no longer depends on the race. NTLM and Negotiate were not tested.
 

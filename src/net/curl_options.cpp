@@ -95,23 +95,13 @@ void configure_body(CURL* easy, const ClientRequest& request) {
 }
 
 // With CURLAUTH_ANY, libcurl sends each request without credentials first. A proxy may answer 407
-// and close without reading the body, which resets the connection. So the method of an earlier
-// challenge is reused, and before the first response a large body waits for "100 Continue".
+// and close without reading the body, which resets the connection. So Basic is sent at once after a
+// challenge for it, and otherwise a large body waits for "100 Continue".
 bool is_proxy_auth_negotiated(const HttpClientOptions& options) {
   return std::ranges::any_of(options.curl_options, [](const CurlOption& option) {
     return option.name == CURLOPT_PROXYAUTH &&
            std::get<long>(option.value) == static_cast<long>(CURLAUTH_ANY);
   });
-}
-
-// The order of preference is libcurl's.
-void select_proxy_auth_method(CURL* easy, long offered_methods) {
-  for (const long method : {CURLAUTH_NEGOTIATE, CURLAUTH_DIGEST, CURLAUTH_NTLM, CURLAUTH_BASIC}) {
-    if ((offered_methods & method) != 0 &&
-        curl_easy_setopt(easy, CURLOPT_PROXYAUTH, method) == CURLE_OK) {
-      return;
-    }
-  }
 }
 
 // For HTTPS, the proxy challenges the CONNECT request, which has no body.
@@ -183,16 +173,19 @@ std::vector<CurlList> configure_curl_handle(CURL* easy, const HttpClientOptions&
   configure_tls(easy, options.tls, request.server_key_digest);
   configure_body(easy, request);
   const bool is_negotiated = is_proxy_auth_negotiated(options);
+  // With Digest or NTLM as its only method, libcurl first sends a request without its body. A proxy
+  // that remembers the client forwards that one.
+  const bool sends_basic = is_negotiated && proxy_auth_methods == static_cast<long>(CURLAUTH_BASIC);
   const bool expects_continue =
-      is_negotiated && !proxy_auth_methods && can_proxy_interrupt_body(request);
+      is_negotiated && !sends_basic && proxy_auth_methods != 0 && can_proxy_interrupt_body(request);
   std::vector<CurlList> lists;
   curl_easy_setopt(easy, CURLOPT_HTTPHEADER,
                    lists.emplace_back(list_header_lines(options, request, expects_continue)).get());
   for (const CurlOption& option : options.curl_options) {
     set_option(easy, option, lists);
   }
-  if (is_negotiated) {
-    select_proxy_auth_method(easy, proxy_auth_methods.value_or(0));
+  if (sends_basic) {
+    curl_easy_setopt(easy, CURLOPT_PROXYAUTH, *proxy_auth_methods);
   }
   return lists;
 }

@@ -2,10 +2,12 @@
 
 import random
 import ssl
+import threading
 import tomllib
 
 import pytest
 from support import Cluster, run_weir
+from support.metering_proxy import ScriptedProxy
 from support.packs import push_change
 from support.relay_proxy import CREDENTIALS, RelayProxy
 from support.workspaces import Origin
@@ -72,6 +74,20 @@ def test_large_first_request_waits_for_the_proxys_challenge(git, cluster, tmp_pa
         reader.run("fetch", "-q", "--no-tags", "--filter=blob:none", "origin", *blob_ids, env=env)
         assert proxy.relayed_count > 0
         assert proxy.interrupted_upload_count == 0
+
+
+def test_digest_proxy_that_remembers_the_client(origin, cluster):
+    origin.commit({"file": "content"})
+    is_authenticated = threading.Event()
+
+    def answer(request, forward):
+        if "Proxy-Authorization" in request.headers:
+            is_authenticated.set()
+        return forward() if is_authenticated.is_set() else (407, b'Digest realm="r", nonce="n"')
+
+    with ScriptedProxy(cluster, answer) as proxy:
+        workspace = origin.clone(env={"http_proxy": proxy.url.replace("//", f"//{CREDENTIALS}@")})
+    origin.check_workspace(workspace, "main")
 
 
 def test_streamed_restore_through_a_proxy(start_cluster, tmp_path):

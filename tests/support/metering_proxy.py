@@ -86,6 +86,8 @@ class MeteringProxy:
                 self.send_header("Content-Length", str(len(content)))
                 if status == http.HTTPStatus.TEMPORARY_REDIRECT:
                     self.send_header("Location", content.decode())
+                if status == http.HTTPStatus.PROXY_AUTHENTICATION_REQUIRED:
+                    self.send_header("Proxy-Authenticate", content.decode())
                 self.close_connection = try_cut()
                 sent_size = len(content) // 2 if self.close_connection else len(content)
                 # A client cancels the slower of two hedged requests.
@@ -160,7 +162,8 @@ class StalePlanProxy(MeteringProxy):
 class ScriptedProxy(MeteringProxy):
     """Responds with `answer(request, forward)`, where `forward()` returns the node's response.
 
-    A response is a status and a body. The body of status 307 is also its Location.
+    A response is a status and a body. The body of status 307 is also its Location, and that of 407
+    its challenge.
     """
 
     def __init__(self, cluster: Cluster, answer: Callable[..., tuple[int, bytes]]) -> None:
