@@ -55,6 +55,15 @@ def test_clean_keeps_a_git_directory_with_another_name(workspace):
     assert workspace.resolve_revision("unpushed") == commit
 
 
+def test_clean_keeps_a_linked_objects_directory(workspace):
+    commit = workspace.commit_files({"mine": "1"})
+    workspace.run("branch", "unpushed")
+    (workspace.path / ".git/objects").rename(workspace.path / "store")
+    (workspace.path / ".git/objects").symlink_to("../store")
+    assert workspace.run_weir(*FORCED_SYNC, check=False).returncode == 3
+    assert workspace.resolve_revision("unpushed^0") == commit
+
+
 def test_clean_refuses_to_ignore_case(workspace):
     workspace.run("config", "core.ignoreCase", "true")
     (workspace.path / "src/FILE").write_text("untracked")

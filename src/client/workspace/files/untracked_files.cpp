@@ -112,14 +112,17 @@ void check_no_mount_cleaned(const GitDirectory& directory, const CleanScope& sco
   }
 }
 
-// Git spares only the name .git, and would delete the repository under any other.
+// Git spares only the name .git, and would delete the repository, or the objects that it links to,
+// under any other.
 void check_repository_not_cleaned(const GitDirectory& directory) {
-  const Path path = directory.common_dir.lexically_relative(directory.work_tree);
-  if (!path.empty() && *path.begin() != ".." && *path.begin() != ".git") {
-    throw Error(ErrorCode::conflict,
-                "cannot remove the untracked files, because the Git directory {} is among them; "
-                "move it out of the working tree",
-                quote_text(path.native()));
+  for (const Path& target : {directory.common_dir, directory.common_dir / "objects"}) {
+    const Path path = fs::relative(target, directory.work_tree);
+    if (!path.empty() && *path.begin() != ".." && *path.begin() != ".git") {
+      throw Error(ErrorCode::conflict,
+                  "cannot remove the untracked files, because the Git directory {} is among them; "
+                  "move it out of the working tree",
+                  quote_text(path.native()));
+    }
   }
 }
 
