@@ -368,3 +368,26 @@ def test_blocked_renewal_of_pins_delays_no_other_workspace(git, start_cluster, d
         for name in ["first", "second", "third"]:
             wait_for_retention_period(name)
         assert (workspace.path / "art/file").read_text() == "pinned"
+
+
+def test_mount_saves_no_size_of_a_blob_that_the_cluster_has_lost(
+    git, start_cluster, daemon, tmp_path
+):
+    cluster = start_cluster(voters=1)
+    origin = Origin(git, tmp_path, cluster.get_url(cluster.create_repository("game")))
+    origin.commit({"file": "first"})
+    workspace = origin.clone("--virtual")
+    commit = origin.commit({"directory/file": "lost and pushed again"})
+    workspace.run_weir("fetch")
+    cluster.nodes[0].call_admin("DELETE", "repositories/game")
+    cluster.create_repository("game")
+    workspace.run_weir("sync", commit, check=False)
+    path = workspace.path / "directory/file"
+    assert path.exists()
+    with pytest.raises(OSError):
+        path.read_text()
+    origin.push("main")
+    run_weir("unmount", workspace.path)
+    run_weir("mount", workspace.path)
+    assert path.read_text() == "lost and pushed again"
+    assert workspace.get_git_status() == []

@@ -213,7 +213,9 @@ void TreeCatalog::fetch_all_sizes(const SelectedTree& selection) {
   });
   Bytes record;
   for (const auto& [tree, sizes] : encoded_sizes_) {
-    append_sizes_entry(record, tree, sizes);
+    if (!incomplete_trees_.contains(tree)) {
+      append_sizes_entry(record, tree, sizes);
+    }
   }
   sizes_file_.replace(kSizesHeader, {record});
 }
@@ -263,7 +265,7 @@ size_t TreeCatalog::request_sizes(std::span<const git::ObjectId> trees) {
       const git::ObjectId& tree = trees[answers.size()];
       answers.emplace_back(tree, answer.is_known()
                                      ? BlobSizes(answer.sizes().begin(), answer.sizes().end())
-                                     : collect_sizes(*read_listing(tree)));
+                                     : collect_sizes(tree));
     }
   }
   store_sizes(answers);
@@ -286,11 +288,12 @@ bool TreeCatalog::try_store_local_sizes(const git::ObjectId& tree) {
   return true;
 }
 
-BlobSizes TreeCatalog::collect_sizes(const TreeListing& listing) {
-  BlobSizes sizes(listing.get_blob_count());
+BlobSizes TreeCatalog::collect_sizes(const git::ObjectId& tree) {
+  const ListingPointer listing = read_listing(tree);
+  BlobSizes sizes(listing->get_blob_count());
   std::vector<const ListedEntry*> absent;
   objects_.refresh();
-  for (const ListedEntry& entry : listing.get_entries()) {
+  for (const ListedEntry& entry : listing->get_entries()) {
     if (entry.is_blob() && objects_.contains(entry.id)) {
       sizes[entry.blob_index] = objects_.try_read_header(entry.id).value().size;
     } else if (entry.is_blob()) {
@@ -314,23 +317,34 @@ BlobSizes TreeCatalog::collect_sizes(const TreeListing& listing) {
       // A file that has expired still needs a size, at which reading it gives the error.
       const int64_t size = response.blob_sizes(index);
       sizes[absent[start + index]->blob_index] = size < 0 ? 1 : size;
+      if (size < 0) {
+        const std::scoped_lock lock(mutex_);
+        incomplete_trees_.insert(tree);
+      }
     }
   }
   return sizes;
 }
 
 void TreeCatalog::store_sizes(const std::vector<std::pair<git::ObjectId, BlobSizes>>& trees) {
-  Bytes record;
+  std::vector<std::pair<git::ObjectId, Bytes>> entries;
   for (const auto& [tree, sizes] : trees) {
-    Bytes encoded;
+    Bytes& encoded = entries.emplace_back(tree, Bytes()).second;
     for (const uint64_t size : sizes) {
       Encoder(encoded).write_varint(size);
     }
-    append_sizes_entry(record, tree, encoded);
   }
   const std::scoped_lock lock(mutex_);
-  load_record(record);
-  sizes_file_.append_or_defer(record);
+  Bytes record;
+  for (auto& [tree, encoded] : entries) {
+    if (!incomplete_trees_.contains(tree)) {
+      append_sizes_entry(record, tree, encoded);
+    }
+    encoded_sizes_[tree] = std::move(encoded);
+  }
+  if (!record.empty()) {
+    sizes_file_.append_or_defer(record);
+  }
 }
 
 void TreeCatalog::load_record(ByteView record) {

@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <shared_mutex>
 
 #include "client/fetch/object_fetcher.h"
@@ -85,7 +87,7 @@ class TreeCatalog {
   // Returns false unless the repository has every blob of `tree`.
   bool try_store_local_sizes(const git::ObjectId& tree);
   // For a tree that only the local repository has.
-  BlobSizes collect_sizes(const TreeListing& listing);
+  BlobSizes collect_sizes(const git::ObjectId& tree);
   void store_sizes(const std::vector<std::pair<git::ObjectId, BlobSizes>>& trees);
   void load_record(ByteView record);
 
@@ -97,6 +99,8 @@ class TreeCatalog {
   std::mutex bulk_fetch_mutex_;  // Keeps large fetches from asking for the same trees.
   mutable std::shared_mutex mutex_;
   absl::flat_hash_map<git::ObjectId, Bytes> encoded_sizes_;
+  // The server lacked one of their blobs. A push may bring it back, so their sizes are not saved.
+  absl::flat_hash_set<git::ObjectId> incomplete_trees_;
   size_t used_tree_count_ = 0;  // As of the last fetch_all_sizes(), or at least.
   RecordFile sizes_file_;
 };
