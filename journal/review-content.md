@@ -1,12 +1,12 @@
 # Review of the content layer and the transport
 
-One pass by the method of the [workspace reviews](review-workspaces.md), over parts that those had left unread. The reviewer was a model that had not written the code.
+The first pass, by the method of the [workspace reviews](review-workspaces.md), over parts that those had left unread. The reviewer was a model that had not written the code.
 
 **Read:** `transport`, `host_store`, `fetch`, `large_files`, `following`, `daemon` and `swarm` of `src/client`; the mount's `content/`, `fuse/` and processes; eviction,
 maintenance, read lists and the flush marker; the HTTP client. **Not read:** the mount's `tree/`, `git/` and `state/`, submodules and locks.
 
 **Result:** 18 faults were reproduced: no loss, 4 wrong answers, 2 leaks, 6 outages and 6 of time or space. 15 were fixed at once, each with a test in `test_content_faults.py` or `remote_test.cpp`, and two [later](#the-open-faults).
-The pass is not clean, so these parts need another.
+The pass is not clean, so these parts had [another](#pass-2-the-path-of-an-agents-sync).
 
 ## Promises
 
@@ -96,3 +96,38 @@ and the other 24 were those of the revoked host.
 | Read lists with absolute, repeated, binary and very deep paths | No failure |
 
 No real power loss was injected.
+
+## Pass 2: the path of an agent's sync
+
+Another model, which had written none of the code, read what had changed since `42a83d2` in the transport, the HTTP client, admission and plans, history slices, the host store,
+following, the mount's `content/` and the real-file checkout. It read little of the unchanged code: `--no-flush` and following were only run, and read lists were not examined.
+
+**Result:** 6 faults of 4 kinds were reproduced: 2 losses, 3 wrong answers, no leak and 1 outage. Each was fixed with a test, one of them only in part. The pass is not clean.
+The removed lines of the tests in that range showed no weaker check of these parts.
+
+| Harm | Event | Fault | Fix |
+|---|---|---|---|
+| Loss | A remembered address belongs to another cluster with a copy of the repository, and the URL's node dies after the ref listing | The other cluster took the push, and `git push` exited with 0 | Each request states the client's history, and a node of another refuses it before it acts |
+| Wrong answer | The same address, and a sync by commit id | Exit code 4 for a commit or repository that exists. Only successful ref listings were checked | The same |
+| Wrong answer | The same address, and `weir watch` | It printed the other cluster's events | The same |
+| Loss | `.git/objects` is a link into the working tree | `--clean` deleted every object, as `git clean` does | The check of the Git directory also covers that link |
+| Wrong answer | A mount lists a directory while the cluster lacks one of its blobs, which is then pushed again | The placeholder size 1 was saved, and survived a forced sync and a remount | Such a directory's sizes stay in memory |
+| Outage | A Digest proxy that challenges a client only once, with an `http://` URL | The clone failed with 400, where stock Git worked | Only Basic is reused ([the HTTP client](http-client.md#a-proxys-challenge)) |
+
+A check of every response in the client would have needed no new header, but by then the other cluster has taken the push.
+
+| Harm | Open fault | Why it is open |
+|---|---|---|
+| Wrong answer, read | That file keeps the size 1 until the next mount | The tree's nodes, the kernel and the index each hold the size |
+| Loss, read | After a name has moved, a push may reach the old cluster while that runs | Asking the URL's node before each push would avoid it, and would make pushes wait for that node's timeout when it stalls |
+| Outage, read | A second recovery from the same backup has the first one's count. With the URL's node dead, every survivor is refused | A client cannot order the two. The error now names the remedy |
+| Outage, read | A fetch removes the private directory of a running fetch of 0.2.0, which holds no lock | It needs three fetches at once, from two releases |
+
+| What held | Size |
+|---|---|
+| A shallow `sync --force --no-flush` and a fetch, run together and killed at a random time, also under `tree:0` | 100 rounds; files and objects checked after each 25 |
+| `--clean` of names with quotes, line ends and invalid UTF-8 | Real and virtual |
+| The URL's node is paused; a recovery with that node dead | 4 syncs each of a shallow and a virtual workspace, after the fixes |
+| The node file is deleted, emptied, zeroed or has a wrong history | 8 syncs each, after the fixes |
+| The daemon stops between the rounds of following | The sync then received under 5 kB |
+| Nodes of release 0.2.0 | 3 syncs each of a shallow, a virtual and a `--no-flush` clone, after the fixes |
