@@ -156,6 +156,26 @@ def test_a_push_that_cannot_see_every_edit_keeps_a_lock(git, workspace, state):
     assert "file" in workspace.run_weir("locks").stdout.split()
 
 
+def test_unlock_sees_the_remaining_commits_of_a_detached_rebase(workspace):
+    workspace.run_weir("lock", "file")
+    workspace.run("switch", "--detach")
+    workspace.commit_files({"other": "mine"})
+    workspace.commit_files({"file": "withheld"})
+    workspace.run("rebase", "-i", "HEAD~2", env={"GIT_SEQUENCE_EDITOR": "sed -i 1s/pick/edit/"})
+    assert get_exit_code(workspace, "unlock", "file") == 3
+
+
+def test_a_push_that_names_a_lock_sees_every_branch(workspace):
+    workspace.run_weir("lock", "file")
+    workspace.run("switch", "-c", "unpushed")
+    workspace.commit_files({"file": "withheld"})
+    workspace.run("switch", "main")
+    workspace.commit_files({"other": "mine"})
+    assert get_exit_code(workspace, "push", "-o", "unlock=file") == 3
+    workspace.run_weir("push", "-o", "unlock=file", "origin", "main", "unpushed")
+    assert workspace.get_json("locks")["locks"] == []
+
+
 def test_a_save_during_an_unlocking_submit_is_reported(cluster, workspace):
     class SavingProxy(MeteringProxy):
         def _forward(self, request):

@@ -7,7 +7,7 @@ import pytest
 from support.disks import mount, needs_mounts
 from support.mounts import get_git_directory
 from support.programs import PROJECT_ROOT, make_environment, run_command, run_weir
-from support.workspaces import Workspace, make_submodule
+from support.workspaces import Workspace, make_executable, make_submodule
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -272,3 +272,145 @@ def test_a_clone_does_not_resume_at_another_revision(git, origin, library, kind,
     assert run_weir(*arguments, check=False).returncode == EXIT_CONFLICT
     workspace.run_weir("sync", "origin/other" if is_detached else "other")
     assert "already exists" in run_weir(*arguments, check=False).stderr
+
+
+@pytest.mark.parametrize("path", ["a", "a/b"])
+def test_a_file_does_not_replace_a_tracked_directory_with_a_repository(
+    git, origin, library, workspace, submodule, path
+):
+    advance_library(origin, library, {f"{path}/file": "1"})
+    workspace.run_weir("sync")
+    nested = git.init(submodule.path / path)
+    commit = nested.commit_files({"file": "1"})
+    advance_library(origin, library, {f"{path}/file": None, "a": "file"})
+    assert workspace.run_weir("sync", check=False).returncode == EXIT_CONFLICT
+    assert nested.resolve_revision() == commit
+
+
+@pytest.mark.parametrize("new_entry", ["theirs", make_submodule("2" * 40)], ids=["file", "gitlink"])
+def test_a_file_at_a_nested_gitlink_is_kept(origin, library, workspace, submodule, new_entry):
+    advance_library(origin, library, {"inner": make_submodule("1" * 40)})
+    workspace.run_weir("sync")
+    (submodule.path / "inner").rmdir()
+    (submodule.path / "inner").write_text("mine")
+    advance_library(origin, library, {"inner": new_entry})
+    assert workspace.run_weir("sync", check=False).returncode == EXIT_CONFLICT
+    assert (submodule.path / "inner").read_text() == "mine"
+
+
+def test_a_file_that_is_only_in_the_index_is_kept(origin, library, workspace, submodule):
+    (submodule.path / "a").write_text("staged")
+    submodule.run("add", "a")
+    (submodule.path / "a").unlink()
+    advance_library(origin, library, {"a/b": "1"})
+    assert workspace.run_weir("sync", check=False).returncode == EXIT_CONFLICT
+    assert submodule.get_output("show", ":a") == "staged"
+
+
+@pytest.mark.parametrize("mode", ["merge", "rebase"])
+@pytest.mark.parametrize("new_path", ["a.o", "a.o/b"])
+def test_no_update_mode_overwrites_an_ignored_file(
+    origin, library, workspace, submodule, mode, new_path
+):
+    advance_library(origin, library, {".gitignore": "*.o"})
+    workspace.run_weir("sync")
+    workspace.run("config", "submodule.lib.update", mode)
+    (submodule.path / "a.o").write_text("mine")
+    advance_library(origin, library, {new_path: "theirs"})
+    assert workspace.run_weir("sync", check=False).returncode == EXIT_CONFLICT
+    assert (submodule.path / "a.o").read_text() == "mine"
+
+
+def test_an_open_descriptor_loses_no_write_without_an_index(workspace, submodule):
+    (workspace.path / ".git/modules/lib/index").unlink()
+    with (submodule.path / "file").open("a") as file:
+        assert workspace.run_weir("sync", check=False).returncode == EXIT_CONFLICT
+        file.write(" edited")
+    assert (submodule.path / "file").read_text() == "1 edited"
+
+
+@pytest.mark.parametrize("options", [(), ("--recurse-submodules",)], ids=["empty", "populated"])
+def test_an_update_follows_no_link_from_during_the_fetch(origin, library, run_after_fetch, options):
+    workspace = origin.clone(*options)
+    other = library.clone()
+    (other.path / "file").write_text("mine")
+    advance_library(origin, library, {"file": "2"})
+    env = run_after_fetch(f"cd {workspace.path}; mv lib old; ln -s {other.path} lib")
+    result = workspace.run_weir("sync", "--force", "--recurse-submodules", env=env, check=False)
+    assert other.get_git_status() == [" M file"] and (other.path / "file").read_text() == "mine"
+    assert result.returncode == EXIT_CONFLICT and "during the update" in result.stderr
+
+
+def test_an_update_notices_a_deinit_during_the_fetch(origin, library, workspace, run_after_fetch):
+    advance_library(origin, library, {"new": "1"})
+    env = run_after_fetch(f"git -C {workspace.path} submodule deinit --force lib")
+    assert workspace.run_weir("sync", env=env, check=False).returncode == EXIT_CONFLICT
+    assert list((workspace.path / "lib").iterdir()) == []
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_kill_during_a_fetch_does_not_count_as_damage(
+    origin, library, workspace, submodule, tmp_path, is_nested
+):
+    (submodule.path / "file").write_text("edited")
+    inner = make_submodule(library.source.resolve_revision("main"))
+    modules = f'[submodule "inner"]\npath = inner\nurl = {library.url}\n'
+    advance_library(origin, library, {".gitmodules": modules, "inner": inner})
+    program = tmp_path / "bin/git"
+    program.parent.mkdir()
+    name = "inner" if is_nested else "lib"
+    program.write_text(
+        f'#!/bin/sh\ncase "$*" in *"submodule --quiet update"*{name}) kill -KILL $PPID; exit\n'
+        f'esac\nexec {shutil.which("git")} "$@"\n'
+    )
+    program.chmod(0o755)
+    env = {"PATH": f"{program.parent}:{make_environment()['PATH']}"}
+    assert workspace.run_weir("sync", "--recurse-submodules", env=env, check=False).returncode < 0
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (submodule.path / "file").read_text() == "edited"
+    assert (submodule.path / "inner/file").read_text() == "1"
+
+
+def test_a_sync_keeps_the_index_of_a_directory_that_was_moved_away(workspace, submodule):
+    (submodule.path / "file").write_text("staged")
+    submodule.run("add", "file")
+    moved_path = submodule.path.rename(workspace.path / "moved")
+    assert "had staged changes" in workspace.run_weir("sync", check=False).stderr
+    moved_path.rename(submodule.path)
+    assert submodule.get_output("show", ":file") == "staged"
+
+
+def test_a_copy_of_a_submodule_does_not_act_on_the_original(workspace, submodule):
+    copy_path = shutil.copytree(submodule.path, workspace.path / "copy")
+    (submodule.path / "file").write_text("edited")
+    result = run_weir("sync", "--force", "main", cwd=copy_path, check=False)
+    assert (submodule.path / "file").read_text() == "edited"
+    assert result.returncode == EXIT_CONFLICT
+
+
+def test_clean_refuses_a_submodule_that_ignores_case(workspace, submodule):
+    submodule.run("config", "core.ignoreCase", "true")
+    (submodule.path / "FILE").touch()
+    result = workspace.run_weir("sync", "--force", "--clean", check=False)
+    assert result.returncode == 2 and str(submodule.path) in result.stderr
+
+
+def test_a_forced_sync_resets_a_bare_submodule(workspace, submodule):
+    (submodule.path / "file").write_text("edited")
+    submodule.run("config", "core.bare", "true")
+    workspace.run_weir("sync", "--force")
+    workspace.run_weir("verify", "--clean")
+
+
+def test_a_forced_sync_resets_executable_bits_that_git_ignores(origin, library, kind):
+    origin.commit({"plain": "1", "linked": "1", "script": make_executable("1")})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    for directory in (".", "lib"):
+        workspace.run("-C", directory, "config", "core.fileMode", "false")
+    (workspace.path / "link").hardlink_to(workspace.path / "linked")
+    paths = [workspace.path / name for name in ("plain", "linked", "script", "lib/file")]
+    expected_modes = [path.stat().st_mode for path in paths]
+    for path in paths:
+        path.chmod(path.stat().st_mode ^ 0o111)
+    workspace.run_weir("sync", "--force")
+    assert [path.stat().st_mode for path in paths] == expected_modes

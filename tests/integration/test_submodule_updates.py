@@ -81,7 +81,10 @@ def test_a_moved_submodule_keeps_its_old_index(origin, library, workspace, submo
     origin.commit({".gitmodules": modules, "lib": None, "moved": gitlink})
     assert str(submodule.path) in get_conflict_message(workspace, "sync")
     assert submodule.get_output("show", ":file") == "staged"
+    index_path = Path(submodule.get_output("rev-parse", "--absolute-git-dir")) / "index"
     shutil.rmtree(submodule.path)
+    assert str(index_path) in get_conflict_message(workspace, "sync")
+    index_path.unlink()
     workspace.run_weir("sync")
     assert (workspace.path / "moved/file").read_text() == "2"
 

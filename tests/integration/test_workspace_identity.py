@@ -471,3 +471,24 @@ def test_forced_sync_refuses_to_change_a_mount(origin, options, new_path):
     assert "is mounted at" in get_weir_error(outer.path, "sync", "--force")
     check_unchanged(inner)
     inner.run_weir("unmount")
+
+
+def test_a_dangling_git_link_does_not_select_the_outer_workspace(origin, tmp_path):
+    origin.commit({"file": "1"})
+    outer = origin.clone(name="outer")
+    inner = origin.clone(name="outer/inner")
+    (inner.path / ".git").rename(tmp_path / "moved.git")
+    (inner.path / ".git").symlink_to(tmp_path / "absent.git")
+    (outer.path / "file").write_text("edited")
+    assert inner.run_weir("sync", "--force", check=False).returncode == 8
+    assert (outer.path / "file").read_text() == "edited"
+
+
+def test_a_copy_with_core_worktree_does_not_act_on_the_original(origin, tmp_path):
+    origin.commit({"file": "1"})
+    original = origin.clone(name="original")
+    original.run("config", "core.worktree", original.path)
+    copy_path = shutil.copytree(original.path, tmp_path / "copy", symlinks=True)
+    (original.path / "file").write_text("edited")
+    assert run_weir("sync", "--force", cwd=copy_path, check=False).returncode == 3
+    assert (original.path / "file").read_text() == "edited"

@@ -1,6 +1,7 @@
 #include "client/commands/clean_check.h"
 
 #include "client/store/paths.h"
+#include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/history/replacements.h"
 #include "client/workspace/index/directory_listing.h"
@@ -15,7 +16,7 @@ class DifferenceList {
   // `prefix` is the path of the repository in the outermost one.
   void add_repository(LocalRepository& repository, Progress& progress, const std::string& prefix,
                       const LocalChanges& changes) {
-    check_case_not_ignored(repository);
+    check_case_not_ignored(repository.get_directory(), repository.get_config());
     add_paths("unmerged:", prefix, changes.unmerged);
     add_paths("staged:", prefix, changes.staged);
     add_paths("modified:", prefix, changes.modified);
@@ -87,14 +88,6 @@ class DifferenceList {
 };
 
 }  // namespace
-
-void check_case_not_ignored(const LocalRepository& repository) {
-  if (repository.get_config().get_bool("core.ignoreCase") == true) {
-    throw Error(ErrorCode::invalid_input,
-                "--clean does not support core.ignoreCase, under which Git overlooks untracked "
-                "files; run 'git config core.ignoreCase false'");
-  }
-}
 
 void check_clean(LocalRepository& repository, ObjectFetcher& fetcher, const LocalChanges& changes) {
   if (const std::optional<git::ObjectId> head = repository.read_head().commit) {

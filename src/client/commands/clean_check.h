@@ -9,8 +9,4 @@ namespace weir::client {
 // its recorded commit. `changes` comes from FileCheck::by_content.
 void check_clean(LocalRepository& repository, ObjectFetcher& fetcher, const LocalChanges& changes);
 
-// Throws invalid_input under core.ignoreCase, with which Git lists no untracked file whose name
-// differs only in case from a tracked one.
-void check_case_not_ignored(const LocalRepository& repository);
-
 }  // namespace weir::client

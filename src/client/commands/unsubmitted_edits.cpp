@@ -3,6 +3,7 @@
 #include "client/commands/workspace_lock.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/survey.h"
+#include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/uncommitted_edits.h"
 #include "client/workspace/history/tracking.h"
 
@@ -21,6 +22,9 @@ std::map<std::string, std::string> find_committed_edits(
   const FetchingReader objects(repository, fetcher);
   std::vector<LocalRef> refs = list_local_work(repository, true);
   std::ranges::copy(list_stash_commits(repository), std::back_inserter(refs));
+  if (const auto tip = find_original_tip_of_rebase(repository.get_directory())) {
+    refs.push_back({"ORIG_HEAD", *tip});
+  }
   for (auto [ref, bases] : list_unpushed_work(repository, refs, remote_tips)) {
     if (bases.empty()) {
       bases.emplace_back(repository.get_algorithm());

@@ -6,6 +6,7 @@
 
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
+#include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/files/uncommitted_edits.h"
 #include "util/schema.h"
@@ -97,15 +98,18 @@ bool is_sent(const RefPush& ref) {
 }
 
 // The files that change in unpushed commits of HEAD, of a stopped rebase, or of a branch that
-// continues a pushed commit.
+// continues a pushed commit. With `includes_all_branches`, of any branch.
 std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
-                                             std::span<const RefPush> refs) {
+                                             std::span<const RefPush> refs,
+                                             bool includes_all_branches = false) {
   GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
   std::vector<std::string> exclusions = {"--not", "--remotes=" + repository.get_remote_name()};
   for (const RefPush& ref : refs) {
     if (is_sent(ref)) {
       exclusions.push_back(ref.new_id.to_hex());
-      list_branches.arguments.push_back("--contains=" + ref.new_id.to_hex());
+      if (!includes_all_branches) {
+        list_branches.arguments.push_back("--contains=" + ref.new_id.to_hex());
+      }
     }
   }
   std::vector<std::string> revisions =
@@ -113,10 +117,8 @@ std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
   if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
     revisions.push_back(head->to_hex());
   }
-  for (const char* name : {"rebase-merge/orig-head", "rebase-apply/orig-head"}) {
-    if (const auto line = read_file_if_exists(repository.get_directory().git_dir / name)) {
-      revisions.push_back(line->substr(0, line->find('\n')));
-    }
+  if (const auto tip = find_original_tip_of_rebase(repository.get_directory())) {
+    revisions.push_back(tip->to_hex());
   }
   std::ranges::move(exclusions, std::back_inserter(revisions));
   return list_edited_paths(repository, std::move(revisions));
@@ -138,15 +140,25 @@ std::optional<std::string> find_endangered_path(ObjectFetcher& fetcher, const Pu
                                                 const Paths& held_paths,
                                                 std::span<const RefPush> refs) {
   LocalRepository repository = LocalRepository::discover();
-  const Paths edited_paths = list_unsent_edits(repository, fetcher, held_paths, refs);
-  if (edited_paths.empty()) {
-    return std::nullopt;
-  }
   std::vector<std::string> released_paths;
   for (const std::string& option : options.server_options) {
     if (option.starts_with(kUnlockPathPrefix)) {
       released_paths.push_back(option.substr(kUnlockPathPrefix.size()));
     }
+  }
+  // An edit on an unrelated branch conflicts with a pushed edit already, but not with a push that
+  // only names the file.
+  if (!released_paths.empty()) {
+    for (const std::string& path :
+         list_withheld_edits(repository, refs, /*includes_all_branches=*/true)) {
+      if (held_paths.contains(path) && std::ranges::count(released_paths, path) > 0) {
+        return path;
+      }
+    }
+  }
+  const Paths edited_paths = list_unsent_edits(repository, fetcher, held_paths, refs);
+  if (edited_paths.empty()) {
+    return std::nullopt;
   }
   if (std::ranges::count(options.server_options, "unlock") > 0) {
     for (const RefPush& ref : refs) {

@@ -77,19 +77,32 @@ GitDirectory query_directory(const Path& start_directory, std::vector<std::strin
               has_work_tree && lines[1] != lines[2] ? open_directory(lines[3]) : nullptr};
 }
 
-// Git skips a .git directory that is damaged, and takes the repository around it. `git_dir` is the
-// one that Git has found from `start_directory`.
-void check_no_repository_skipped(const Path& start_directory, const Path& git_dir) {
+// Git skips a .git that is damaged, and takes the repository around it. In a copy it follows
+// core.worktree to the original's files. `found` is what Git has found from `start_directory`.
+void check_nearest_workspace_found(const Path& start_directory, const GitDirectory& found) {
   std::error_code error;
+  const auto has_git_entry = [&](const Path& path) {
+    return exists(symlink_status(path / ".git", error));
+  };
   Path directory = weakly_canonical(start_directory, error);
-  while (!exists(directory / ".git", error) && directory.has_relative_path()) {
+  while (!has_git_entry(directory) && directory.has_relative_path()) {
     directory = directory.parent_path();
   }
+  if (!has_git_entry(directory)) {
+    return;
+  }
   const Path nearest = directory / ".git";
-  if (is_directory(nearest, error) && !equivalent(nearest, git_dir, error)) {
+  if (!is_regular_file(nearest, error) && !equivalent(nearest, found.git_dir, error)) {
     throw Error(ErrorCode::corruption,
                 "{} is no valid repository, so Git would use {}; repair or delete the first",
-                quote_text(nearest.native()), quote_text(git_dir.native()));
+                quote_text(nearest.native()), quote_text(found.git_dir.native()));
+  }
+  if (!find_environment_variable("GIT_WORK_TREE") && has_git_entry(found.work_tree) &&
+      !equivalent(directory, found.work_tree, error)) {
+    throw Error(ErrorCode::conflict,
+                "core.worktree leads from {} to the files of the workspace {}, as in a copy of it; "
+                "run the command there, or clone again",
+                quote_text(directory.native()), quote_text(found.work_tree.native()));
   }
 }
 
@@ -145,7 +158,7 @@ GitDirectory GitDirectory::discover(const Path& start_directory) {
   GitDirectory directory = query_directory(absolute(start_directory), {}, true);
   directory.uses_index_variable = true;
   if (!find_environment_variable("GIT_DIR")) {
-    check_no_repository_skipped(absolute(start_directory), directory.git_dir);
+    check_nearest_workspace_found(absolute(start_directory), directory);
     if (directory.git_dir != directory.common_dir) {
       check_not_copied_worktree(directory);
     }

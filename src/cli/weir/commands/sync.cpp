@@ -4,13 +4,13 @@
 #include "cli/weir/reports.h"
 #include "cli/weir/selection_options.h"
 #include "client/commands/after_checkout.h"
-#include "client/commands/clean_check.h"
 #include "client/commands/clone_builder.h"
 #include "client/commands/workspace_lock.h"
 #include "client/daemon/daemon_client.h"
 #include "client/following/follow_client.h"
 #include "client/store/lock_file.h"
 #include "client/virtual/state/layout.h"
+#include "client/workspace/checkout/preconditions.h"
 
 namespace weir::cli {
 namespace {
@@ -47,7 +47,7 @@ void run_sync(Arguments& arguments, Console& console) {
       client::LocalRepository::discover(/*allows_unproven_files=*/arguments.sync.is_forced);
   client::check_clone_mountable(repository.get_directory());
   if (arguments.cleans) {
-    client::check_case_not_ignored(repository);
+    client::check_case_not_ignored(repository.get_directory(), repository.get_config());
   }
   client::ObjectFetcher fetcher(repository, console.get_progress());
   if (arguments.sync.is_forced) {

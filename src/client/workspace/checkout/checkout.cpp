@@ -84,7 +84,7 @@ class Checkout {
         keeps_blobs_(repository.get_config().get_bool("weir.keepblobs").value_or(true)),
         initial_dirty_bytes_(
             std::min(initial_dirty_bytes.value_or(UINT64_MAX), read_dirty_bytes())),
-        tree_(repository, intent_.is_forced),
+        tree_(repository, intent_.is_forced ? TreePurpose::forced_checkout : TreePurpose::general),
         lockable_(repository),
         options_(get_plan_options()),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}

@@ -54,6 +54,15 @@ std::optional<std::string> find_operation_in_progress(const GitDirectory& direct
   return std::nullopt;
 }
 
+std::optional<git::ObjectId> find_original_tip_of_rebase(const GitDirectory& directory) {
+  for (const char* name : {"rebase-merge/orig-head", "rebase-apply/orig-head"}) {
+    if (const std::optional<Bytes> line = read_file_if_exists(directory.git_dir / name)) {
+      return git::ObjectId::try_parse_hex(line->substr(0, line->find('\n')));
+    }
+  }
+  return std::nullopt;
+}
+
 void check_no_operation_in_progress(const GitDirectory& directory) {
   if (const std::optional<std::string> operation = find_operation_in_progress(directory)) {
     throw Error(ErrorCode::conflict,
@@ -91,6 +100,15 @@ void discard_operations_in_progress(const GitDirectory& directory) {
     }
   }
   std::filesystem::remove_all(directory.git_dir / "refs" / "bisect");
+}
+
+void check_case_not_ignored(const GitDirectory& directory, const Config& config) {
+  if (config.get_bool("core.ignoreCase") == true) {
+    throw Error(ErrorCode::invalid_input,
+                "--clean does not support core.ignoreCase, under which Git overlooks untracked "
+                "files; run 'git config core.ignoreCase false' in {}",
+                quote_text(directory.work_tree.native()));
+  }
 }
 
 void check_merged(const EncodedIndex& index) {

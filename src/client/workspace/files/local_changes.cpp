@@ -89,7 +89,7 @@ std::vector<IndexRecord> list_unproved_records(const GitDirectory& directory,
 class FileScanner {
  public:
   FileScanner(LocalRepository& repository, const EncodedIndex& index, FileCheck check)
-      : tree_(repository, /*is_forced_checkout=*/true),
+      : tree_(repository, TreePurpose::exact_comparison),
         attributes_(tree_.get_checkin_attributes(index)),
         comparator_(tree_, attributes_),
         checkout_attributes_(tree_.get_checkout_attributes(index, index)),

@@ -38,17 +38,27 @@ std::optional<Bytes> read_attribute_blob(const ObjectStore& objects, const Index
   return blob ? std::optional(std::move(blob->data)) : std::nullopt;
 }
 
+// A file system without permissions usually reports every file as executable. If it reports none,
+// a forced checkout only writes the executable files again.
+bool may_store_executable_bit(const GitDirectory& directory) {
+  struct stat status{};
+  return ::stat((directory.git_dir / "HEAD").c_str(), &status) == 0 &&
+         (status.st_mode & S_IXUSR) == 0;
+}
+
 }  // namespace
 
-WorkingDirectory::WorkingDirectory(LocalRepository& repository, bool is_forced_checkout)
+WorkingDirectory::WorkingDirectory(LocalRepository& repository, TreePurpose purpose)
     : root(Directory::open_root(repository.get_directory().work_tree)),
       objects(repository.get_objects()),
       attribute_settings(
           AttributeSettings::load(repository.get_directory(), repository.get_config())),
       filters(repository.get_directory(), repository.get_config()),
-      trusts_executable_bit(repository.get_config().get_bool("core.filemode").value_or(true)),
+      trusts_executable_bit(repository.get_config().get_bool("core.filemode").value_or(true) ||
+                            (purpose == TreePurpose::forced_checkout &&
+                             may_store_executable_bit(repository.get_directory()))),
       supports_links(repository.get_config().get_bool("core.symlinks").value_or(true)),
-      reads_untracked_attributes(!is_forced_checkout) {}
+      reads_untracked_attributes(purpose == TreePurpose::general) {}
 
 bool WorkingDirectory::matches_mode(uint32_t mode, const struct stat& status) const {
   if (mode == git::kModeGitlink) {

@@ -7,11 +7,18 @@
 
 namespace weir::client {
 
+enum class TreePurpose : uint8_t {
+  general,
+  exact_comparison,  // Untracked .gitattributes files convert nothing.
+  forced_checkout,   // The same, and core.fileMode=false counts only if the file system needs it.
+};
+
 // The root of the working tree, with its blobs and the configuration that maps them to files.
 // Thread-safe.
 struct WorkingDirectory {
   // `repository` must outlive this object.
-  explicit WorkingDirectory(LocalRepository& repository, bool is_forced_checkout = false);
+  explicit WorkingDirectory(LocalRepository& repository,
+                            TreePurpose purpose = TreePurpose::general);
 
   // Whether a file with `status` has the type and permissions of the tree entry mode `mode`.
   bool matches_mode(uint32_t mode, const struct stat& status) const;
