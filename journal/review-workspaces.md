@@ -370,10 +370,49 @@ The wrong guess was that a move during the fetch would let a forced update reset
 file replaces in the workspace itself, `verify --clean`, flipped bits in the host store, killed shallow clones, or copies of a mount with submodules. Following, the transport and the mount's switch were only read,
 and its journal not at all. No change to an existing test since pass 6 had weakened it. The cost of the fixes was not measured: 18 adds a sync for each loose object that a submodule fetches.
 
+### What it left open
+
+The reviewer of pass 8 fixed all three, and did not count them.
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| If the directory of a submodule was moved away, the next update replaced its index, and a version that was only staged became unreachable | An unforced sync refuses while that index differs from HEAD. So does one after the deletion that another refusal asks for, and the test of that has one more step | Keeping the index under another name, where `git gc` does not see its blobs |
+| With `core.fileMode=false`, a forced sync did not restore an executable bit | It ignores the setting, unless `HEAD` in the Git directory appears executable | `chmod` alone, which leaves out files with a second hard link |
+| With `core.bare=true` in a submodule, a forced sync exited with 4 | A new pair sets it to false | |
+
+## Pass 8
+
+Another model that had written none of the code read the submodule update, submit, the client's checks of locks, the mount's journal and the changes of the client since pass 7. It ran 75 cases,
+and reproduced and fixed 13 faults: 8 losses, 4 wrong answers, no leak and 1 outage. **The pass was not clean.** No one else has reviewed the fixes.
+Tests are in `test_submodule_interleavings.py` unless named.
+
+| # | Loss | Fix | Test |
+|---|---|---|---|
+| 1 | In a submodule, a file replaced a tracked directory that had a `.git`, and Git deleted that repository | Before the checkout, `weir` looks at every path that gets a new entry, and below it. Anything that is no file of HEAD is refused | |
+| 2 | A user's file at the path of a nested gitlink was overwritten | The same | |
+| 3 | With `update = merge` or `rebase`, an ignored file was overwritten. A page admitted it | The same | |
+| 4 | A staged file that was no longer on disk left the index when a directory took its path | It is refused | |
+| 5 | With a submodule's index deleted, a write through an open descriptor went to an unlinked file | The lease applies there too | |
+| 6 | A submodule's directory became a symbolic link during the fetch, and a forced sync overwrote the edits of the workspace behind it | The pair is checked again before each checkout, and before a damaged repository is moved | |
+| 7 | Beside a dangling `.git` link, a forced sync reset the outer workspace | It exits with 8 | `test_workspace_identity.py` |
+| 8 | In a copy of a submodule's directory, or of a workspace with an absolute `core.worktree`, a forced sync reset the original | It is refused if `core.worktree` leads to another directory with a `.git` | Also that one |
+
+| # | Wrong answer or outage | Fix | Test |
+|---|---|---|---|
+| 9 | After `git submodule deinit` during the fetch, a sync exited with 0 and wrote only the changed files | As for 6 | |
+| 10 | With `core.ignoreCase` in a submodule, `--clean` left an untracked file and exited with 0 | It is refused, as in the workspace itself | |
+| 11 | `weir unlock` released a file that a remaining commit of a detached rebase edits | The rebase's original tip counts | `test_stale_local_state.py` |
+| 12 | `-o unlock=PATH` released a file with an unpushed edit on another branch | Every branch counts for a named path. Not for plain `unlock`: that edit conflicts with the pushed one already, and each branch that a submit has replayed would refuse later ones | The same |
+| 13 | Outage: after a kill during a submodule's fetch, every sync refused the user's unrelated edits as possible damage | The marker is set at the first write, and cleared before a nested fetch | |
+
+Faults 1 to 4 have one cause with 3 and 4 of pass 7: the update listed the cases in which Git loses work, and now it lists what may be removed. The workspace's own checkout, real and virtual, passed
+the cases of 1, 2 and 4. The wrong guess was that Git would delete an untracked repository or a mount at the path of a new file: 2.39.5 refuses. Nothing was found in a resumed clone with local work,
+a journal that was cut, changed or deleted, or a mount's copy by `cp -al`. Submit was only read, and the mount's tree switch and index generator not at all. No case had a full disk, a power loss or an expiry.
+
+The cost was not measured: 6 adds a Git process for each submodule that is written, 10 one for each that is cleaned, and 13 a `syncfs` before each nested fetch of an unforced update.
+
 ### What remains
 
 | Not fixed | Class |
 |---|---|
-| If the directory of a submodule is moved away, the next update replaces its index, as Git does. A version that was only staged is then an unreachable blob | Loss. It looks like the deletion that a refusal asks for |
-| With `core.fileMode=false`, a forced sync does not restore an executable bit | Wrong answer, by the user's setting |
-| With `core.bare=true` in a submodule, a forced sync exits with 4 | Outage |
+| After a kill while a submodule's files are written, a sync refuses the edits in every submodule, since the marker names none | Outage, with a remedy. Read, not reproduced |
