@@ -276,6 +276,24 @@ def test_lock_check_skips_the_commits_that_a_topic_gains_from_main(cluster, url,
         assert history.push(topic=tip) == []
 
 
+@pytest.mark.parametrize(("update", "reads_per_directory"), [("fast-forward", 2), ("merge", 5)])
+def test_lock_check_compares_what_a_topic_gains_from_main_once(
+    cluster, url, update, reads_per_directory
+):
+    directory_count = 100
+    history = LinearHistory(url, directory_count)
+    fork = history.commits[0]
+    main = history.add_edits(range(directory_count - 1))
+    assert history.push(main=main, topic=fork) == []
+    for index in range(directory_count - 1):
+        send_lock_request(url, "artist", "", {"path": f"{index:03}/file"})
+    history.write_file(directory_count - 1, b"not locked")
+    tip = main if update == "fast-forward" else history.add_commit(fork, main)
+
+    with limit_checked_objects(cluster, reads_per_directory * directory_count + 50):
+        assert history.push(topic=tip) == []
+
+
 def test_push_of_a_locked_file_reads_only_the_tips_of_its_edit_branches(cluster, url):
     history = LinearHistory(url, directory_count=2)
     assert history.push(main=history.commits[0]) == []

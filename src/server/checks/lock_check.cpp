@@ -146,10 +146,15 @@ LockCheck::BranchChange LockCheck::read_branch_change(const CheckedUpdate& check
       concatenate(change.result.unstored_commits,
                   context_.stored.list_commits(change.result.stored_tips,
                                                concatenate(change.old_tips, change.trunk.tips)));
-  const VersionMap versions = comparison_.read_versions({tip}, change.changed_paths);
   for (const git::ObjectId& commit : gained_commits) {
     for (const auto& [path, version] : read_edits(commit)) {
       change.edited_paths.insert(path);
+    }
+  }
+  const VersionMap versions =
+      comparison_.read_versions({tip}, intersect_paths(change.changed_paths, change.edited_paths));
+  for (const git::ObjectId& commit : gained_commits) {
+    for (const auto& [path, version] : read_edits(commit)) {
       if (has_version(versions, path, version)) {
         change.made_paths.insert(path);
       }
@@ -166,8 +171,14 @@ void LockCheck::compare_with_trunk(BranchChange& change, bool is_creation) {
     change.copied_paths = comparison_.list_missing_paths(
         change.trunk, change.result, list_changed_paths(change.result.tips, new_bases));
   }
-  change.dropped_paths = comparison_.list_updated_paths(old_bases, new_bases,
-                                                        list_changed_paths(new_bases, old_bases));
+  const bool stays_on_trunk = old_bases == change.old_tips && new_bases == change.result.tips;
+  change.dropped_paths =
+      stays_on_trunk ? change.changed_paths : list_changed_paths(new_bases, old_bases);
+  // Where several bases differ, their merges may still agree.
+  if (old_bases.size() > 1 || new_bases.size() > 1) {
+    change.dropped_paths =
+        comparison_.list_updated_paths(old_bases, new_bases, change.dropped_paths);
+  }
   change.trunk_paths =
       comparison_.list_equal_paths(change.result.tips, new_bases, change.dropped_paths);
   erase_paths(change.dropped_paths, change.trunk_paths);

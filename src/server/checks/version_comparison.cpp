@@ -76,8 +76,14 @@ VersionMap VersionComparison::read_versions(CommitIds commits, PathSet paths) co
 PathSet VersionComparison::list_equal_paths(const CommitIds& commits,
                                             const CommitIds& other_commits,
                                             const PathSet& paths) const {
-  if (commits.size() == 1 && commits == other_commits) {
-    return paths;
+  // A diff skips the directories that are equal.
+  if (commits.size() == 1 && other_commits.size() == 1) {
+    PathSet equal_paths = paths;
+    if (!paths.empty() && commits != other_commits) {
+      erase_paths(equal_paths,
+                  list_differing_paths(objects_, paths, commits.front(), other_commits.front()));
+    }
+    return equal_paths;
   }
   return list_matches(read_versions(commits, paths), read_versions(other_commits, paths),
                       /*is_equal=*/true);
