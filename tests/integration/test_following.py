@@ -186,6 +186,18 @@ def test_many_rounds_leave_a_bounded_number_of_packs(origin, host_store):
     check_synced(origin, workspace)
 
 
+@pytest.mark.parametrize("options", [(), ("--depth=1",)])
+def test_round_of_many_refs_has_a_bounded_number_of_increments(origin, host_store, options):
+    workspace = clone_follower(origin, *options)
+    run_weir("daemon", "stop")
+    for seed in range(40):
+        push_topic(origin, make_files(f"art/{seed}", seed, 2), f"topic/{seed}")
+    wait_until_followed(workspace)
+    assert len(list(host_store.glob("*/followed-1/*/history/*"))) <= 24
+    assert sync(workspace, merge_topic(origin, "topic/20"))["received_bytes"] < MAX_MERGE_BYTES
+    check_synced(origin, workspace)
+
+
 def test_force_pushed_branch_is_followed_and_its_old_commits_stay_out(origin):
     workspace = clone_follower(origin)
     dropped_commit = push_topic(origin, make_files("src", 1))

@@ -68,6 +68,10 @@ class FollowRound final : private git::ObjectSource {
     history_.compact_increments(tips_, min_unix_time);
     std::erase_if(refs, [&](const wire::Ref& ref) {
       return !try_step(ref, [&] {
+        // Each fetch opens every increment, and the first round may add one for each of many refs.
+        if (history_.get_increment_count() >= 2 * HistoryCache::kMaxIncrementCount) {
+          history_.compact_increments(tips_, min_unix_time);
+        }
         fetch_history(ref.id);
         resolve_cone(ref.id);
       });

@@ -19,6 +19,7 @@ class HistoryCache {
 
   // The workspace's objects together with the followed ones.
   const ObjectStore& get_objects() const { return *view_; }
+  size_t get_increment_count() const { return history_->get_increments().size(); }
   // Whether the workspace or an increment has `tip` with its history.
   bool has_history(const git::ObjectId& tip) const;
 
