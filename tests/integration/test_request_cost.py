@@ -361,6 +361,26 @@ def test_status_and_unlock_read_no_unrelated_tracking_ref(origin):
     assert workspace.run_weir("unlock", "texture").stderr == ""
 
 
+@pytest.mark.parametrize("has_unpushed_commit", [False, True])
+def test_push_with_unlock_does_not_expand_the_index(origin, tmp_path, has_unpushed_commit):
+    origin.commit({"art/texture": "1", "art/model": "1", "other/file": "1"})
+    workspace = origin.clone("--sparse-file", origin.write_sparse_file("art"))
+    workspace.run_weir("lock", "art/texture", "art/model")
+    workspace.commit_files({"art/texture": "2"})
+    pushed_id = workspace.resolve_revision()
+    if has_unpushed_commit:
+        workspace.commit_files({"art/model": "2"})
+    trace = tmp_path / "trace"
+
+    workspace.run_weir(
+        "push", "-o", "unlock", f"{pushed_id}:main", env={"GIT_TRACE2_PERF": str(trace)}
+    )
+
+    assert [lock["path"] for lock in workspace.get_json("locks")["locks"]] == ["art/model"]
+    assert "ensure_full_index" not in trace.read_text()
+    assert ("--remotes" in trace.read_text()) == has_unpushed_commit
+
+
 def test_voter_has_built_its_indexes_when_it_is_ready(cluster, url):
     node = cluster.nodes[0]
     push_branches(url, push_change(url, MAIN, b"first")[0].id, 20_000)

@@ -46,17 +46,32 @@ bool may_release_locks(const PushOptions& options) {
   });
 }
 
-// The files that the commits change. `revisions` are arguments of `git rev-list`.
-std::vector<std::string> list_edited_paths(const LocalRepository& repository,
-                                           std::vector<std::string> revisions) {
-  revisions.insert(revisions.begin(), "rev-list");
+// Those of `paths` that the commits edit. `revisions` are arguments of `git rev-list`. It avoids
+// `git diff-tree`, which in Git 2.39 expands a sparse index to the whole tree.
+Paths list_edited_paths(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                        std::vector<std::string> revisions) {
+  revisions.insert(revisions.begin(), {"rev-list", "--parents"});
   revisions.emplace_back("--");
-  const Bytes commits = run_git(repository.get_directory(), {std::move(revisions)});
-  const Bytes paths = run_git(repository.get_directory(),
-                              {.arguments = {"diff-tree", "--stdin", "-r", "-c", "--root",
-                                             "--no-commit-id", "--name-only", "-z"},
-                               .input = commits});
-  return absl::StrSplit(paths, '\0', absl::SkipEmpty());
+  const Bytes output = run_git(repository.get_directory(), {std::move(revisions)});
+  const FetchingReader objects(repository, fetcher);
+  Paths edited_paths;
+  for (const std::string_view line : split_trimmed_lines(output)) {
+    std::vector<git::ObjectId> ids;  // The commit, then its parents.
+    const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ');
+    ids.reserve(words.size());
+    for (const std::string& hex : words) {
+      ids.push_back(git::ObjectId::parse_hex(repository.get_algorithm(), hex));
+    }
+    if (ids.size() == 1) {
+      ids.emplace_back(repository.get_algorithm());
+    }
+    Paths changed_paths = list_changed_files(objects, ids[1], ids[0], paths);
+    for (const git::ObjectId& parent : std::span(ids).subspan(2)) {
+      changed_paths = list_changed_files(objects, parent, ids[0], changed_paths);
+    }
+    edited_paths.merge(changed_paths);
+  }
+  return edited_paths;
 }
 
 // A commit whose edits the server does not count for `ref`: the destination's value, or else that
@@ -78,8 +93,8 @@ std::optional<git::ObjectId> query_uncounted_commit(ObjectFetcher& fetcher, cons
   return tip != nullptr ? std::optional(tip->id) : std::nullopt;
 }
 
-std::vector<std::string> list_pushed_edits(LocalRepository& repository, ObjectFetcher& fetcher,
-                                           const RefPush& ref) {
+Paths list_pushed_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                        const RefPush& ref) {
   std::vector<std::string> revisions = {ref.new_id.to_hex()};
   if (const std::optional<git::ObjectId> base = query_uncounted_commit(fetcher, ref)) {
     if (!repository.get_objects().contains(*base)) {
@@ -90,18 +105,17 @@ std::vector<std::string> list_pushed_edits(LocalRepository& repository, ObjectFe
     }
     revisions.push_back('^' + base->to_hex());
   }
-  return list_edited_paths(repository, std::move(revisions));
+  return list_edited_paths(repository, fetcher, paths, std::move(revisions));
 }
 
 bool is_sent(const RefPush& ref) {
   return ref.status != PushStatus::rejected && !ref.new_id.is_zero();
 }
 
-// The files that change in unpushed commits of HEAD, of a stopped rebase, or of a branch that
-// continues a pushed commit. With `includes_all_branches`, of any branch.
-std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
-                                             std::span<const RefPush> refs,
-                                             bool includes_all_branches = false) {
+// Those of `paths` that change in unpushed commits of HEAD, of a stopped rebase, or of a branch
+// that continues a pushed commit. With `includes_all_branches`, of any branch.
+Paths list_withheld_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                          std::span<const RefPush> refs, bool includes_all_branches = false) {
   GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
   std::vector<std::string> exclusions = {"--not", "--remotes=" + repository.get_remote_name()};
   for (const RefPush& ref : refs) {
@@ -120,8 +134,15 @@ std::vector<std::string> list_withheld_edits(const LocalRepository& repository,
   if (const auto tip = find_original_tip_of_rebase(repository.get_directory())) {
     revisions.push_back(tip->to_hex());
   }
+  // Usually the push sends them all, and Git need not read the remote-tracking refs.
+  std::erase_if(revisions, [&](const std::string& revision) {
+    return std::ranges::count(exclusions, revision) > 0;
+  });
+  if (revisions.empty()) {
+    return {};
+  }
   std::ranges::move(exclusions, std::back_inserter(revisions));
-  return list_edited_paths(repository, std::move(revisions));
+  return list_edited_paths(repository, fetcher, paths, std::move(revisions));
 }
 
 // Those of `paths` that have an edit which a push of `refs` does not send.
@@ -129,9 +150,7 @@ Paths list_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher, con
                         std::span<const RefPush> refs) {
   Paths edited_paths = list_uncommitted_edits(repository, fetcher, paths);
   edited_paths.merge(list_stashed_edits(repository, fetcher, paths));
-  std::ranges::copy_if(list_withheld_edits(repository, refs),
-                       std::inserter(edited_paths, edited_paths.end()),
-                       [&](const std::string& path) { return paths.contains(path); });
+  edited_paths.merge(list_withheld_edits(repository, fetcher, paths, refs));
   return edited_paths;
 }
 
@@ -149,9 +168,9 @@ std::optional<std::string> find_endangered_path(ObjectFetcher& fetcher, const Pu
   // An edit on an unrelated branch conflicts with a pushed edit already, but not with a push that
   // only names the file.
   if (!released_paths.empty()) {
-    for (const std::string& path :
-         list_withheld_edits(repository, refs, /*includes_all_branches=*/true)) {
-      if (held_paths.contains(path) && std::ranges::count(released_paths, path) > 0) {
+    for (const std::string& path : list_withheld_edits(repository, fetcher, held_paths, refs,
+                                                       /*includes_all_branches=*/true)) {
+      if (std::ranges::count(released_paths, path) > 0) {
         return path;
       }
     }
@@ -163,7 +182,7 @@ std::optional<std::string> find_endangered_path(ObjectFetcher& fetcher, const Pu
   if (std::ranges::count(options.server_options, "unlock") > 0) {
     for (const RefPush& ref : refs) {
       if (ref.status == PushStatus::pending && !ref.new_id.is_zero()) {
-        std::ranges::move(list_pushed_edits(repository, fetcher, ref),
+        std::ranges::copy(list_pushed_edits(repository, fetcher, edited_paths, ref),
                           std::back_inserter(released_paths));
       }
     }
