@@ -72,3 +72,35 @@ A first version of 2 looked up each changed directory in the merged commit from 
 
 The server's cost did not follow the repository for a sync on one branch, `weir status`, a lock of a current file, a push of a topic or to main, a submit from 4,000 commits behind,
 and pushes of 2,000 tags or branches on published commits. An idle voter used 1.6% of a core in both.
+
+## Second pass: the cost of the safety fixes
+
+Another model that had not written the code compared 912f4f4 with 42a83d2, which has the earlier lock rules and fewer checks. Each build had one voter and two repositories of the preset `studio`:
+6,000 commits, 60,000 files and 6,000 refs, and ten times each. The large one had 30,000 locks. The machine was busy, and the client ran Git 2.39.
+Figures are CPU-seconds on the large one unless stated, and a range is of three alternating runs.
+The pass left out several voters, edges, the object store, damaged segments, submodules, tokens and many owners, so the checks that run only there were read and not timed.
+
+8 findings, all slowness and all reproduced. Three are regressions (17, 20 and 21), and three are fixed. It saw no loss, wrong answer, leak or outage.
+
+| # | Request | Cause | Change | 912f4f4 | After |
+|---|---|---|---|---|---|
+| 17 | A topic gains 2,000 commits of main, while others hold locks. With 42a83d2 it took 0.31 to 0.43 and read 46,881 objects | The lock check read each changed directory seven times, or ten for a merge | It reuses the first diff, compares two single commits with a diff, and reads the tip's version only of edited paths | Server: 0.78 to 0.81, and 73,957 objects | 0.24 to 0.43, and 29,445 |
+| 18 | `weir submit --unlock` or a push with `-o unlock`, in a profile. It took 0.5 on the small repository | It ran `git diff-tree` twice, even for no commit, and that expands the sparse index. `git rev-list` read every remote-tracking ref twice | The client compares the trees itself, below its locks only. It lists no commits if the push sends every tip | Client: 3.2 to 4.5 | 0.61 to 0.74 |
+| 19 | A follower's first round with 200 branches of one commit; small repository. 20 branches take 0.5 to 0.8 | Each fetch opens every increment, and they were merged only at the start of a round | It also merges at 24 increments | Follower: 24 to 31 | 9.3 to 11.6 |
+
+The "after" of 17 alternated with 42a83d2. Across 20,000 commits it reads 46,900 objects, where that build read 146,289.
+The tests count objects, increments and expansions of the index: `test_request_cost.py`, and `test_following.py` for 19.
+
+| Open finding | Cost | Why it stays |
+|---|---|---|
+| The rest of 19: a request and several syncs for each ref. Read: each fetch of blobs opens the round's earlier packs | About 50 ms for each ref | It is in the background, once for each ref, and bounded by 256 refs |
+| 20. The lock check walks from the trunk to the fork once for each edit branch of the file | With 50 edit branches 20,000 commits behind, 0.34 to 0.61 against 0.10. With 5, or 2,000 behind, at most 0.07 | It walks the graph without reading those commits. A shared walk needs another merge-base algorithm |
+| 21. `--clean` syncs each directory from which it removed a file, also with `--no-flush` | 175 syncs in place of 15 on the small repository, and 10 to 20% more CPU time, with an output beside every file | A file that returns after a power loss would survive a later sync without `--clean`. A clean with nothing to remove pays nothing |
+| 22. `weir push` of many named refs costs their number times that of the local refs | Client: 2.1 for 20 refs, against 2.2 for a pattern that matches 500 | Git compares each refspec with each local ref. Use a pattern |
+| 23. The lock check reads each commit that a branch gains from a branch other than the trunk | 1.2 to 1.4 for 2,000 commits of 10 files, as before | The rules need deletions and changes of mode, which the change lists lack |
+| 24. A new branch on such a branch compares it with the trunk | 0.3 for those commits, with one run of 1.0, as before | It follows the difference, below locks only |
+
+One wrong guess: that a follower's new lookup of each ref's profile caused 19. The earlier build took 27 too.
+
+No regression showed in a clone, a small sync, a forced cleaning sync, a virtual clone or sync, a status, a fetch, a push, a submit, a lock or an unlock. The shallow clone, the syncs of real files and the status start the same
+processes, and make at most 3% more system calls. The new lock rules are cheaper where the old ones read history: a refused lock of 200 files with an edit branch each, 20,000 commits behind, takes 0.8 to 0.9 in place of 3.8 to 4.1.
