@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "git/tree_diff.h"
+#include "util/outage.h"
 
 namespace weir::graph {
 namespace {
@@ -161,7 +162,9 @@ storage::DeltaBases find_delta_bases(const storage::ObjectReader& reader, Histor
       selected.cardinality() > kMaxThinPackObjectCount) {
     return {};
   }
-  return BaseFinder(reader, index, request, selected).find_bases();
+  storage::DeltaBases bases;
+  run_unless_unreadable([&] { bases = BaseFinder(reader, index, request, selected).find_bases(); });
+  return bases;
 }
 
 }  // namespace weir::graph

@@ -6,6 +6,7 @@
 #include "util/blocking.h"
 #include "util/error.h"
 #include "util/memory_limit.h"
+#include "util/outage.h"
 
 namespace weir::graph {
 namespace {
@@ -63,7 +64,8 @@ void HistoryIndex::update(const storage::ObjectReader& reader, const std::stop_t
       commits.push_back(commit);
     }
   }
-  index_commits(reader, std::move(commits), paths_, graph_, stop_token);
+  run_unless_unreadable(
+      [&] { index_commits(reader, std::move(commits), paths_, graph_, stop_token); });
   if (!stop_token.stop_requested()) {
     scanned_limit_ = limit;
   }

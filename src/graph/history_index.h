@@ -30,6 +30,7 @@ class HistoryIndex {
 
   // Indexes the commits and tags that were added since the last call, on all cores, and saves them
   // once there are enough. After a stop request it returns early, and the next call continues.
+  // It leaves unreadable objects, and the commits that descend from them, to the queries.
   void update(const storage::ObjectReader& reader, const std::stop_token& stop_token = {});
 
   // Returns the position of each of `commits`, in the same order, and indexes them if needed.

@@ -42,16 +42,24 @@ void retry_during_outage(absl::FunctionRef<void()> read) {
   }
 }
 
-void skip_if_unreadable(absl::FunctionRef<void()> read) {
-  retry_during_outage([&] {
-    try {
-      read();
-    } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::unavailable && error.get_code() != ErrorCode::corruption) {
-        throw;
-      }
+bool is_unreadable(const Error& error) {
+  return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::corruption;
+}
+
+bool run_unless_unreadable(absl::FunctionRef<void()> work) {
+  try {
+    work();
+    return true;
+  } catch (const Error& error) {
+    if (!is_unreadable(error)) {
+      throw;
     }
-  });
+    return false;
+  }
+}
+
+void skip_if_unreadable(absl::FunctionRef<void()> read) {
+  retry_during_outage([&] { run_unless_unreadable(read); });
 }
 
 OutageHandler::OutageHandler() {

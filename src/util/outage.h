@@ -23,6 +23,12 @@ bool is_outage(const Error& error);
 // in a call of its own, and the claim is released during the wait.
 void retry_during_outage(absl::FunctionRef<void()> read);
 
+// Whether `error` says that no intact copy of some bytes can be read now.
+bool is_unreadable(const Error& error);
+
+// Calls `work`. Returns false if it fails with an error that is_unreadable() accepts.
+bool run_unless_unreadable(absl::FunctionRef<void()> work);
+
 // For a read that only saves work, such as that of a delta's base: an outage or damaged bytes
 // end it at once, without an error.
 void skip_if_unreadable(absl::FunctionRef<void()> read);

@@ -111,3 +111,63 @@ def test_an_update_does_not_need_the_version_that_the_client_has(
     else:
         run_client(tmp_path, "sync", cwd=path)
     assert (path / "file").read_bytes() == content + b"edit"
+
+
+@pytest.mark.parametrize("lost_type", ["commit", "tree", "tag"])
+def test_a_loss_on_another_branch_stops_no_work_on_main(git, start_cluster, tmp_path, lost_type):
+    cluster = start_cluster(voters=1)
+    voter, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    commit, tree, blob = make_change(b"other")
+    header = f"object {commit.id}\ntype commit\ntag v1\ntagger T <t@example.com> 1 +0000\n"
+    tag = GitObject("tag", f"{header}\nRelease\n".encode())
+    updates = [(ZERO_ID, commit.id, OTHER), (ZERO_ID, tag.id, "refs/tags/v1")]
+    send_push(url, updates, encode_pack([commit, tree, blob, tag]))
+    [segment] = voter.list_segment_files()
+    tip = push_change(url, MAIN, b"main")[0].id
+    voter.stop()
+    damage_entry(segment, {"commit": commit, "tree": tree, "tag": tag}[lost_type])
+    voter.start()
+
+    clone = git.clone(url, tmp_path / "clone", "--single-branch")
+    for index in range(80):
+        tip = push_change(url, MAIN, b"%d" % index, tip)[0].id
+    clone.commit_files({"submitted": "content"})
+    clone.run("push", "origin", "HEAD:refs/submit/main")
+    wait_until(lambda: voter.get_metric("weir_compaction_merged_segments_total") > 0, "a merge")
+
+
+def push_wide_version(url, version, parent_id, commit_count):
+    """Pushes enough directories for tree slices. Returns the new tip and one directory."""
+    blobs = [GitObject("blob", f"{version} {index}".encode()) for index in range(300)]
+    trees = [make_tree({"file": blob}) for blob in blobs]
+    root = make_tree({f"{index:03}": tree for index, tree in enumerate(trees)})
+    commits = [make_commit(root, None if parent_id == ZERO_ID else parent_id)]
+    while len(commits) < commit_count:
+        commits.append(make_commit(root, commits[-1].id))
+    pack = encode_pack([*commits, root, *trees, *blobs])
+    send_push(url, [(parent_id, commits[-1].id, MAIN)], pack)
+    return commits[-1].id, trees[7]
+
+
+@pytest.mark.parametrize("client", ["git", "weir", "shallow weir"])
+def test_an_update_does_not_need_the_tree_that_the_client_has(git, start_cluster, tmp_path, client):
+    cluster = start_cluster(voters=1)
+    voter, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    tip, lost_tree = push_wide_version(url, "old", ZERO_ID, 1)
+    [segment] = voter.list_segment_files()
+    path, is_shallow = tmp_path / "workspace", client == "shallow weir"
+    if client == "git":
+        git.clone(url, path)
+    else:
+        run_client(tmp_path, "clone", *(["--depth=1"] if is_shallow else []), url, path)
+    # A shallow workspace connects up to 256 commits, and gets a new boundary after more.
+    push_wide_version(url, "new", tip, 300 if is_shallow else 1)
+    voter.stop()
+    damage_entry(segment, lost_tree)
+    voter.start()
+
+    if client == "git":
+        git.open(path).run("pull")
+    else:
+        run_client(tmp_path, "sync", cwd=path)
+    assert (path / "007" / "file").read_text() == "new 7"

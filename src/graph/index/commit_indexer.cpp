@@ -9,6 +9,7 @@
 #include "git/commit.h"
 #include "graph/index/tree_changes.h"
 #include "util/error.h"
+#include "util/outage.h"
 #include "util/pipeline.h"
 
 namespace weir::graph {
@@ -24,6 +25,7 @@ struct NewCommit {
   Ordinal tree;
   int64_t commit_time;
   absl::InlinedVector<Ordinal, 2> parents;
+  std::exception_ptr read_error;  // Set if the commit or one of its ancestors is unreadable.
 };
 
 class CommitIndexer {
@@ -59,7 +61,8 @@ class CommitIndexer {
 
   // Compares trees on all cores, and appends the results on one, parents first.
   void append_commits(const std::stop_token& stop_token) {
-    const std::vector<uint32_t> order = sort_topologically();
+    std::vector<uint32_t> order = sort_topologically();
+    const std::exception_ptr read_error = erase_unreadable_commits(order);
     std::span<const uint32_t> remaining = order;
     const auto take_batch = [&]() -> std::optional<Batch> {
       if (remaining.empty() || stop_token.stop_requested()) {
@@ -86,6 +89,9 @@ class CommitIndexer {
     } else {
       run_pipeline<Batch>(take_batch, compare_batch, append_batch);
     }
+    if (read_error) {
+      std::rethrow_exception(read_error);
+    }
   }
 
  private:
@@ -100,7 +106,16 @@ class CommitIndexer {
       throw Error(ErrorCode::invalid_input, "object {} is a {}, not a commit",
                   reader_.get_id(commit.commit), git::to_string(type));
     }
-    const storage::ContentPointer content = reader_.read_content(commit.commit);
+    storage::ContentPointer content;
+    try {
+      content = reader_.read_content(commit.commit);
+    } catch (const Error& error) {
+      if (!is_unreadable(error)) {
+        throw;
+      }
+      commit.read_error = std::current_exception();
+      return;
+    }
     const git::Commit parsed = git::parse_commit(reader_.get_algorithm(), *content);
     commit.tree = reader_.get_ordinal(parsed.tree);
     commit.commit_time = parsed.get_commit_time();
@@ -136,6 +151,25 @@ class CommitIndexer {
       }
     }
     return order;
+  }
+
+  // Also erases their descendants from `order`, which has parents first. Returns the first error.
+  std::exception_ptr erase_unreadable_commits(std::vector<uint32_t>& order) {
+    const auto unreadable = std::ranges::find_if(
+        commits_, [](const NewCommit& commit) { return commit.read_error != nullptr; });
+    if (unreadable == commits_.end()) {
+      return nullptr;
+    }
+    for (const uint32_t index : order) {
+      for (const Ordinal parent : commits_[index].parents) {
+        const auto found = indexes_.find(parent);
+        if (found != indexes_.end() && commits_[found->second].read_error) {
+          commits_[index].read_error = unreadable->read_error;
+        }
+      }
+    }
+    std::erase_if(order, [&](uint32_t index) { return commits_[index].read_error != nullptr; });
+    return unreadable->read_error;
   }
 
   std::optional<TreeChanges> compare_with_parents(const NewCommit& commit) {

@@ -1,6 +1,7 @@
 #include "graph/index/tag_index.h"
 
 #include "git/commit.h"
+#include "util/outage.h"
 
 namespace weir::graph {
 
@@ -9,7 +10,7 @@ using storage::Ordinal;
 void TagIndex::update(const storage::ObjectReader& reader) {
   const Ordinal limit = reader.get_ordinal_limit();
   for (const Ordinal tag : reader.list_objects(git::ObjectType::tag, scanned_limit_)) {
-    get_target(reader, tag);
+    run_unless_unreadable([&] { get_target(reader, tag); });
   }
   scanned_limit_ = limit;
 }

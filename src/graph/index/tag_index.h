@@ -12,7 +12,7 @@ namespace weir::graph {
 // The target of each annotated tag, so that listing refs reads no object. Thread-safe.
 class TagIndex {
  public:
-  // Indexes the tags that were added since the last call.
+  // Indexes the tags that were added since the last call, except the unreadable ones.
   void update(const storage::ObjectReader& reader);
 
   // Follows tags from `object` to the first object that is not a tag. Appends the tags on the way

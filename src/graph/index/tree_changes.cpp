@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "git/tree_diff.h"
+#include "util/outage.h"
 
 namespace weir::graph {
 namespace {
@@ -189,7 +190,10 @@ std::optional<TreeChanges> compute_tree_changes(const storage::ObjectReader& rea
   if (std::ranges::find(base_trees, tree) != base_trees.end()) {
     return TreeChanges();
   }
-  return ChangeFinder(reader, budget).find_changes(tree, base_trees);
+  std::optional<TreeChanges> changes;
+  run_unless_unreadable(
+      [&] { changes = ChangeFinder(reader, budget).find_changes(tree, base_trees); });
+  return changes;
 }
 
 }  // namespace weir::graph

@@ -19,6 +19,7 @@
 #include "server/native/trees/tree_slice_key.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
+#include "util/outage.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 #include "wire/records.h"
@@ -70,6 +71,18 @@ storage::ObjectReader open_tree_reader(Repository& repository,
     reader.get_ordinal(tree);
   }
   return reader;
+}
+
+// Calls `create_plan` again without the base of `query`, if a tree is unreadable. The client has
+// the base, so it does not need this node's copy.
+template <typename CreatePlan>
+auto plan_with_optional_base(wire::CheckoutRequest query, CreatePlan create_plan) {
+  std::invoke_result_t<CreatePlan, const wire::CheckoutRequest&> plan;
+  if (query.base_tree && run_unless_unreadable([&] { plan = create_plan(query); })) {
+    return plan;
+  }
+  query.base_tree.reset();
+  return create_plan(query);
 }
 
 class NativeService {
@@ -159,16 +172,18 @@ class NativeService {
     repository.check_algorithm(query.target_tree.get_algorithm());
     const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
     const storage::ObjectReader reader = open_tree_reader(repository, trees);
-    const TreeOrdinals roots{query.base_tree ? get_tree_ordinal(reader, *query.base_tree) : kNoTree,
-                             get_tree_ordinal(reader, query.target_tree)};
     const git::SparseProfile profile =
         query.cone_directories ? git::SparseProfile::from_directories(*query.cone_directories)
                                : git::SparseProfile();
     const auto ticket = admission_.admit(CostClass::bulk);
-    const wire::HistoryPlan plan{
-        .algorithm = reader.get_algorithm(),
-        .slices = plan_tree_slices(make_tree_encoder(repository, reader, request), roots, profile)
-                      .slices};
+    const TreeEncoder encoder = make_tree_encoder(repository, reader, request);
+    const auto create_slices = [&](const wire::CheckoutRequest& used) {
+      const TreeOrdinals roots{used.base_tree ? get_tree_ordinal(reader, *used.base_tree) : kNoTree,
+                               get_tree_ordinal(reader, used.target_tree)};
+      return plan_tree_slices(encoder, roots, profile).slices;
+    };
+    const wire::HistoryPlan plan{.algorithm = reader.get_algorithm(),
+                                 .slices = plan_with_optional_base(query, create_slices)};
     response.send(wire::kContentType, plan.encode());
   }
 
@@ -206,7 +221,10 @@ class NativeService {
     const auto ticket = admission_.admit(CostClass::bulk);
     TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
     const auto node_urls = list_slice_owner_urls(log_.get_membership());
-    response.send(wire::kContentType, plan_checkout(differ, query, node_urls).encode());
+    const auto create_plan = [&](const wire::CheckoutRequest& used) {
+      return plan_checkout(differ, used, node_urls);
+    };
+    response.send(wire::kContentType, plan_with_optional_base(query, create_plan).encode());
   }
 
   void serve_checkout_slice(Repository& repository, net::Request& request,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/native/shallow_selection.h"
+#include "util/outage.h"
 
 namespace weir::server {
 namespace {
@@ -17,13 +18,14 @@ storage::Ordinal get_root(const storage::ObjectReader& reader, const graph::Comm
   return get_tree_ordinal(reader, reader.get_id(graph.get_record(position).tree));
 }
 
-// A tree that is too large to plan can still be fetched as stored entries.
+// A tree that is too large to plan, or whose base is unreadable, can still be fetched as stored
+// entries.
 TreeSlicePlan plan_if_many(const TreeEncoder& encoder, TreeOrdinals roots) {
   try {
     TreeSlicePlan plan = plan_tree_slices(encoder, roots);
     return plan.trees.size() >= kMinTreeCount ? std::move(plan) : TreeSlicePlan();
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::limit_exceeded) {
+    if (error.get_code() != ErrorCode::limit_exceeded && !is_unreadable(error)) {
       throw;
     }
     return {};

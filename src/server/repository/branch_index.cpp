@@ -5,6 +5,7 @@
 #include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "server/metrics/work_counters.h"
+#include "util/outage.h"
 
 namespace weir::server {
 namespace {
@@ -86,9 +87,14 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
   uint64_t read_count = 0;
   const auto set_tip = [&](std::string_view branch, const git::ObjectId& value) {
     ++read_count;
-    const graph::CommitList positions = get_positions(snapshot, {&value, 1});
+    graph::CommitList positions;
+    const auto read_position = [&] { positions = get_positions(snapshot, {&value, 1}); };
+    unreadable_tips_.erase(std::string(branch));
     if (is_protected(branch)) {
+      read_position();
       protected_tips_.set_tip(std::string(branch), positions);
+    } else if (!run_unless_unreadable(read_position)) {
+      unreadable_tips_.emplace(branch, value);
     }
     all_tips_.set_tip(std::string(branch), positions);
   };
@@ -98,6 +104,7 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
     last_change_id_ = last_expired_id;
     protected_tips_ = all_tips_ = {};
     possible_rewinds_.clear();
+    unreadable_tips_.clear();
     visit_refs(state, id, kBranchPrefix,
                [&](std::string_view name, const auto& ref) { set_tip(name, ref.value); });
   }
@@ -112,6 +119,9 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
     }
     return true;
   });
+  for (const auto& [branch, value] : std::exchange(unreadable_tips_, {})) {
+    set_tip(branch, value);
+  }
   if (possible_rewinds_.size() > 2 * pruned_rewind_count_) {
     absl::erase_if(possible_rewinds_,
                    [&](const auto& change) { return change.second <= last_expired_id; });

@@ -80,6 +80,9 @@ class BranchIndex {
   uint64_t last_change_id_ = 0;  // The changes up to it have been read.
   BranchTips protected_tips_;    // The default branch is one of them.
   BranchTips all_tips_;
+  // The unprotected branches with an unreadable commit. They reach nothing, which permits no more
+  // than the true answer would. Each query reads them again.
+  absl::flat_hash_map<std::string, git::ObjectId> unreadable_tips_;
   // The branch and id of each change that is not yet known to be a fast-forward.
   absl::btree_set<std::pair<std::string, uint64_t>> possible_rewinds_;
   size_t pruned_rewind_count_ = 0;  // Its size when the expired changes were last erased.
