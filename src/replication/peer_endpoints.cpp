@@ -41,6 +41,10 @@ VoterStatus answer_call(const PeerContext& context, const ReadVoterStatusCall& /
           .durable_sequence = context.replica.get_status().durable_sequence};
 }
 
+uint64_t answer_call(const PeerContext& context, const ReadClusterIdCall& /*call*/) {
+  return context.supervisor.get_trusted_cluster_id();
+}
+
 uint64_t answer_call(const PeerContext& /*context*/, const ReadClockCall& /*call*/) {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
   return std::chrono::duration_cast<Milliseconds>(time).count();
@@ -103,6 +107,7 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadVoterStatusCall>(context, kOpenToEdges),
           make_endpoint<ReadClockCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterTimeCall>(context, kOpenToEdges),
+          make_endpoint<ReadClusterIdCall>(context),
           make_endpoint<ReadLatencyCall>(context),
           make_endpoint<ReplaceVoterCall>(context)};
 }

@@ -254,6 +254,29 @@ def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
         check_push_is_refused(node, name)
 
 
+def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_cluster, tmp_path):
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    push_change(cluster.get_url(name), MAIN, b"first")
+    wait_for_replication(survivor)
+    image = copy_data_directory(survivor, tmp_path / "image")
+    recover_first_voter(cluster)
+    survivor.start()
+    for node in others:
+        assert add_former_voter(survivor, node).returncode == 0
+    for node in cluster.voters:
+        node.stop()
+    replace_data_directory(survivor, image)
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    survivor.start()
+
+    start_old_voters(others)
+
+    for node in others:
+        check_push_is_refused(node, name)
+    push_change(cluster.get_url(name), "refs/heads/recovered", b"second")
+
+
 def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path):
     """The image's Raft position is later than any of the new history."""
     cluster = start_cluster()
@@ -304,3 +327,26 @@ def test_going_on_with_the_old_cluster(start_cluster):
 
     tip = push_change(cluster.get_url(name, 1), MAIN, b"second", tip)[0].id
     assert [read_ref(node, name, MAIN) for node in cluster.nodes] == [tip] * 4
+
+
+def test_a_workspace_takes_no_refs_from_a_declared_clone(git, start_cluster, tmp_path):
+    """The clone has an address that the workspace remembers as a node of the original."""
+    original, clone = (start_cluster(voters=1).nodes[0] for _ in range(2))
+    run_weir("admin", "--url", original.url, "repo", "create", "game")
+    url = original.get_repository_url("game")
+    tip = push_change(url, MAIN, b"first")[0].id
+    clone.stop()
+    replace_data_directory(clone, copy_data_directory(original, tmp_path / "image"))
+    original.stop()
+    assert run_recover(clone, "--accept-data-loss").returncode == 0
+    original.start()
+    clone.start()
+    push_change(url, MAIN, b"second", tip)
+    run_weir("clone", url, tmp_path / "workspace")
+    with (tmp_path / "workspace/.git/weir/nodes").open("a") as node_file:
+        node_file.write(f"{clone.url}\nnear {clone.url}\n")
+    original.kill()
+
+    result = run_weir("fetch", cwd=tmp_path / "workspace", check=False)
+
+    assert result.returncode == 6 and "another history" in result.stderr

@@ -26,6 +26,10 @@ HistoryId get_first_history_id(const State& state) {
   return state.find(kFirstHistoryId.make_key()).value_or(get_history_id(state));
 }
 
+void reset_first_history_id(State& state) {
+  state.put(kFirstHistoryId.make_key(), get_history_id(state));
+}
+
 void begin_history(State& state) {
   if (const HistoryId first_id = get_first_history_id(state); first_id != HistoryId{}) {
     state.put(kFirstHistoryId.make_key(), first_id);

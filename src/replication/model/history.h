@@ -35,6 +35,8 @@ struct HistoryId {
 HistoryId get_history_id(const State& state);
 // The id of the cluster's earliest history that had one. A recovery keeps it.
 HistoryId get_first_history_id(const State& state);
+// For a clone: makes the current history the first, so that no client of the original follows it.
+void reset_first_history_id(State& state);
 
 // For a recovery: makes `state` the origin of a new, random history at kSupportedFormatLevel. Every
 // earlier watch position becomes invalid, and the object store's objects become inherited.

@@ -59,6 +59,12 @@ struct ReadVoterStatusCall : Empty {
   using Response = VoterStatus;
 };
 
+// EtcdSupervisor::get_trusted_cluster_id(). Release 0.2.0 lacks the route.
+struct ReadClusterIdCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/cluster-id";
+  using Response = uint64_t;
+};
+
 // The voter's wall clock, in milliseconds since 1970.
 struct ReadClockCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/clock";

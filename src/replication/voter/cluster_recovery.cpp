@@ -145,10 +145,15 @@ void ClusterRecovery::execute(bool drops_absent_segments) {
   }
 
   Membership membership = get_membership(state_);
+  const bool is_clone =
+      std::ranges::count(membership.members, options_.self.url, &Member::url) == 0;
   // Edges list themselves. Those of a cloned cluster's original must get no announcement.
   membership.members = {options_.self};
   put_membership(state_, std::move(membership));
   begin_history(state_);
+  if (is_clone) {
+    reset_first_history_id(state_);
+  }
   store_.save(state_);
 
   MarkerFile(options_.runtime_directory, options_.data_directory).remove();

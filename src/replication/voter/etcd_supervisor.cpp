@@ -36,7 +36,9 @@ EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState
       applied_state_(applied_state),
       etcd_(etcd),
       peers_(peers),
-      history_fence_(options, applied_state, peers, [this] { return is_trusted(); }),
+      history_fence_(
+          options, applied_state, peers, [this] { return is_trusted(); },
+          [this] { return get_trusted_cluster_id(); }),
       controller_(options.self.name),
       marker_file_(options.runtime_directory, options.data_directory),
       probe_task_("etcd probe", kProbeRetryInterval,
@@ -69,6 +71,11 @@ bool EtcdSupervisor::is_follower() const {
 bool EtcdSupervisor::is_trusted() const {
   const std::scoped_lock lock(mutex_);
   return controller_.get_marker().has_value();
+}
+
+uint64_t EtcdSupervisor::get_trusted_cluster_id() const {
+  const std::scoped_lock lock(mutex_);
+  return wal_reader_ && controller_.get_marker() ? wal_reader_->get_cluster_id() : 0;
 }
 
 std::string EtcdSupervisor::get_problem() const {

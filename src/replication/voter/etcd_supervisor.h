@@ -31,6 +31,8 @@ class EtcdSupervisor {
   bool is_follower() const;
   // Whether the continuity marker shows that the member's disk is current.
   bool is_trusted() const;
+  // The id of the member's etcd cluster, which each recovery draws anew. Zero unless is_trusted().
+  uint64_t get_trusted_cluster_id() const;
 
   // Why the member is not running. Empty while it runs.
   std::string get_problem() const;

@@ -10,6 +10,8 @@
 namespace weir::replication {
 namespace {
 
+constexpr std::chrono::seconds kClusterIdTimeout{1};
+
 Path get_join_record_path(const ReplicaOptions& options) {
   return get_etcd_directory(options) / "recovery-count";
 }
@@ -25,22 +27,42 @@ bool is_successor(const Membership& membership, const Membership& own) {
 }  // namespace
 
 HistoryFence::HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state,
-                           VoterClient& peers, std::function<bool()> is_trusted)
+                           VoterClient& peers, std::function<bool()> is_trusted,
+                           std::function<uint64_t()> get_cluster_id)
     : options_(options),
       applied_state_(applied_state),
       peers_(peers),
       is_trusted_(std::move(is_trusted)),
+      get_cluster_id_(std::move(get_cluster_id)),
       marker_path_(get_etcd_directory(options) / "superseded"),
       evidence_(read_file_if_exists(marker_path_)) {}
 
 void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
-  std::vector<Member> voters = get_membership(*applied_state_.get()).list_voters();
+  const Membership own = get_membership(*applied_state_.get());
+  std::vector<Member> voters = own.list_voters();
   std::erase_if(voters, [&](const Member& voter) { return voter.name == options_.self.name; });
   for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
-    if (status) {
-      inspect_membership(status->membership, "voter " + status->report.name);
+    if (!status) {
+      continue;
+    }
+    const Member& voter = *own.find_member(status->report.name);
+    inspect_membership(status->membership, "voter " + voter.name);
+    if (status->report.has_quorum && voter.phase == MemberPhase::active &&
+        count_recoveries(own) > 0 &&
+        count_recoveries(status->membership) == count_recoveries(own) &&
+        is_in_other_etcd_cluster(voter, stop_token)) {
+      record_evidence("voter " + voter.name);
     }
   }
+}
+
+bool HistoryFence::is_in_other_etcd_cluster(const Member& voter,
+                                            const std::stop_token& stop_token) const {
+  const uint64_t own_id = get_cluster_id_();
+  const uint64_t other_id =
+      peers_.try_call(voter, ReadClusterIdCall{}, get_deadline_after(kClusterIdTimeout), stop_token)
+          .value_or(0);
+  return own_id != 0 && other_id != 0 && other_id != own_id;
 }
 
 bool HistoryFence::has_log_of_earlier_history(const Membership& membership) const {
@@ -63,6 +85,10 @@ void HistoryFence::inspect_membership(const Membership& membership, std::string_
   if (!is_trusted && listed != nullptr && has_same_addresses(*listed, options_.self)) {
     return;
   }
+  record_evidence(source);
+}
+
+void HistoryFence::record_evidence(std::string_view source) {
   const std::scoped_lock lock(mutex_);
   if (!evidence_) {
     evidence_ = source;

@@ -6,6 +6,9 @@
 // directory: it outlasts a restart, and ends when the operator deletes that directory, as the
 // runbook says, or recovers this voter.
 //
+// Two recoveries from one disk image have the same count, so neither is later. The evidence is then
+// an active voter of this cluster that has a quorum in another etcd cluster.
+//
 // A member of the later history that returns with an earlier disk image is not stopped: it is not
 // trusted, and the supervisor replaces its etcd member.
 
@@ -20,9 +23,10 @@ namespace weir::replication {
 // Thread-safe.
 class HistoryFence {
  public:
-  // The references must outlive the fence. `is_trusted` says whether the etcd member may vote.
+  // The references must outlive the fence. `is_trusted` says whether the etcd member may vote, and
+  // `get_cluster_id` is EtcdSupervisor::get_trusted_cluster_id().
   HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state, VoterClient& peers,
-               std::function<bool()> is_trusted);
+               std::function<bool()> is_trusted, std::function<uint64_t()> get_cluster_id);
 
   // Passes the membership of each other voter that answers to inspect_membership().
   void inspect_voters(const std::stop_token& stop_token);
@@ -41,10 +45,14 @@ class HistoryFence {
   void check_not_superseded() const;
 
  private:
+  bool is_in_other_etcd_cluster(const Member& voter, const std::stop_token& stop_token) const;
+  void record_evidence(std::string_view source);
+
   const ReplicaOptions& options_;
   const AppliedState& applied_state_;
   VoterClient& peers_;
   const std::function<bool()> is_trusted_;
+  const std::function<uint64_t()> get_cluster_id_;
   const Path marker_path_;
   mutable std::mutex mutex_;             // Guards `evidence_`.
   std::optional<std::string> evidence_;  // The content of the marker file.

@@ -18,6 +18,7 @@ enum class RecordType : uint8_t { metadata = 1, entry = 2, hard_state = 3, crc =
 constexpr uint64_t kRecordType = 1;
 constexpr uint64_t kRecordCrc = 2;
 constexpr uint64_t kRecordData = 3;
+constexpr uint64_t kMetadataClusterId = 2;
 constexpr uint64_t kEntryTerm = 2;
 constexpr uint64_t kEntryIndex = 3;
 constexpr uint64_t kEntryData = 4;
@@ -102,6 +103,7 @@ const DiskStatus& WalReader::refresh() {
       std::ranges::find_if(files, [&](const auto& file) { return file.second == file_identity_; });
   if (current == files.end()) {
     status_ = {};
+    cluster_id_ = 0;
     file_.reset();
     file_identity_.clear();
     current = std::prev(files.end(),
@@ -174,6 +176,8 @@ bool WalReader::apply_record(ByteView encoded_record) {
     if (visitor_) {
       visitor_(status_.position.index, message.get_bytes(kEntryData));
     }
+  } else if (type == RecordType::metadata) {
+    cluster_id_ = message.get_integer(kMetadataClusterId);
   } else if (type == RecordType::hard_state) {
     status_.commit_index = message.get_integer(kHardStateCommit);
   } else if (type == RecordType::snapshot) {

@@ -33,6 +33,8 @@ class WalReader {
   // Reads what was written since the last call and syncs it, so the result survives a power loss.
   // Starts over if the files have been replaced. Throws io_failure.
   const DiskStatus& refresh();
+  // Of the etcd cluster that wrote the log, as of the last refresh(). Zero if there is no log.
+  uint64_t get_cluster_id() const { return cluster_id_; }
 
  private:
   void open_file(const Path& path, const Bytes& identity);
@@ -44,6 +46,7 @@ class WalReader {
   const Path etcd_directory_;
   const EntryVisitor visitor_;
   DiskStatus status_;
+  uint64_t cluster_id_ = 0;
   std::optional<File> file_;
   Bytes file_identity_;
   uint64_t offset_ = 0;  // Of the next frame in `file_`.
