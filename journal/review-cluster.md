@@ -303,7 +303,7 @@ It followed only the runbooks for old voters, a lost disk and a lost object, and
 | 8 | Outage | A fetch fails if a lost entry lies between two that it needs, or between the links of a delta chain | The same |
 | 9 | Outage | After the repair of a tree, cached runs still name the lost entry, until the segment can be rewritten | The same |
 | 10 | Outage | After "go on with the old cluster", an edge that had followed the recovered one refuses reads. The runbook omitted it | `test_recovery.py` |
-| 11 | Outage, **open** | `weir sync` fails if the workspace's own tree is lost on the server, although the target's is intact. A repair from that workspace should end it | |
+| 11 | Outage | `weir sync` fails if the workspace's own tree is lost on the server, although the target's is intact. Fixed in pass 7 | `test_dead_entries.py` |
 | 12 | Outage, **open** | An edit branch that was merged, or merged and deleted, counts again when somebody pushes an unlocked edit to its name. That blocks locks until it is merged or deleted again | |
 
 Each test failed on the build before its fix, except that of 10, which changed only the page.
@@ -340,3 +340,44 @@ Each test failed on the build before its fix, except that of 10, which changed o
 | `default_branch="main"` in the tests of edges, the store and full disks | As strict: they can still delete their branches |
 | The token checker, the pin client and `delete-without-revocation` | As strict: the same values and the same defect |
 | The clone with stock Git in the runbook for a secret (pass 5) | Not reviewed |
+
+## Pass 7
+
+Another model read the guarantees, the pages on retention, limits, edges, backups and the object store, the runbooks for recovery, and no journal entry. In the server it read
+the paths that a size threshold selects, garbage collection, the object and history indexes, admission, the fence, and every change since 828f846. Reading and probing
+took about 15 minutes. It made no random fault run, and only read the paths for high load and for eviction. **The pass is not clean:** 2 losses, 2 wrong answers, 0 leaks,
+2 outages and 1 slowness, all reproduced. Five are fixed here, and the fixes are unreviewed.
+
+| # | Harm | Reproduced | Test |
+|---|---|---|---|
+| 1 | Loss | One image is recovered twice. The voters of the first recovery return with their etcd data and reach the second. Both count one recovery, so they form a quorum and acknowledge a ref update that the recovered cluster lacks | `test_recovery.py` |
+| 2 | Loss | The node in the URL dies during `weir push`, which then lands on another cluster at a remembered address, and is acknowledged. Only responses with refs were checked for their history | `test_moved_names.py`. Another review found it too, and 97e1a14 fixed it |
+| 3 | Wrong answer | A declared clone runs at an address that a workspace remembers. It has the original's first history id and one more recovery, so the workspace takes its older refs while the original runs | `test_recovery.py` |
+| 4 | Wrong answer, **open** | A recovered voter is imaged before the others are added. It reboots from that image while they are unreachable, starts alone, and serves an old ref | |
+| 5 | Outage | One lost annotated tag fails a clone by Git of a branch that it does not point into, since the server reads every tag for `include-tag` | `test_dead_entries.py` |
+| 6 | Outage | A lost commit or tree on one branch, which the history index lacks, fails every submit to another branch | The same |
+| 7 | Slowness | A lost commit, tree or tag stops all merges of segments in its repository. Pass 6 had read this for commits | The same |
+
+Fault 11 of pass 6 is fixed too, and is not counted. Its kind also failed `git pull` and tree slices. Each test failed on the build before its fix; for 1 and 7 that was the probe from which the test was made.
+
+| # | Fix | Rejected, or cost |
+|---|---|---|
+| 1 | A trusted voter stops if an active voter of its cluster has a quorum in another etcd cluster, after as many recoveries | The history id of the state would not do: a replaced member has a quorum before its snapshot arrives. With fewer recoveries the other may be one old image, which must stop nobody, so the fault model names that case |
+| 3 | A recovery at a URL that the old membership lacks gets a first history id of its own | A workspace follows such a recovery only through the node in its URL. Clones that exist keep the original's id |
+| 4 | None. The fault model and the runbook name it | Waiting for the configured voters would stop every recovered voter at its first reboot. When the others were reachable it also started alone, but gave no old ref in 3 probes. That is a race; asking the configured voters first would narrow it |
+| 5, 7 | Background indexing skips unreadable commits and tags. An unreadable tree leaves its commit without a change list | That commit is served from its trees until the index file is deleted |
+| 6 | An unprotected branch with an unreadable commit reaches nothing, until a later query can read it | A protected one still fails submits, since ignoring it would let its commits land |
+| 11 | The server plans again without the base, or sends stored entries | A checkout plan then lists the whole target. A slice that one node planned from its cache still fails on a node that must read the lost base |
+
+| Only read | Harm |
+|---|---|
+| As 1, with an image that predates two recoveries. The fault model and the runbook name it | Loss |
+| A clone uses no checkpoint if its newest want is on a branch of under 512 commits, such as an orphan branch | Slowness |
+| Removing a lock scope now erases edit branches at format level 3, with no new level. Voters from before and after 638b2b5 would diverge; no release has level 3 | Wrong answer, between unreleased builds |
+
+| Checked | Result |
+|---|---|
+| 6,000 commits with wide changes and renames, through three force-pushes with sweeps and revivals, merges, erasure and restarts: three kinds of clone by `weir`, one by Git, and syncs, from a voter and an edge | Right |
+| The base of a tree slice expires after the plan; segments are merged and erased after the plan; a shallow commit outside the haves | Right |
+| The table of first history ids | Written only by a recovery, which raises the level to 3 |
+| Tests changed since 828f846: `revocation-in-partition`, `pinned-deletion`, and those of recovery, locks and checked copies | None is weaker. The first two now need a real refusal and a real expiry |
