@@ -230,3 +230,39 @@ A real clone of that profile took 4.1 to 12.4 CPU-seconds, and writes 380 to 440
 
 What is left needs another format. One slice's 4.2 MB of trees are 3.0 MB under `zstd -1` as one stream, against 3.5 MB deflated one by one, and need no Huffman table for each.
 The client now encodes them again anyway, so that would save bytes and much of the inflating. The server would have to cache compressed slices. It was not built.
+
+## On the idle machine, after the safety fixes
+Many fixes landed between 42a83d2 and ab0d547 without being timed. The two builds alternated three times with Git from conda-forge, and each cell lists its runs in order. The pairs show the sum of those fixes and of the changes above.
+
+`bench/run agent-sync --old-bin DIRECTORY`, in CPU-seconds. Both clients used the server of ab0d547, and every workspace passed `weir verify --clean`.
+
+| | 42a83d2 | ab0d547 | User time alone, medians | Written MB, medians |
+|---|---|---|---|---|
+| Clone | 3.22, 3.52, 3.88 | 3.21, 3.48, 3.34 | 1.41 to 1.36 | 374 to 396 |
+| Sync across the first merge | 1.13, 0.94, 1.13 | **0.57, 0.66, 0.71** | 0.63 to 0.28 | 70 to 60 |
+| Sync across one commit | 0.44, 0.51, 0.43 | 0.29, 0.32, 0.31 | 0.20 to 0.10 | 6.7 to 6.6 |
+| Sync across a second merge | 0.90, 0.88, 0.92 | 0.59, 0.65, 0.60 | 0.55 to 0.30 | 60 to 64 |
+| `git ls-tree -rd HEAD` afterwards | 0.72, 0.71, 0.64 | 0.40, 0.55, 0.38 | 0.59 to 0.29 | |
+
+`bench/run small-sync`, with each build's own servers. A run is the median and the range of 21 syncs, in ms.
+
+| Tree | 42a83d2 | ab0d547 |
+|---|---|---|
+| 2,000 files | 46.3 (37 to 71), 47.5 (41 to 57), 52.6 (42 to 63) | 47.8 (39 to 53), 47.5 (40 to 59), 45.2 (35 to 53) |
+| Its CPU time | 43.9, 42.8, 48.0 | 45.7, 44.9, 41.3 |
+| 2 million files | 48.5 (38 to 61), 51.3 (41 to 62), 53.5 (45 to 63) | 48.9 (44 to 59), 50.1 (44 to 61), 47.1 (37 to 59) |
+| Its CPU time | 45.2, 44.7, 52.2 | 46.9, 48.5, 43.9 |
+
+A virtual sync that changes all of 40,000 one-line files in 2,000 directories, on 2 cores with one voter and no TLS, in ms. Each sync had a fresh clone, and 196 files were compared after it. `bench/run` has no such case, so a temporary script ran it.
+
+| Before the sync | `weir.notifyWatchers` | 42a83d2 | ab0d547 |
+|---|---|---|---|
+| Nothing was touched | `true` | 60, 54, 78 | 63, 78, 62 |
+| | `false` | 46, 57, 79 | 71, 81, 64 |
+| Every tenth file was read | `true` | 629, 697, 581 | 771, 665, 533 |
+| | `false` | 159, 239, 153 | 229, 148, 151 |
+| `find -size +1` has seen every file | `true` | 3,644, 4,871, 3,862 | 3,763, 4,253, 3,402 |
+| | `false` | 202, 200, 216 | 241, 208, 202 |
+
+In both tables, every median of ab0d547 is within or below the range of 42a83d2. The untouched mount without events has a 25% higher median, which three samples cannot tell from noise.
+With events after `find`, both builds are slower than the 1.8 to 2.5 s of [file-watchers.md](file-watchers.md#cost), which another script measured on the busy machine. I did not find out why.

@@ -167,6 +167,24 @@ Three voters on 3 cores with 1,125 agents, three times the fleet's load for each
 
 The voter's cores still bind: 29 ms for each agent is 3.6 s of 8 cores. I estimate the handshake, the encryption and the copies at 5 ms.
 
+### Three pairs with the documented command
+42a83d2 and ab0d547 alternated on the idle machine, with `--sides weir` and 3,000 watchers. Both had the simulated agents of ab0d547. Each storm had a fresh voter, which was loaded and not restarted, and got the merge
+just before the storm. No agent failed. The trees were built and hashed in the first and the third storm of ab0d547, which added about 4 s to each; the other four skipped that step.
+
+| In the order of the runs | 42a83d2 | ab0d547 |
+|---|---|---|
+| p50, s | 4.43, 4.63, 4.40 | 3.65, 3.68, 3.37 |
+| p99, s | 5.21, 5.54, 5.39 | **5.00, 4.84, 4.57** |
+| Server CPU for each agent, ms | 37.4, 39.1, 37.7 | 35.2, 33.8, 33.2 |
+| A small push's p99, ms | 208, 389, 340 | 71, 60, 65 |
+| A blob read's p99, ms | 172, 173, 229 | 44, 64, 26 |
+| The merge's push, s | 2.26, 2.35, 2.25 | 2.28, 2.27, 2.18 |
+| The voter's peak anonymous memory, GB | 1.54, 1.52, 1.52 | 1.41, 1.39, 1.42 |
+
+An agent receives 1.61 MB in 19 to 20 requests on both sides. In the medians, p99 and the CPU time fell by a tenth, and a small push's p99 to a fifth.
+
+**The 4.1 s above was not reproduced**, so docs/performance.md has 5.0 s. The old code is slower here too, and equals its later series. I did not separate the host's variation from the different loading.
+
 ### Mass clones
 A twelfth of the fleet, on the busy machine: 250 clones of 97 MB with 8 requests each, three voters with a twelfth of the slots, queue and connections, and one link of 1,150 Mbit/s. The bytes need 169 s of it.
 The clients have their default settings.
