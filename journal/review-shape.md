@@ -95,7 +95,7 @@ The tests count objects, increments and expansions of the index: `test_request_c
 |---|---|---|
 | The rest of 19: a request and several syncs for each ref. Read: each fetch of blobs opens the round's earlier packs | About 50 ms for each ref | It is in the background, once for each ref, and bounded by 256 refs |
 | 20. The lock check walks from the trunk to the fork once for each edit branch of the file | With 50 edit branches 20,000 commits behind, 0.34 to 0.61 against 0.10. With 5, or 2,000 behind, at most 0.07 | It walks the graph without reading those commits. A shared walk needs another merge-base algorithm |
-| 21. `--clean` syncs each directory from which it removed a file, also with `--no-flush` | 175 syncs in place of 15 on the small repository, and 10 to 20% more CPU time, with an output beside every file | A file that returns after a power loss would survive a later sync without `--clean`. A clean with nothing to remove pays nothing |
+| 21. `--clean` syncs each directory from which it removed a file. With `--no-flush` it now leaves that to the flusher | 175 syncs in place of 15 on the small repository, and 10 to 20% more CPU time, with an output beside every file | A file that returns after a power loss would survive a later sync without `--clean`. A clean with nothing to remove pays nothing |
 | 22. `weir push` of many named refs costs their number times that of the local refs | Client: 2.1 for 20 refs, against 2.2 for a pattern that matches 500 | Git compares each refspec with each local ref. Use a pattern |
 | 23. The lock check reads each commit that a branch gains from a branch other than the trunk | 1.2 to 1.4 for 2,000 commits of 10 files, as before | The rules need deletions and changes of mode, which the change lists lack |
 | 24. A new branch on such a branch compares it with the trunk | 0.3 for those commits, with one run of 1.0, as before | It follows the difference, below locks only |

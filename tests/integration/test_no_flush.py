@@ -144,6 +144,18 @@ def test_after_a_reboot_only_a_forced_sync_runs_and_it_hashes_every_file(origin,
     assert (workspace.path / "src/1/1").stat().st_mtime_ns == unchanged_time
 
 
+@pytest.mark.parametrize("options, expected_count", [([], 5), (["--no-flush"], 0)])
+def test_clean_syncs_its_directories_unless_the_flusher_will(workspace, options, expected_count):
+    workspace.run_weir("sync")
+    directories = {workspace.path / "src" / str(index) for index in range(5)}
+    for directory in directories:
+        (directory / "output.o").write_text("output")
+    calls = record_calls(["sync", "--force", "--clean", *options, "main"], workspace.path)
+    assert not any((directory / "output.o").exists() for directory in directories)
+    assert len(directories & {path for name, path in calls if "sync" in name}) == expected_count
+    wait_for_flusher(workspace)
+
+
 def test_an_ordinary_sync_flushes_the_files_of_earlier_ones(workspace):
     sync_without_flusher(workspace)
     calls = record_calls(["sync", "--force"], workspace.path)

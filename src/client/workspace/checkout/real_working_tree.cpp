@@ -23,7 +23,7 @@ CheckoutResult RealWorkingTree::check_out(const CheckoutTarget& target,
     const auto index =
         EncodedIndex::read(repository_.get_index_path(), repository_.get_algorithm());
     remove_untracked_files(repository_.get_directory(), options.clean_mode, result.sparse.cone,
-                           index);
+                           index, options.flush_mode);
     result.gitlink_paths = index.list_gitlink_paths();
     fetcher_.get_progress().finish_phase("clean");
   }

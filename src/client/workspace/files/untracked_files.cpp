@@ -35,6 +35,7 @@ struct CleanScope {
   std::span<const Path> ignored_directories;
   // They hold no tracked file. If there is none, the scope is the whole working tree.
   std::span<const std::string> paths;
+  bool syncs_removals = true;
 };
 
 // Neither command trusts a cache to say that a directory is unchanged.
@@ -126,7 +127,7 @@ void check_repository_not_cleaned(const GitDirectory& directory) {
   }
 }
 
-// Runs `git clean` once, and makes its removals durable.
+// Runs `git clean` once, and syncs its removals if `scope` asks for that.
 GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope) {
   std::vector<std::string> arguments = {"clean", "-d", "--force", "--force"};
   if (scope.mode == CleanMode::ignored_too) {
@@ -135,6 +136,9 @@ GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope)
   GitCommand command = create_command(directory, arguments, scope);
   command.added_environment.emplace_back("LC_ALL=C");
   GitResult result = try_run_git(directory, command);
+  if (!scope.syncs_removals) {
+    return result;
+  }
   constexpr std::string_view kRemovalPrefix = "Removing ";
   std::set<std::string> prefixes;
   for (const absl::string_view piece : absl::StrSplit(result.output, '\n')) {
@@ -347,7 +351,8 @@ std::vector<std::string> list_unreadable_directories(const GitDirectory& directo
 }
 
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            const git::SparseProfile& cone, const EncodedIndex& index) {
+                            const git::SparseProfile& cone, const EncodedIndex& index,
+                            FlushMode flush_mode) {
   const std::vector<std::string_view> prefixes = list_tracked_prefixes(index);
   // Git reads every directory twice, so it runs only if there is something to remove.
   std::vector<std::string> paths = list_unindexed_paths(directory.work_tree, index, prefixes);
@@ -357,10 +362,11 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
   if (paths.empty()) {
     return;
   }
-  clean_scope(directory, cone, {.mode = mode});
+  const CleanScope scope{.mode = mode, .syncs_removals = flush_mode != FlushMode::defer};
+  clean_scope(directory, cone, scope);
   paths = list_unindexed_paths(directory.work_tree, index, prefixes);
   std::erase_if(paths, [&](const std::string& path) { return index.find(path) != nullptr; });
-  remove_special_files(directory, cone, {.mode = mode}, std::move(paths));
+  remove_special_files(directory, cone, scope, std::move(paths));
 }
 
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "client/store/flush_marker.h"
 #include "client/store/git_directory.h"
 #include "git/sparse_profile.h"
 
@@ -25,9 +26,11 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory);
 std::vector<std::string> list_unreadable_directories(const GitDirectory& directory,
                                                      const EncodedIndex& index);
 
-// `mode` is not `none`. The removals are durable. Throws io_failure.
+// `mode` is not `none`. The removals are durable, unless `flush_mode` leaves them to the flusher.
+// Throws io_failure.
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
-                            const git::SparseProfile& cone, const EncodedIndex& index);
+                            const git::SparseProfile& cone, const EncodedIndex& index,
+                            FlushMode flush_mode = FlushMode::wait);
 
 // The same, for a caller that knows the topmost paths that hold no tracked file, ignored or not.
 // It then usually reads no other directory, and not the index. `ignored_directories` count as
