@@ -178,7 +178,7 @@ def check_push_is_refused(node, name):
     body = encode_push([(ZERO_ID, objects[0].id, "refs/heads/late")], encode_pack(objects))
     text = post_push(node.get_repository_url(name), body).text
     assert "ok refs/heads/late" not in text
-    assert "'weir-server recover' has replaced the cluster" in text
+    assert "'weir-server recover' has replaced the cluster" in text and "delete nothing" in text
 
 
 @pytest.mark.parametrize("are_old_voters_first", [False, True])

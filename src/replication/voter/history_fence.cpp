@@ -105,9 +105,10 @@ void HistoryFence::check_not_superseded() const {
   const std::scoped_lock lock(mutex_);
   if (evidence_) {
     throw Error(ErrorCode::unavailable,
-                "'weir-server recover' has replaced the cluster of voter {}, as {} shows. Stop "
-                "this voter, delete {}, start it, and run 'weir admin member add' on the recovered "
-                "cluster",
+                "'weir-server recover' has replaced the cluster of voter {}, as {} shows. If "
+                "that was not intended, as after a restore of its disk image, delete nothing, and "
+                "see 'Old voters' in the manual. Otherwise stop this voter, delete {}, start it, "
+                "and run 'weir admin member add' on the recovered cluster",
                 options_.self.name, escape_text(*evidence_),
                 quote_text(get_etcd_directory(options_).string()));
   }
