@@ -317,3 +317,60 @@ All on `a896e8a`, the last change to the code, with the options above. The local
 | Separate machines, with no object store | 505, 315 s, 9 | 0 |
 
 The last record was checked only with `--external-faults outages`, and not with each fault's own interval. So it shows safety, and says little about availability.
+
+## The second check of 0.3.0
+
+The fencing of old voters, the lock rules, node histories and admission changed after `a896e8a`. A model that had written none of the code ran the checker again on `6c6e6b0`, with the
+options above and no repetition. Other work kept the load average between 50 and 310 on 32 cores. There was no new run on separate machines.
+
+| Faults | Seed, retention, duration, faults | Longest time until a push was served | Violations |
+|---|---|---|---|
+| Processes, power, network, a revocation in a partition; a slow, hung or absent store, and cut reads | 601, 30 s, 523 s, 22 | 15.6 s | 0 |
+| Disks, a frozen one too, faults during a rejoin, a pinned deletion, wrong writes of the store | 602, 10 s, 344 s, 16 | 2.3 s | 0 |
+| Clocks, membership, recovery, a cloned cluster, backups, slow operations, wrong reads of the store, the tier off and on | 603, 30 s, 514 s, 11 | 5.3 s | 0 |
+| `overload`, with the default clients | 604, 300 s, 94 s, 1 | 5.2 s | 0 |
+
+Together they had all 49 kinds of fault. Two things in the records are no violations, but needed a cause.
+
+| Seen | Cause |
+|---|---|
+| 14 samples of the time until a push was served exceeded 5 s, 12 of them during `store-hung` | In each run's worst sample the poller had begun no read for 15.6, 5.2 and 4.7 s, though it pauses for 0.25 s. Its next read took 0.1, 0.1 and 0.9 s, and had the push. The clients are threads of one process, to which `store-hung` adds 800; that they starve the poller is a guess. The measure needs pollers in their own process |
+| Three clones failed at once with `1 tried` during `recovery`, for a client that had cloned before | A user's node list counts only for the URL that gave it, which keeps tokens from other servers. A probe showed the same with one dead voter. guarantees.md said "first clone from a cluster", and is corrected. `WeirClient._cached_nodes` still assumes that, so a run can report a false violation of failover. Here the outage excused it |
+
+### Promises that the record does not check
+
+| Promise | What the record shows | Tests |
+|---|---|---|
+| Saved, never backwards, fetchable, verified, never truncated; submits, watches, revocation | Checked, with seconds in place of 14 days | |
+| A push is visible everywhere within 5 s | No answer is stale, but refusals and delays are only reported | None |
+| A node that lacks an object waits or proxies | It never calls one unknown. A 503 from a healthy node is only counted; there was none | `test_edges.py` |
+| Old voters stop after a recovery | `recovery` deletes their etcd data first. It shows only that the fence stops no right cluster | `test_recovery.py` |
+| Positions of two histories are never compared | The furthest voter is recovered, so no acknowledged push is abandoned. No client can reach the clone | `test_recovery.py`, `test_moved_names.py` |
+| Work under a lock stays protected | One owner, on one branch, with no merge. Edit branches, scopes and rules 2 to 4 are not checked | `test_lock_routes.py`, `test_lock_model.py` |
+| A workspace survives a full disk | Only host stores fill | `test_workspace_crashes.py` |
+| A write that succeeded is never lost | Synced files across a power loss. No save races with a sync of real files, and no power loss follows a local commit | `test_concurrent_saves.py`, `test_virtual_writes.py` |
+| Moved workspaces, output directories, submodules, `--no-flush`, SHA-256, libgit2 and dulwich, an edge's rights | Not in the workload | Each has its own file |
+| A queue that advances does not time out | `overload` lasts 30 s | `test_overload.py` |
+
+### Are the new exceptions unavoidable?
+
+The fault model had gained three rows under "Why no design avoids it", and a paragraph on a workspace's configuration. Each is unavoidable only in part.
+The probes used real processes and no load.
+
+| Exception | Judgement | Probe |
+|---|---|---|
+| Old voters that reach neither the recovered voter nor the bucket | Unavoidable, if a majority must work without them. A conditional write to the bucket for each commit would close it, and stop all pushes in an outage of the store | |
+| The same after a recovery at a new URL | Avoidable. The operator knows whether it is a clone, and `recover` could put that in the token | Only read |
+| An image from when a voter was alone | Unavoidable while the others are unreachable, unless each reboot of a single voter needs an operator. Otherwise it is a race that asking first avoids | With the others paused, it served an old ref and acknowledged a push |
+| An empty disk, and a configuration with no other voter | Avoidable: an empty disk need never found a cluster without a command. It breaks the rule that such a node catches up before it answers | With the others paused, it denied that the repository exists, and acknowledged a push to a new one |
+| An image that predates two recoveries | Avoidable with a list of ancestor histories, which [histories.md](histories.md#old-voters) rejected: an old image is of an ancestor, and a new recovery is not. The row was also wrong for voters that reach the recovered one | They stopped within 5 s of their start, in 3 of 3 probes. That a token alone does not stop them was only read |
+| The configuration after a power loss | Git's write cannot be made durable, but `weir` could restore a synced copy, and write upstreams itself | Only read |
+| "Files and commits stay intact" | Too strong, and the exception was unnamed. Git syncs neither loose objects nor refs by default | A power loss after `git commit` left an empty object and a malformed branch, and `weir status` exited with 8. With `core.fsync=all` the commit survived |
+
+The surprise in the fifth row led to a defect, which is **open**. The latest voters stop for a wrong reason. From reading: they announce their membership, the lone voter
+learns it and reports it as its own, and so it has their count of recoveries and a quorum in another etcd cluster. That is the evidence for two recoveries from one image.
+
+An old image gives the same evidence. In 4 of 4 probes, a voter was imaged alone after one recovery, and rebooted from that image after a second. It served an old ref and
+acknowledged a push, **both healthy voters stopped**, and their error told the operator to delete their etcd data and join it, which would lose every push since the image.
+The runbook already forbade that image, and now has the way back, which worked in its one probe. A first way, which left the restored voter down, did not: a voter without its
+continuity marker waited for it. Comparing only applied memberships would end this defect and open the fifth row; the list of ancestors would close both.
