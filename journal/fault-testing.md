@@ -321,7 +321,8 @@ The last record was checked only with `--external-faults outages`, and not with 
 ## The second check of 0.3.0
 
 The fencing of old voters, the lock rules, node histories and admission changed after `a896e8a`. A model that had written none of the code ran the checker again on `6c6e6b0`, with the
-options above and no repetition. Other work kept the load average between 50 and 310 on 32 cores. There was no new run on separate machines.
+options above and no repetition. Other work kept the load average between 50 and 310 on 32 cores. There was no new run on separate machines,
+and none after two later changes: that of one error message, and `5abd937`, which affects only `--clean` with `--no-flush`.
 
 | Faults | Seed, retention, duration, faults | Longest time until a push was served | Violations |
 |---|---|---|---|
@@ -372,5 +373,5 @@ learns it and reports it as its own, and so it has their count of recoveries and
 
 An old image gives the same evidence. In 4 of 4 probes, a voter was imaged alone after one recovery, and rebooted from that image after a second. It served an old ref and
 acknowledged a push, **both healthy voters stopped**, and their error told the operator to delete their etcd data and join it, which would lose every push since the image.
-The runbook already forbade that image, and now has the way back, which worked in its one probe. A first way, which left the restored voter down, did not: a voter without its
+Since `a96c191` the error warns of this case. The runbook already forbade that image, and now has the way back, which worked in its one probe. A first way, which left the restored voter down, did not: a voter without its
 continuity marker waited for it. Comparing only applied memberships would end this defect and open the fifth row; the list of ancestors would close both.
