@@ -264,5 +264,18 @@ A virtual sync that changes all of 40,000 one-line files in 2,000 directories, o
 | `find -size +1` has seen every file | `true` | 3,644, 4,871, 3,862 | 3,763, 4,253, 3,402 |
 | | `false` | 202, 200, 216 | 241, 208, 202 |
 
-In both tables, every median of ab0d547 is within or below the range of 42a83d2. The untouched mount without events has a 25% higher median, which three samples cannot tell from noise.
+In both tables, every median of ab0d547 is within or below the range of 42a83d2. The untouched mount without events has a 25% higher median, which the next series did not confirm.
 With events after `find`, both builds are slower than the 1.8 to 2.5 s of [file-watchers.md](file-watchers.md#cost), which another script measured on the busy machine. I did not find out why.
+
+A second series compared 70e1e6a, which has further fixes, on another idle VM. All values are in ms, and a run had five syncs of an untouched mount with each setting.
+
+| Case | 42a83d2 | 70e1e6a |
+|---|---|---|
+| `small-sync`, 2,000 files | 48.6 (39 to 63), 49.5 (42 to 56), 50.7 (40 to 65) | 58.2 (49 to 90), 51.4 (41 to 63), 49.6 (41 to 59) |
+| Its CPU time | 46.6, 44.4, 48.8 | 52.7, 48.7, 45.8 |
+| `small-sync`, 2 million files | 52.1 (44 to 66), 52.7 (48 to 62), 52.7 (41 to 61) | 53.1 (46 to 76), 52.8 (45 to 68), 55.2 (45 to 71) |
+| Its CPU time | 50.9, 50.1, 50.1 | 49.9, 50.3, 51.4 |
+| Untouched mount, with events | 77, 86, 66, 83, 59; 51, 69, 71, 54, 61; 77, 82, 68, 70, 63 | 73, 69, 63, 58, 59; 52, 59, 64, 63, 67; 72, 70, 62, 67, 54 |
+| Without events | 61, 80, 81, 78, 65; 69, 71, 54, 58, 54; 63, 78, 70, 74, 57 | 64, 65, 66, 55, 67; 63, 65, 68, 61, 71; 66, 58, 63, 63, 66 |
+
+The medians of `small-sync` rose by 4% and 1%, and those of the mount fell from 69 to 63 and 65 ms.
