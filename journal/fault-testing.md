@@ -368,10 +368,14 @@ The probes used real processes and no load.
 | The configuration after a power loss | Git's write cannot be made durable, but `weir` could restore a synced copy, and write upstreams itself | Only read |
 | "Files and commits stay intact" | Too strong, and the exception was unnamed. Git syncs neither loose objects nor refs by default | A power loss after `git commit` left an empty object and a malformed branch, and `weir status` exited with 8. With `core.fsync=all` the commit survived |
 
-The surprise in the fifth row led to a defect, which is **open**. The latest voters stop for a wrong reason. From reading: they announce their membership, the lone voter
+The surprise in the fifth row led to a defect. The latest voters stop for a wrong reason. From reading: they announce their membership, the lone voter
 learns it and reports it as its own, and so it has their count of recoveries and a quorum in another etcd cluster. That is the evidence for two recoveries from one image.
 
 An old image gives the same evidence. In 4 of 4 probes, a voter was imaged alone after one recovery, and rebooted from that image after a second. It served an old ref and
 acknowledged a push, **both healthy voters stopped**, and their error told the operator to delete their etcd data and join it, which would lose every push since the image.
 Since `a96c191` the error warns of this case. The runbook already forbade that image, and now has the way back, which worked in its one probe. A first way, which left the restored voter down, did not: a voter without its
-continuity marker waited for it. Comparing only applied memberships would end this defect and open the fifth row; the list of ancestors would close both.
+continuity marker waited for it.
+
+It is fixed: a voter gives its etcd cluster id as evidence only if its state is of the history that it reports, and it stops when it learns of a later one
+(`test_an_image_of_an_earlier_recovery_stops_only_its_own_voter`). The price is that the voters of the fifth row no longer stop for that wrong reason, as the fault model says.
+The list of ancestors would close both. The fault runs above predate this fix.

@@ -254,6 +254,38 @@ def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
         check_push_is_refused(node, name)
 
 
+def test_an_image_of_an_earlier_recovery_stops_only_its_own_voter(start_cluster, tmp_path):
+    """The image lists no other voter, so it has a quorum in an etcd cluster of its own."""
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    image = None
+    for _ in range(2):
+        recover_first_voter(cluster)
+        survivor.start()
+        image = image or copy_data_directory(survivor, tmp_path / "image")
+        for node in others:
+            assert add_former_voter(survivor, node).returncode == 0
+    tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
+    survivor.kill()
+    replace_data_directory(survivor, image)
+    delete_markers(cluster)
+    offset = survivor.log.stat().st_size
+    for node in others:
+        node.pause()
+    survivor.start()
+
+    for node in others:
+        node.resume()
+
+    wait_for_log_line(survivor, "has replaced the cluster", offset)
+    check_push_is_refused(survivor, name)
+    for node in others:
+        tip = push_change(node.get_repository_url(name), MAIN, node.name.encode(), tip)[0].id
+        assert not (node.data_dir / "etcd/superseded").exists()
+
+
 def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_cluster, tmp_path):
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()

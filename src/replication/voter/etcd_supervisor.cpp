@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/etcd/workarounds/exit_cause.h"
+#include "replication/model/history.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -74,6 +75,10 @@ bool EtcdSupervisor::is_trusted() const {
 }
 
 uint64_t EtcdSupervisor::get_trusted_cluster_id() const {
+  if (count_recoveries(peers_.get_membership()) !=
+      count_recoveries(get_membership(*applied_state_.get()))) {
+    return 0;
+  }
   const std::scoped_lock lock(mutex_);
   return wal_reader_ && controller_.get_marker() ? wal_reader_->get_cluster_id() : 0;
 }

@@ -31,7 +31,8 @@ class EtcdSupervisor {
   bool is_follower() const;
   // Whether the continuity marker shows that the member's disk is current.
   bool is_trusted() const;
-  // The id of the member's etcd cluster, which each recovery draws anew. Zero unless is_trusted().
+  // The id of the member's etcd cluster, which each recovery draws anew. Zero unless is_trusted(),
+  // and zero if the membership that this voter reports is of a later history than its state.
   uint64_t get_trusted_cluster_id() const;
 
   // Why the member is not running. Empty while it runs.

@@ -28,7 +28,8 @@ class HistoryFence {
   HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state, VoterClient& peers,
                std::function<bool()> is_trusted, std::function<uint64_t()> get_cluster_id);
 
-  // Passes the membership of each other voter that answers to inspect_membership().
+  // Passes the newest known membership, and that of each other voter that answers, to
+  // inspect_membership().
   void inspect_voters(const std::stop_token& stop_token);
   // `source` says where `membership` is from, for the operator.
   void inspect_membership(const Membership& membership, std::string_view source);
