@@ -75,3 +75,12 @@ were merged. The reasons for the others are argued from the code; no merged vari
 | `OrderedStages` | Its stages block on the network or the disk, and each serial stage must never wait behind another task |
 | The HTTP server's workers | They take requests from epoll, with no handoff, on stacks that do not count against `RLIMIT_DATA` |
 | `PeriodicTask` | One thread for each timer, so that a stalled peer delays no other timer |
+
+## A crash at exit
+
+On a loaded machine, one `weir evict` in a run of the test suite printed its result and then died of SIGSEGV. The kernel's log had the address: `pthread_detach` of glibc 2.36,
+which reads the thread's descriptor after it has marked the thread as detached. By then the thread may have ended and unmapped it. A breakpoint showed the caller:
+oneTBB, which at exit tells each worker to stop and then detaches it.
+
+Each program now keeps a handle of the scheduler for good, and the breakpoint is no longer reached. The race itself was not reproduced, and has no test.
+`_exit` would also skip the leak checker, and `tbb::finalize` would wait for a task of a detached thread.

@@ -379,3 +379,10 @@ continuity marker waited for it.
 It is fixed: a voter gives its etcd cluster id as evidence only if its state is of the history that it reports, and it stops when it learns of a later one
 (`test_an_image_of_an_earlier_recovery_stops_only_its_own_voter`). The price is that the voters of the fifth row no longer stop for that wrong reason, as the fault model says.
 The list of ancestors would close both. The fault runs above predate this fix.
+
+### Two failures of the suite under load
+
+| Test | Cause | State |
+|---|---|---|
+| `test_absent_segments`, once | The test hid a voter's segment directory before that voter had loaded the repository. The edge then acknowledged no push for 90 s, although the other two voters were healthy. From reading, it keeps forwarding to a voter that answers `unavailable` | **Open**, as an outage. The test is unchanged |
+| `test_request_cost_runs_every_operation`, once | It exceeded its 180 s at a load average of up to 300 | Unchanged |

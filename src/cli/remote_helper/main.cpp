@@ -4,6 +4,7 @@
 
 #include "client/remote_helper/helper.h"
 #include "client/remote_helper/messages.h"
+#include "util/tbb_lifetime.h"
 
 namespace weir::cli {
 namespace {
@@ -38,6 +39,7 @@ int run(const client::HelperTarget& target) {
 }  // namespace weir::cli
 
 int main(int argument_count, char** arguments) {
+  weir::keep_tbb_workers_until_exit();
   if (argument_count != 3) {
     std::fputs(weir::cli::kUsage, stderr);
     return EXIT_FAILURE;

@@ -14,6 +14,7 @@
 #include "server/node/node.h"
 #include "util/memory_limit.h"
 #include "util/stop_signal.h"
+#include "util/tbb_lifetime.h"
 
 namespace weir::cli {
 namespace {
@@ -174,6 +175,7 @@ int run(int argument_count, char** arguments) {
 }  // namespace weir::cli
 
 int main(int argument_count, char** arguments) {
+  weir::keep_tbb_workers_until_exit();
   // A closed socket or a file size limit then fails the write, and does not kill the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

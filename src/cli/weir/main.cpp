@@ -9,6 +9,7 @@
 #include "cli/empty_values.h"
 #include "cli/weir/commands.h"
 #include "util/suggestion.h"
+#include "util/tbb_lifetime.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -141,6 +142,7 @@ int run(int argument_count, char** arguments) {
 }  // namespace weir::cli
 
 int main(int argument_count, char** arguments) {
+  weir::keep_tbb_workers_until_exit();
   weir::cli::open_closed_standard_streams();
   // A file size limit then fails the write, like a full disk, and does not kill the process.
   std::signal(SIGXFSZ, SIG_IGN);
