@@ -380,9 +380,10 @@ It is fixed: a voter gives its etcd cluster id as evidence only if its state is 
 (`test_an_image_of_an_earlier_recovery_stops_only_its_own_voter`). The price is that the voters of the fifth row no longer stop for that wrong reason, as the fault model says.
 The list of ancestors would close both. The fault runs above predate this fix.
 
-### Two failures of the suite under load
+### Three failures of the suite
 
 | Test | Cause | State |
 |---|---|---|
-| `test_absent_segments`, once | The test hid a voter's segment directory before that voter had loaded the repository. The edge then acknowledged no push for 90 s, although the other two voters were healthy. From reading, it keeps forwarding to a voter that answers `unavailable` | **Open**, as an outage. The test is unchanged |
+| `test_absent_segments`, in 2 of 5 runs | A fault of the product. An edge kept forwarding pushes to a voter that had a quorum and disk space, but could not load the repository. I first blamed the test's timing, and then looked for an HTTP error, but the voter fails the push in its report | An edge now asks last the voter that has last failed a push. The test is unchanged, and a new one breaks each voter in turn |
 | `test_request_cost_runs_every_operation`, once | It exceeded its 180 s at a load average of up to 300 | Unchanged |
+| The fault group `store-stalls`, in 1 of 4 runs | `store-hung` timed out before its fetches were seen to wait for the store. The record has 110 fetches with a server error, and no other violation. A large deletion was running on the same disk | **Open.** The cause is unknown, and the run was not repeated |

@@ -275,6 +275,16 @@ def test_absent_segments(deployment, traffic):
         traffic.wait_for_progress()
 
 
+def test_an_edge_takes_pushes_while_any_one_voter_cannot_write_segments(deployment, traffic):
+    *voters, edge = deployment.nodes.values()
+    for index, voter in enumerate(voters):
+        deployment.wait_until_healthy()
+        with fail_segment_writes(voter):
+            other = voters[index - 1]
+            wait_until(lambda: traffic.push_branch(other), "another voter acknowledges a push")
+            wait_until(lambda: traffic.push_branch(edge), "the edge acknowledges a push")
+
+
 def test_replace_the_authority(deployment, traffic, tmp_path):
     directory = tmp_path / "new-cluster"
     *voters, edge = [

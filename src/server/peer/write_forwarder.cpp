@@ -87,9 +87,23 @@ WritableVoter WriteForwarder::choose_voter(bool needs_disk_space) {
     net::ClientRequest request = peers_.make_request(voter, "GET", target, timeouts);
     chosen_voter = {voter, replication::deserialize<uint64_t>(peers_.send(voter, request).body)};
   };
-  peers_.try_peers(peers_.list_voters(compute_checksum(peers_.get_self().name)),
-                   needs_disk_space ? "a quorum and disk space" : "a quorum", ask_voter);
+  std::vector<Peer> voters = peers_.list_voters(compute_checksum(peers_.get_self().name));
+  {
+    const std::scoped_lock lock(mutex_);
+    // It still precedes the voters that are slow or suspected.
+    const auto end = std::ranges::find_if(voters, [&](const Peer& voter) {
+      return peers_.is_slow(voter) || peers_.is_suspected(voter);
+    });
+    std::stable_partition(voters.begin(), end,
+                          [&](const Peer& voter) { return voter.name != refusing_voter_name_; });
+  }
+  peers_.try_peers(voters, needs_disk_space ? "a quorum and disk space" : "a quorum", ask_voter);
   return chosen_voter;
+}
+
+void WriteForwarder::record_refusal(const Peer& voter) {
+  const std::scoped_lock lock(mutex_);
+  refusing_voter_name_ = voter.name;
 }
 
 std::unique_ptr<net::ResponseStream> WriteForwarder::send(const Peer& voter,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "server/http/router.h"
 #include "server/peer/peer_client.h"
 #include "server/repository/disk_space.h"
@@ -30,6 +32,9 @@ class WriteForwarder {
 
   // Returns another voter that has just shown a quorum. Throws unavailable.
   WritableVoter choose_voter(bool needs_disk_space = true);
+  // Makes choose_voter() ask `voter` last, until another has refused. A voter can have a quorum and
+  // disk space, and yet be unable to load a repository.
+  void record_refusal(const Peer& voter);
 
   // Sends `request` to `voter`, with `body` as its body and with `added_headers`. The response may
   // have any status. The call is cancelled if it stalls and `is_still_needed` returns false.
@@ -47,6 +52,8 @@ class WriteForwarder {
   replication::Replica& replica_;
   PeerClient& peers_;
   const DiskSpace& disk_;
+  std::mutex mutex_;  // Guards `refusing_voter_name_`.
+  std::string refusing_voter_name_;
 };
 
 }  // namespace weir::server

@@ -89,6 +89,10 @@ void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const Disk
                                        read_all(*input, kMaxReportBytes, "an error response"));
       }
       const Bytes report = relay.relay_keepalives(*input);
+      // The report has no error code, so a client's invalid pack counts too.
+      if (report.find("unpack ok\n") == Bytes::npos) {
+        forwarder.record_refusal(voter.peer);
+      }
       relay.get_output().write(report);
       return;
     } catch (const Error& error) {
