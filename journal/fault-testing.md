@@ -386,4 +386,4 @@ The list of ancestors would close both. The fault runs above predate this fix.
 |---|---|---|
 | `test_absent_segments`, in 2 of 5 runs | A fault of the product. An edge kept forwarding pushes to a voter that had a quorum and disk space, but could not load the repository. I first blamed the test's timing, and then looked for an HTTP error, but the voter fails the push in its report | An edge now asks last the voter that has last failed a push. The test is unchanged, and a new one breaks each voter in turn |
 | `test_request_cost_runs_every_operation`, once | It exceeded its 180 s at a load average of up to 300 | Unchanged |
-| The fault group `store-stalls`, in 1 of 4 runs | `store-hung` timed out before its fetches were seen to wait for the store. The record has 110 fetches with a server error, and no other violation. A large deletion was running on the same disk | **Open.** The cause is unknown, and the run was not repeated |
+| The fault group `store-stalls`, in 1 of 3 runs | `store-hung` needs 768 of its 800 fetches to wait. Its threads took 57 s to start, beside a large deletion on the same disk. The first 690 waited and then succeeded. The other 110 came after the outage was 40 s old, and were refused with a retry hint, as documented | **Open**, as a weakness of the test on a starved machine. It is unchanged, and the run was not repeated |
