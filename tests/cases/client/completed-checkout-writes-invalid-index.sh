@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Known issue: N57.
+# Promise: W6, B8 (the completion of a checkout keeps what was staged since, and leaves a consistent workspace).
+# Trigger: a sync whose commit adds docs/index fails on a write error, which releases index.lock. The user stages a file "docs".
+#          "weir status" then completes the checkout. In the control the staged file is "notes".
+# Expected: a valid index, or a refusal.
+# Failure: the index has both "docs" and "docs/index", so "git commit" and "git stash" fail.
+. "$(dirname "$(realpath "$0")")/lib.sh"
+start_cluster
+echo 1 >source/file
+commit_source first
+push_source
+weir -q clone "$REPOSITORY_URL" game || fail_setup clone
+mkdir source/docs
+echo 2 >source/docs/index
+commit_source second
+push_source
+cd game || exit 2
+strace -f -b execve -qq -o /dev/null -P "$PWD" -e trace=mkdirat -e inject=mkdirat:error=ENOSPC weir -q sync 2>/dev/null
+[ -e .git/weir-checkout ] || fail_setup "the sync left no intent log"
+if [ "$CONTROL" = 1 ]; then name=notes; else name=docs; fi
+echo mine >$name
+git add $name || exit 0
+weir status >/dev/null 2>&1 || exit 0
+output=$(git commit -qm mine 2>&1) || report_wrong "git commit failed: $output"

@@ -1,0 +1,17 @@
+#!/bin/bash
+# Known issue: KS11.
+# KS11, second part. Promises O1, O5.
+# Trigger: the refs of one repository alone exceed 96 MiB: 56,000 refs with names of about 1,000 bytes.
+# Expected: the pushes are refused, or a backup has the repositories.
+# Failure: backup create fails, and writes no snapshot for the other, small repository either.
+# Control: 2,000 refs.
+. "$(dirname "$0")/lib.sh"
+start_cluster 1
+weir admin repo create tools >/dev/null
+commit_file a first
+git push -q $REMOTE main && git push -q $WEIR_URL/tools.git main || fail_setup "no push"
+is_control && ref_count=2000 || ref_count=56000
+python3 "$CASES/create_refs.py" $REMOTE $(git rev-parse HEAD) 0 $ref_count || echo "not every ref was accepted"
+weir admin backup create $WORK/backup >$WORK/backup.log 2>&1 && report_right "the backup is complete"
+weir admin backup restore $WORK/backup --repo tools --as restored >$WORK/restore.log 2>&1
+report_wrong "backup create: $(tail -1 $WORK/backup.log); restore of the small repository: $(tail -1 $WORK/restore.log)"

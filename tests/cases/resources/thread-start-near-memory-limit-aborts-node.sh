@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Known issue: N24.
+# Promise: O23, O26, B9 (a node that is short of memory refuses work and reports it).
+# Trigger: a voter on a machine with many cores (seen with 32) is 40 MiB below its memory limit (RLIMIT_DATA), when a push of 180,000
+#   small files reaches another voter.
+# Expected: the voter is slow or not ready until memory is free, and keeps running.
+# Failure: it dies of SIGABRT. oneTBB starts its workers on demand, from other workers, and each needs 4 MiB of the limit for its stack;
+#   "pthread_create has failed" is thrown on a thread that has no handler.
+. "$(dirname "$0")/lib.sh"
+start_cluster 3 0
+((CONTROL)) || set_free_memory voter3 40
+python3 $CASES/many_files.py $REMOTE first || fail_setup "the push failed"
+sleep 5
+is_running voter3 || report_wrong "voter3 has died: $(grep -m1 -E 'what\(\)|pthread_create' $WORK/voter3.log)"

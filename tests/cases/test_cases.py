@@ -1,0 +1,78 @@
+"""Runs each case script in its own network and mount namespaces.
+
+docs/internals/testing.md describes the scripts.
+"""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from support.installers import install_or_skip
+from support.programs import PROJECT_ROOT, get_binary_directory
+from support.releases import RELEASE_DIRECTORY
+
+CASE_DIRECTORY = Path(__file__).parent
+SCRIPTS = sorted(path for path in CASE_DIRECTORY.glob("*/*.sh") if path.name != "lib.sh")
+KNOWN_ISSUE_PATTERN = re.compile(r"^# Known issue( \(race\))?: ", re.MULTILINE)
+WRONG_RESULT_EXIT_CODE = 1
+TIMEOUT_SECONDS = 600
+# The scripts listen below the ephemeral range. Without the PID namespace's first process, the
+# kernel ends all of its other processes.
+NAMESPACE_COMMAND = [
+    *"unshare --net --mount --pid --fork --kill-child --mount-proc bash -c".split(),
+    'ip link set lo up && echo 40000 60000 >/proc/sys/net/ipv4/ip_local_port_range && "$0"; exit',
+]
+
+pytestmark = pytest.mark.skipif(
+    not os.environ.get("WEIR_TEST_MOUNTS"), reason="the cases need WEIR_TEST_MOUNTS=1"
+)
+
+
+class WrongResult(Exception):
+    """The script reached its trigger, and Weir broke a promise."""
+
+
+def make_parameter(script):
+    marks = []
+    if match := KNOWN_ISSUE_PATTERN.search(script.read_text()):
+        is_race = match[1] is not None
+        marks.append(pytest.mark.xfail(raises=WrongResult, strict=not is_race, reason="known"))
+    return pytest.param(script, id=f"{script.parent.name}/{script.stem}", marks=marks)
+
+
+def make_environment(script):
+    """Installs the peer programs that `script` names, or skips the test."""
+    text = script.read_text()
+    search_path = [str(get_binary_directory()), os.environ["PATH"]]
+    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
+    if "start_minio" in text:
+        search_path.append(str(install_or_skip("install-object-store", "minio").parent))
+    if "NEWEST_GIT_BIN" in text:
+        environment["NEWEST_GIT_BIN"] = str(install_or_skip("install-newest-git").parent)
+    directories = {
+        "GIT_CLIENTS": PROJECT_ROOT / "build" / "git-clients",
+        "RELEASE_BIN": Path(RELEASE_DIRECTORY),
+    }
+    for name, directory in directories.items():
+        if name in text and not directory.exists():
+            pytest.skip(f"{directory} does not exist")
+        environment[name] = str(directory)
+    return {**environment, "PATH": os.pathsep.join(search_path)}
+
+
+@pytest.mark.parametrize("script", [make_parameter(script) for script in SCRIPTS])
+def test_case(script):
+    result = subprocess.run(
+        [*NAMESPACE_COMMAND, str(script)],
+        env=make_environment(script),
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        errors="replace",
+        timeout=TIMEOUT_SECONDS,
+    )
+    if result.returncode == WRONG_RESULT_EXIT_CODE and "WRONG: " in result.stdout:
+        raise WrongResult(result.stdout)
+    assert result.returncode == 0, result.stdout

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Known issue: N61, KC11.
+# Promises V1 and V7: stock Git works in a mount and sees the true index.
+# Trigger: a commit, then `weir unmount` and `weir mount` (a reboot or a restart of the mount's process does the same). The new process
+#   replaces Git's index by a generated one, which has zero stat data for every file that Git or the user has written.
+# Expected: the working tree is clean, so `git diff-index --quiet HEAD` and `git apply --index` succeed, as in a plain checkout.
+# Failure: the first reports the committed file as modified, and the second fails with "does not match index".
+# CONTROL=1 leaves out the remount.
+. "$(dirname "$(realpath "$0")")/lib.sh"
+echo 1 >seed/file
+push_seed
+timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
+echo 22 >game/file
+sleep 2
+timeout 30 git -C game commit -qam edit && timeout 30 git -C game show >change.patch || fail_setup commit
+[ -n "${CONTROL:-}" ] || { timeout 60 weir unmount game && timeout 60 weir mount game; } >/dev/null || fail_setup remount
+changed_paths=$(timeout 30 git -C game diff-index --name-only HEAD)
+error=$(timeout 30 git -C game apply --index --reverse "$T/change.patch" 2>&1)
+[ -z "$changed_paths$error" ] || report_wrong "in a clean tree, git diff-index printed '$changed_paths', and git apply --index '$error'"
+echo "OK: Git sees a clean tree"

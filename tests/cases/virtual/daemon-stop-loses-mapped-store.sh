@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Known issue: N55.
+# Promises V5 (mmap works), V6 (a write that succeeds is never lost) and V8 (no written byte is lost when the daemon ends).
+# Trigger: a program has stored to a shared mapping of a 60 MB tracked file, and `weir daemon stop` runs (STOP_COMMAND=unmount
+#   uses `weir unmount --force`). The mount calls syncfs(2) first, which starts the writeback of a FUSE file and does not wait for it.
+# Expected: the file has the store after the next mount, lost+found has it, or the program or the command gets an error.
+# Failure: the command exits with 0, munmap and close succeed, and the file has its old content.
+# CONTROL=1 makes the program call msync before the stop.
+cases_directory=$(dirname "$(realpath "$0")")
+. "$cases_directory/lib.sh"
+head -c 60M /dev/urandom >seed/level.bin
+push_seed
+timeout 60 weir clone --virtual "$URL" game >/dev/null || fail_setup clone
+USES_MSYNC=${CONTROL:-} timeout 150 python3 "$cases_directory/map_and_store.py" game/level.bin "$T/stored" >program.log 2>&1 &
+program_pid=$!
+wait_until 60 test -e stored || fail_setup "the program did not store"
+if [ "${STOP_COMMAND:-}" = unmount ]; then timeout 60 weir unmount --force game; else timeout 60 weir daemon stop; fi >/dev/null
+stop_exit_code=$?
+rm stored
+wait $program_pid
+timeout 60 weir mount game >/dev/null 2>&1 || fail_setup mount
+[ "$(timeout 60 head -c 5 game/level.bin | tr -d '\0')" != HELLO ] || {
+  echo "OK: the file has the store"
+  exit 0
+}
+[ $stop_exit_code = 0 ] && grep -qx closed program.log || {
+  echo "OK: an error was reported"
+  exit 0
+}
+! grep -rqa ^HELLO .weir-*/weir-virtual/lost+found 2>/dev/null || {
+  echo "OK: lost+found has the store"
+  exit 0
+}
+report_wrong "the store is lost, although the stop exited with 0 and munmap and close succeeded"
