@@ -1,4 +1,4 @@
-"""Release 0.2.0 refuses the data of format level 3, in which it would misapply the log."""
+"""Release 0.2.0 refuses the data of a later format level, in which it would misapply the log."""
 
 import shutil
 
@@ -8,7 +8,7 @@ from support.packs import push_change
 from support.releases import needs_release, use_release
 
 pytestmark = needs_release
-REFUSAL = "version 3 is not among the supported versions 1 to 2"
+REFUSAL = "version 4 is not among the supported versions 1 to 2"
 
 
 @pytest.mark.parametrize("role", ["voters", "edges"])

@@ -13,7 +13,7 @@ from support.releases import (
 from support.users import HERO, User
 from support.waiting import wait_until
 
-FORMAT_LEVEL = 3
+FORMAT_LEVEL = 4
 
 
 def read_format_status(node):

@@ -9,6 +9,7 @@ import pytest
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
 FIRST_RELEASE_DIRECTORY = str(BUILD_DIRECTORY / "release-0.1.0/build/bin")
+THIRD_RELEASE_DIRECTORY = str(BUILD_DIRECTORY / "release-0.3.0/build/bin")
 RELEASE_DIRECTORY = os.environ.get(
     "WEIR_RELEASE_BIN_DIR", str(BUILD_DIRECTORY / "release-0.2.0/build/bin")
 )
@@ -19,6 +20,10 @@ needs_first_release = pytest.mark.skipif(
 )
 needs_release = pytest.mark.skipif(
     not os.path.exists(f"{RELEASE_DIRECTORY}/weir-server"), reason="release 0.2.0 is not built"
+)
+needs_third_release = pytest.mark.skipif(
+    not os.path.exists(f"{THIRD_RELEASE_DIRECTORY}/weir-server"),
+    reason="release 0.3.0 is not built",
 )
 
 
