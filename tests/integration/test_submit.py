@@ -149,6 +149,45 @@ def test_removed_commit_does_not_land_through_the_merge_of_a_pull(alice, bob, ru
     assert list_subjects(alice) == ["Edit", *before]
 
 
+@pytest.mark.parametrize("is_fast_forward", [False, True])
+def test_replayed_commit_does_not_land_again_through_a_merged_branch(alice, bob, is_fast_forward):
+    alice.switch("topic")
+    land(bob, {"src/other.c": "v1"}, "Other")
+    edit = alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.push(SUBMIT)
+    alice.push("topic")
+    land(bob, {HERO: "v1"}, "Revert")
+    alice.switch("main")
+    alice.clone.run("merge", "-q", "--no-ff", "-m", "Merge", "topic")
+    if not is_fast_forward:
+        land(bob, {"src/other.c": "v2"}, "Later")
+    assert f"commit {edit[:12]} a second time" in alice.get_push_error(SUBMIT)
+    assert list_subjects(alice).count("Edit") == 1
+    alice.push("-o", "reapply", SUBMIT)
+    assert list_subjects(alice).count("Edit") == 2
+
+
+def test_suggested_rebase_drops_a_replayed_commit_that_a_pull_has_kept(alice, bob):
+    land(bob, {"src/other.c": "v1"}, "Other")
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.push(SUBMIT)
+    land(bob, {HERO: "v1"}, "Revert")
+    before = list_subjects(alice)
+    alice.clone.run("merge", "-q", "--no-edit", "origin/main")
+    alice.clone.commit_files({"notes": "v1"}, "Notes")
+    alice.clone.run("config", "sequence.editor", "sed -i /Edit/d")
+    run_suggested_rebase(alice, alice.get_push_error(SUBMIT))
+    alice.push(SUBMIT)
+    assert list_subjects(alice) == ["Notes", *before]
+
+
+def test_submit_lands_although_git_is_set_to_push_only_submodules(alice):
+    alice.clone.run("config", "push.recurseSubmodules", "only")
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.run_weir("submit")
+    assert list_subjects(alice)[0] == "Edit"
+
+
 @pytest.mark.parametrize(
     "theirs, ours, path",
     [

@@ -7,6 +7,7 @@
 #include "client/remote_helper/setup.h"
 #include "client/store/git_command.h"
 #include "client/workspace/history/tracking.h"
+#include "net/address.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -53,6 +54,10 @@ PushRefspec parse_refspec(const LocalRepository& repository, const std::string& 
                           bool deletes) {
   if (deletes) {
     return {.text = text, .destination = text};
+  }
+  if (text.find("://") != std::string::npos) {
+    throw Error(ErrorCode::invalid_input, "{} is a URL; give the name of a remote",
+                quote_text(net::strip_credentials(text)));
   }
   const size_t start = text.starts_with('+') ? 1 : 0;
   const size_t colon = text.rfind(':');
@@ -135,6 +140,10 @@ std::vector<std::string> list_git_options(const LocalRepository& repository,
     if (is_set) {
       arguments.emplace_back(option);
     }
+  }
+  if (command.always_sends_refs &&
+      repository.get_config().get_string("push.recurseSubmodules") == "only") {
+    arguments.emplace_back("--recurse-submodules=on-demand");
   }
   for (const std::string& option : command.options.server_options) {
     arguments.push_back("--push-option=" + option);
@@ -243,7 +252,8 @@ PushSummary push(const LocalRepository& repository, const PushCommand& command) 
     const bool may_be_hook = result.exit_code == 1 && repository.get_hooks().contains("pre-push");
     throw Error(may_be_hook ? ErrorCode::conflict : ErrorCode::invalid_input,
                 "{} refused the push to {}, for the cause printed above",
-                may_be_hook ? "Git or the pre-push hook" : "Git", quote_text(remote));
+                may_be_hook ? "Git or the pre-push hook" : "Git",
+                quote_text(net::strip_credentials(remote)));
   }
   return summary;
 }

@@ -17,7 +17,8 @@ struct PushCommand {
   bool has_lease = false;
   bool sets_upstream = false;
   bool skips_hook = false;
-  bool skips_tags = false;  // Overrides push.followTags.
+  bool skips_tags = false;         // Overrides push.followTags.
+  bool always_sends_refs = false;  // Reads push.recurseSubmodules=only as on-demand.
   bool shows_progress = false;
   PushOptions options;
 };

@@ -64,6 +64,7 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
                                 summary.branch.substr(kBranchPrefix.size()))},
       .skips_hook = options.skips_hook,
       .skips_tags = true,
+      .always_sends_refs = true,
       .shows_progress = options.shows_progress};
   if (options.unlocks_edited_files) {
     command.options.server_options.emplace_back("unlock");
@@ -76,6 +77,13 @@ void push_commits(const LocalRepository& repository, const SubmitOptions& option
     if (ref.outcome == PushOutcome::rejected) {
       throw Error(ErrorCode::conflict, "nothing was submitted: {}", ref.reason);
     }
+  }
+  // Git also exits with 0 if it has sent nothing.
+  if (pushed.refs.empty() || pushed.refs.front().outcome == PushOutcome::unchanged) {
+    throw Error(ErrorCode::conflict,
+                "nothing was submitted: Git sent no update of {0}{1}. If the server has a ref of "
+                "that name, remove it with 'weir push --delete {0}{1}'",
+                wire::kSubmitRefPrefix, escape_text(summary.branch.substr(kBranchPrefix.size())));
   }
   summary.pushed_object_count = pushed.report.sent.object_count;
   summary.statistics = pushed.report.statistics;

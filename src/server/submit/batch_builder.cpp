@@ -110,11 +110,13 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   }
 
   IdList commits = list_unlanded_commits(submitted_tip, new_commits, request.nonce());
+  const bool is_fast_forward = tip_ == stored_tip_ && list_commits(tip_, {submitted_tip}).empty();
+  const IdList merged_commits = list_merged_commits(commits);
   if (!request.reapplies_commits()) {
     check_origins(commits);
-    check_merged_commits(commits);
+    check_not_landed(is_fast_forward ? new_commits : merged_commits, request.nonce());
+    check_merged_commits(merged_commits);
   }
-  const bool is_fast_forward = tip_ == stored_tip_ && list_commits(tip_, {submitted_tip}).empty();
   if (is_fast_forward) {
     commits = {submitted_tip};
   } else {
@@ -135,6 +137,7 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   objects_.merge(objects);
   tip_ = landed_ids.back();
   stored_tip_ = is_fast_forward ? tip_ : stored_tip_;
+  has_replayed_merge_ |= !is_fast_forward && !merged_commits.empty();
   for (size_t index = 0; index < commits.size(); ++index) {
     record_landing(commits[index], landed_ids[index], request.nonce());
     add_commit(result, commits[index], landed_ids[index]);
@@ -169,6 +172,50 @@ void BatchBuilder::check_origins(const IdList& commits) const {
           repository_.get_branches().find_protected_commit(snapshot_, branch_, commits)) {
     throw_refusal(match->commit, "belongs to branch " + format_branch(match->branch));
   }
+  if (const std::optional<ObjectId> removed = find_removed_commit(commits)) {
+    throw_refusal(*removed, fmt::format("was removed from {}", format_branch(branch_)));
+  }
+}
+
+// Beside its replayed copy, a commit would be on the branch twice, and the merge that brings it can
+// undo a revert of that copy.
+void BatchBuilder::check_not_landed(const IdList& commits, uint64_t nonce) const {
+  for (const ObjectId& id : commits) {
+    if (const std::optional<ObjectId> landed_id = find_landed_id(id, nonce)) {
+      throw Error(ErrorCode::invalid_input,
+                  "a merge would land commit {0:.12} a second time; it is on {1} as {2:.12}. "
+                  "Fetch, run 'git rebase -i origin/{1}', and drop each commit that has landed. "
+                  "To land it too, use 'weir submit --{3}' or 'git push -o {3}'",
+                  id, format_branch(branch_), *landed_id, wire::kReapplyOption);
+    }
+  }
+}
+
+// The merge of a `git pull` has the branch's commits below its second parent. One that another
+// branch still has may be merged from there.
+void BatchBuilder::check_merged_commits(IdList commits) const {
+  if (!find_removed_commit(commits)) {
+    return;
+  }
+  const graph::CommitList positions = stored_.get_positions(commits);
+  graph::CommitSet unreached(positions.begin(), positions.end());
+  repository_.get_branches().erase_reached_commits(snapshot_, unreached);
+  std::erase_if(commits, [&](const ObjectId& id) {
+    return !unreached.contains(stored_.get_positions({&id, 1}).front());
+  });
+  if (const std::optional<ObjectId> removed = find_removed_commit(commits)) {
+    throw Error(ErrorCode::invalid_input,
+                "a merge would land commit {0:.12}, which was removed from {1}. Fetch, and move "
+                "your commits with 'git rebase --onto origin/{1} {0:.12}'. To land it too, use "
+                "'weir submit --{2}' or 'git push -o {2}'",
+                *removed, format_branch(branch_), wire::kReapplyOption);
+  }
+}
+
+std::optional<ObjectId> BatchBuilder::find_removed_commit(const IdList& commits) const {
+  if (commits.empty()) {
+    return std::nullopt;
+  }
   // The branch had a replayed commit under another id.
   IdList former_ids;
   for (const ObjectId& id : commits) {
@@ -178,33 +225,24 @@ void BatchBuilder::check_origins(const IdList& commits) const {
       former_ids.push_back(ObjectId::from_bytes(record->landed_id()));
     }
   }
-  if (const auto match =
-          repository_.get_branches().find_dropped_commit(snapshot_, branch_, former_ids)) {
-    const auto position = std::ranges::find(former_ids, match->commit);
-    throw_refusal(std::ranges::count(commits, *position) > 0 ? *position : *std::prev(position),
-                  fmt::format("was removed from {}", format_branch(branch_)));
+  const auto match = repository_.get_branches().find_dropped_commit(snapshot_, branch_, former_ids);
+  if (!match) {
+    return std::nullopt;
   }
+  const auto position = std::ranges::find(former_ids, match->commit);
+  return std::ranges::count(commits, *position) > 0 ? *position : *std::prev(position);
 }
 
-// The merge of a `git pull` has the branch's commits below its second parent. One that another
-// branch still has may be merged from there.
-void BatchBuilder::check_merged_commits(const IdList& commits) const {
-  for (const ObjectId& merge : commits) {
-    const IdList parents = list_parents(merge);
-    for (const ObjectId& parent : parents | std::views::drop(1)) {
-      const IdList merged = list_commits(parent, {stored_tip_});
-      const auto match = merged.empty() ? std::nullopt
-                                        : repository_.get_branches().find_dropped_commit(
-                                              snapshot_, branch_, merged);
-      if (match && !repository_.get_branches().are_on_branches(snapshot_, {{match->commit}})) {
-        throw Error(ErrorCode::invalid_input,
-                    "merge commit {0:.12} would land commit {1:.12}, which was removed from {2}. "
-                    "Fetch, and move your commits with 'git rebase --onto origin/{2} {1:.12}'. To "
-                    "land it too, use 'weir submit --{3}' or 'git push -o {3}'",
-                    merge, match->commit, format_branch(branch_), wire::kReapplyOption);
-      }
-    }
+BatchBuilder::IdList BatchBuilder::list_merged_commits(const IdList& commits) const {
+  IdList merged_tips;
+  for (const ObjectId& id : commits) {
+    const IdList parents = list_parents(id);
+    std::ranges::copy(parents | std::views::drop(1), std::back_inserter(merged_tips));
   }
+  if (merged_tips.empty()) {
+    return {};
+  }
+  return stored_.list_commits(merged_tips, {{stored_tip_}});
 }
 
 void BatchBuilder::check_replayable(const IdList& commits) const {

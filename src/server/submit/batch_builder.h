@@ -19,6 +19,10 @@ class BatchBuilder {
   // The result holds once get_command() has taken effect, or if that has no steps.
   proto::SubmitResult add_submit(const proto::SubmitRequest& request);
 
+  // False after the replay of a merge. `stored_tip_` does not reach the merged commits, so a later
+  // submit would take them for new.
+  bool can_add_submit() const { return !has_replayed_merge_; }
+
   // It lacks the segments of get_objects().
   replication::CommitSubmits& get_command() { return command_; }
   const ObjectOverlay& get_objects() const { return objects_; }
@@ -32,11 +36,16 @@ class BatchBuilder {
   IdList list_unlanded_commits(const git::ObjectId& tip, const IdList& new_commits,
                                uint64_t nonce) const;
   // These take the result of list_unlanded_commits().
+  IdList list_merged_commits(const IdList& commits) const;  // Those that the branch lacks.
   void check_origins(const IdList& commits) const;
-  void check_merged_commits(const IdList& commits) const;
   void check_replayable(const IdList& commits) const;
   void check_merge(const git::ObjectId& merge, const git::ObjectId& base,
                    const IdList& replayed_commits) const;
+  // These take commits that would land under their own ids.
+  void check_not_landed(const IdList& commits, uint64_t nonce) const;
+  void check_merged_commits(IdList commits) const;
+  // The first of `commits` that the branch has dropped, under its own id or a replayed one.
+  std::optional<git::ObjectId> find_removed_commit(const IdList& commits) const;
   // Returns the new id of each of `commits`.
   IdList replay_commits(const IdList& commits, ObjectOverlay& objects) const;
   // Checks the change from `base` to the request's tip against the rules and the locks.
@@ -60,6 +69,7 @@ class BatchBuilder {
   git::ObjectId tip_;         // After the submits so far. Zero if the branch does not exist.
   git::ObjectId stored_tip_;  // The last value of `tip_` that is not a replayed commit.
   absl::flat_hash_map<git::ObjectId, git::ObjectId> landed_ids_;  // Of this batch.
+  bool has_replayed_merge_ = false;
 };
 
 }  // namespace weir::server

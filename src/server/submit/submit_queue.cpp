@@ -92,7 +92,9 @@ size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch) {
   const Snapshot snapshot = read_snapshot_outside_sweep(repository);
   BatchBuilder builder(repository, snapshot, batch.front()->request.branch());
   size_t count = 0;
-  for (; count < batch.size() && builder.get_objects().get_size_bytes() < kMaxBatchBytes; ++count) {
+  for (; count < batch.size() && builder.can_add_submit() &&
+         builder.get_objects().get_size_bytes() < kMaxBatchBytes;
+       ++count) {
     batch[count]->result = builder.add_submit(batch[count]->request);
   }
   replication::CommitSubmits& command = builder.get_command();

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N41.
-# Promise: L13, L17 ("A commit lands a second time only if it is amended, or with --reapply"; also "after a revert").
+# Promise: "A commit lands a second time only if it is amended, or with --reapply"; also "after a revert".
 # Trigger: ada's commit is replayed by a submit with stock Git, bob reverts it, and ada runs `git pull` (a merge) and submits her next commit.
 # Expected: the reverted commit does not land again, or the submit is refused.
 # Failure: the submit is a fast-forward, so the original commit lands beside its replayed copy and silently undoes bob's revert.

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N42.
-# Promise: L16 (a merge "is refused if it has a removed commit that no branch reaches").
+# Promise: a merge "is refused if it has a removed commit that no branch reaches".
 # Trigger: ada's local topic branch has two commits that were removed from main: an older one with a secret, and a newer one that the branch feature still has.
 # She merges the topic into main and submits.
 # Expected: the submit is refused because of the older commit.

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N42.
-# Promise: L16 ("A merge is refused if it has a removed commit that no branch reaches"; a replayed one "is also recognised by the id that was submitted").
+# Promise: "A merge is refused if it has a removed commit that no branch reaches"; a replayed one "is also recognised by the id that was submitted".
 # Trigger: a commit of a local topic branch is replayed by a submit, an administrator removes it from main, and its author merges the topic branch and submits.
 # Expected: the submit is refused, as it is if the commit had kept its id.
 # Failure: it is accepted without reapply, and the removed file is on main again.
