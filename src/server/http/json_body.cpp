@@ -1,5 +1,7 @@
 #include "server/http/json_body.h"
 
+#include "util/json_parser.h"
+
 namespace weir::server {
 namespace {
 
@@ -8,8 +10,7 @@ constexpr uint64_t kMaxBodyBytes = kMebibyte;
 }  // namespace
 
 nlohmann::json read_json_object(net::Request& request) {
-  nlohmann::json value = nlohmann::json::parse(request.read_body(kMaxBodyBytes), nullptr,
-                                               /*allow_exceptions=*/false);
+  nlohmann::json value = parse_json(request.read_body(kMaxBodyBytes));
   if (!value.is_object()) {
     throw Error(ErrorCode::invalid_input, "the request body is not a JSON object");
   }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N17.
-# Promise: O25, G10 (a malformed request is refused), C19.
+# Promise: a malformed request is refused.
 # Trigger: a Git LFS lock request of 800 KB, below the limit of 1 MiB, whose field "ref" holds 400,000 nested arrays. It needs write
 #   scope. It is sent three times to an edge.
 # Expected: status 400.

@@ -6,6 +6,7 @@
 
 #include "cli/weir/admin/backup_file.h"
 #include "util/error.h"
+#include "util/json_parser.h"
 #include "util/text.h"
 #include "util/threads.h"
 #include "wire/backup_stream.h"
@@ -25,7 +26,7 @@ std::string compute_manifest_checksum(nlohmann::json manifest) {
 }
 
 nlohmann::json parse_manifest(std::string_view text, std::string_view subject) {
-  nlohmann::json manifest = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  nlohmann::json manifest = parse_json(text);
   if (!manifest.is_object() || manifest["version"] != wire::kBackupFormatVersion) {
     throw Error(ErrorCode::corruption, "{} is not a backup manifest of version {}", subject,
                 wire::kBackupFormatVersion);
