@@ -1,11 +1,16 @@
 #include "replication/model/groups.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "replication/model/rules.h"
 #include "util/text.h"
 
 namespace weir::replication {
 namespace {
+
+constexpr FormatLevel kCheckedDeletionFormatLevel = 4;
 
 constexpr Table<proto::Group> kGroups{TableId::groups};
 
@@ -88,6 +93,24 @@ std::vector<Grant> list_grants(const proto::Group& group) {
   return grants;
 }
 
+void check_no_rule_names_group(const State& state, const std::string& name) {
+  std::vector<std::string> rule_names;
+  for (const RepositoryRecord& repository : list_repositories(state)) {
+    const proto::RuleSet rules = get_rules(state, repository.id);
+    for (const proto::Rule& rule : rules.rules()) {
+      if (std::ranges::count(rule.members(), "@" + name) > 0) {
+        rule_names.push_back(fmt::format(
+            "{} of {}{}", format_rule_name(rule), repository.name,
+            is_repository_deleted(state, repository.id) ? " (deleted; restore or erase it)" : ""));
+      }
+    }
+  }
+  if (!rule_names.empty()) {
+    throw Error(ErrorCode::conflict, "group {} is named by these rules; change them first: {}",
+                quote_text(name), fmt::join(rule_names, ", "));
+  }
+}
+
 Empty ChangeGroup::apply(State& state) const {
   const std::string& name = change.name();
   if (change.creates_group()) {
@@ -111,6 +134,9 @@ Empty ChangeGroup::apply(State& state) const {
   }
   state.put(kGroups.make_key(name), group);
   if (change.deletes_group()) {
+    if (get_format_level(state) >= kCheckedDeletionFormatLevel) {
+      check_no_rule_names_group(state, name);
+    }
     for (const std::string& identity : list_group_members(state, name)) {
       remove_member(state, name, identity);
     }

@@ -17,7 +17,12 @@ std::vector<std::string> list_group_members(const State& state, std::string_view
 
 std::vector<Grant> list_grants(const proto::Group& group);
 
-// Throws not_found, conflict for the creation of a group that exists, and invalid_input.
+// Throws conflict if a rule names the group, also one of a repository that can still be restored.
+// Without the group, that rule would admit the members of any later group of that name.
+void check_no_rule_names_group(const State& state, const std::string& name);
+
+// Throws not_found, invalid_input, and conflict for the creation of a group that exists or, from
+// format level 4 on, the deletion of one that a rule names.
 struct ChangeGroup {
   static constexpr std::string_view kName = "change_group";
   static constexpr FormatLevel kFormatLevel = 2;

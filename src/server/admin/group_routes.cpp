@@ -1,12 +1,8 @@
 #include "server/admin/group_routes.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "replication/model/groups.h"
-#include "replication/model/rules.h"
 #include "server/admin/grants.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -67,26 +63,8 @@ void change_group(Replica& replica, net::Request& request, net::Response& respon
   send_json(response, describe_group(*state, get_group(*state, command.change.name())));
 }
 
-// Such a rule would admit nobody, and then the members of any later group of that name.
-void check_no_rule_names_group(const replication::State& state, const std::string& name) {
-  std::vector<std::string> rule_names;
-  for (const replication::RepositoryRecord& repository : list_repositories(state)) {
-    const proto::RuleSet rules = get_rules(state, repository.id);
-    for (const proto::Rule& rule : rules.rules()) {
-      if (std::ranges::count(rule.members(), "@" + name) > 0 &&
-          !is_repository_deleted(state, repository.id)) {
-        rule_names.push_back(
-            fmt::format("{} of {}", replication::format_rule_name(rule), repository.name));
-      }
-    }
-  }
-  if (!rule_names.empty()) {
-    throw Error(ErrorCode::conflict, "group {} is named by these rules; change them first: {}",
-                quote_text(name), fmt::join(rule_names, ", "));
-  }
-}
-
 void delete_group(Replica& replica, net::Request& request, net::Response& response) {
+  // Below format level 4, the command does not check it.
   check_no_rule_names_group(*replica.read_current_state(), request.get_parameter("name"));
   replication::ChangeGroup command;
   command.change.set_name(request.get_parameter("name"));

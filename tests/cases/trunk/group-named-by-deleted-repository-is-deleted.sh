@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N44.
-# Promise: S7 (a group cannot be deleted while a rule names it), L19.
+# Promise: a group cannot be deleted while a rule names it.
 # Trigger: a repository whose push rule names @leads is deleted, the group is deleted and its name used again, and the repository is restored.
 # Expected: the deletion of the group is refused, or the members of the new group gain nothing.
 # Failure: it succeeds, and a member of the new group passes the restored repository's rule.
