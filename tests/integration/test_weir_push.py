@@ -146,3 +146,13 @@ def test_a_push_whose_response_is_lost_reports_its_exact_outcome(origin, cluster
         )
     assert result.returncode == (3 if is_refused else 0), result.stderr
     assert "refs/heads/topic" not in origin.git.list_remote_refs(origin.url)
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+def test_error_omits_the_password_of_a_url_in_place_of_a_remote(alice, is_configured):
+    url = "htps://alice:hunter2@127.0.0.1/game.git"
+    if is_configured:
+        alice.clone.run("config", "branch.main.pushRemote", url)
+    error = alice.get_weir_error("push", *([] if is_configured else [url]))
+    assert "htps://127.0.0.1/game.git" in error
+    assert "hunter2" not in error

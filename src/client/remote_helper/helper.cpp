@@ -7,6 +7,7 @@
 #include "client/remote_helper/messages.h"
 #include "client/remote_helper/push_bridge.h"
 #include "client/remote_helper/upload_pack_bridge.h"
+#include "net/address.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -87,11 +88,14 @@ class RemoteHelper {
 
 std::unique_ptr<LocalRepository> open_served_repository(const HelperTarget& target) {
   if (!target.url.starts_with("http://") && !target.url.starts_with("https://")) {
+    // Git passes the URL as the name if there is no remote.
+    const std::string remote_name = net::strip_credentials(target.remote_name);
     throw Error(
         ErrorCode::invalid_input,
         "remote {} needs an http or https URL, not {}. If it is no longer a Weir cluster, run "
         "'git config --unset remote.{}.vcs'",
-        quote_text(target.remote_name), quote_text(target.url), escape_text(target.remote_name));
+        quote_text(remote_name), quote_text(net::strip_credentials(target.url)),
+        escape_text(remote_name));
   }
   const char* git_dir = std::getenv("GIT_DIR");
   if (git_dir == nullptr || std::getenv("GIT_OBJECT_DIRECTORY") != nullptr) {

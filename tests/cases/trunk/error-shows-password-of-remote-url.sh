@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N44.
-# Promise: S9 (errors never show a URL's password).
+# Promise: errors never show a URL's password.
 # Trigger: the remote's URL has a token as its password, and a misspelt scheme.
 # Expected: the error omits the password.
 # Failure: it prints the whole URL, for example into a build's log.
