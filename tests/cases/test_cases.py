@@ -66,6 +66,7 @@ def make_environment(script):
 def test_case(script):
     result = subprocess.run(
         [*NAMESPACE_COMMAND, str(script)],
+        cwd=PROJECT_ROOT,
         env=make_environment(script),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,

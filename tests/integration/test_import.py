@@ -1,5 +1,7 @@
 """scripts/import-repository."""
 
+import re
+
 from support import run_command
 from support.programs import PROJECT_ROOT
 from support.random_history import generate_history
@@ -18,7 +20,23 @@ def test_an_interrupted_import_continues_and_ends_with_the_refs_of_the_source(
 
     result = run_command([SCRIPT, source.path, url, "2"])
 
-    steps = [commit for commit in chain if f"{commit} -> refs/import/progress" in result.stderr]
-    assert steps == chain[5::2]
+    steps = re.findall(r"(\w{40}) -> refs/import/step-", result.stderr)
+    assert steps
+    assert not set(steps) & set(source.get_output("rev-list", chain[3]).split())
     assert git.list_remote_refs(url) == history.refs
     git.clone(url, tmp_path / "clone", "--mirror").run("fsck", "--full")
+
+
+def test_steps_cover_branches_that_head_does_not_reach(git, start_cluster, tmp_path):
+    cluster = start_cluster(voters=1, settings=["push.max_objects=12"])
+    url = cluster.get_url(cluster.create_repository())
+    source = git.init(tmp_path / "source")
+    root = source.commit_files({"file": "root"})
+    for index in range(12):
+        source.run("switch", "-q", "-c", f"topic-{index}", root)
+        source.commit_files({"file": str(index)})
+    source.run("switch", "-q", "main")
+
+    run_command([SCRIPT, source.path, url, "4"])
+
+    assert git.list_remote_refs(url) == git.list_remote_refs(str(source.path))

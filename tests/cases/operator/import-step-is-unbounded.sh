@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N36.
-# Promise O21 (docs/operators/migration.md: the script "pushes 100,000 commits at a time, which bounds the memory").
+# Promise: docs/operators/migration.md: the script "pushes 100,000 commits at a time, which bounds the memory".
 # Trigger: a history of merged topic branches: 40 merges of 50 commits each, imported with a step of 100 commits. The server's
 #   push.max_objects stands for its memory, and allows five times the objects of 100 commits.
 # Expected: the import succeeds. Failure: a step counts only first-parent commits, so all 2,040 commits go in one push, which is refused.

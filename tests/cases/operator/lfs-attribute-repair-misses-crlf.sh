@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N15.
-# Promises O21 and O28 (docs/operators/migration.md, "Convert": after the repair of the attributes, files have the right contents).
+# Promise: docs/operators/migration.md, "Convert": after the repair of the attributes, files have the right contents.
 # Trigger: the repository has `* text=auto eol=crlf`, so .gitattributes itself is checked out with CRLF. The guide is followed as written.
 # Expected: a new clone has the bytes of the former LFS file. Failure: the guide's `sed` pattern ends in `diff$`, which misses the line
 #   before a CR. The other edit applies, so the commit and the submit succeed. Every later checkout inserts CRs into binary files.

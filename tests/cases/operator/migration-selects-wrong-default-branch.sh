@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N23.
-# Promises O21 and O28 (docs/operators/migration.md: "Add --default-branch unless that is main or master").
+# Promise: docs/operators/migration.md: "Add --default-branch unless that is main or master".
 # Trigger: the old repository's default branch is master, and it also has a stale branch main. The guide is followed as written.
 # Expected: the default branch is master. Failure: it is main, with no warning. Clones get the stale branch, and master is unprotected.
 # CONTROL=1: the stale branch has another name.
