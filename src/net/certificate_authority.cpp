@@ -128,7 +128,14 @@ SelfSignedIdentity create_self_signed_identity(const Path& directory) {
 CertificateAuthority::CertificateAuthority(const Path& directory) {
   const Path certificate_file = directory / kAuthorityFileName;
   const Path key_file = directory / "ca-key.pem";
-  if (!std::filesystem::exists(certificate_file)) {
+  const bool has_certificate = std::filesystem::exists(certificate_file);
+  if (has_certificate != std::filesystem::exists(key_file)) {
+    throw Error(ErrorCode::invalid_input,
+                "{} is absent; put it back, or delete {} if that authority has signed no node",
+                quote_text((has_certificate ? key_file : certificate_file).string()),
+                quote_text((has_certificate ? certificate_file : key_file).string()));
+  }
+  if (!has_certificate) {
     const Identity authority =
         Identity::generate("Weir cluster " + encode_hex(generate_random_bytes(4)),
                            {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
@@ -142,6 +149,8 @@ CertificateAuthority::CertificateAuthority(const Path& directory) {
   identity_ = std::make_unique<Identity>(
       Identity{read_pem_file<PrivateKey>(key_file, PEM_read_bio_PrivateKey),
                read_pem_file<Certificate>(certificate_file, PEM_read_bio_X509)});
+  check_success(X509_check_private_key(identity_->certificate.get(), identity_->key.get()) == 1,
+                fmt::format("use {} with {}", key_file.string(), certificate_file.string()));
 }
 
 CertificateAuthority::~CertificateAuthority() = default;

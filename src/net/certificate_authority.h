@@ -23,7 +23,8 @@ inline constexpr std::string_view kEdgeUnitPrefix = "@";
 
 class CertificateAuthority {
  public:
-  // Reads ca.pem and ca-key.pem in `directory`, after creating both if ca.pem is absent.
+  // Reads ca.pem and ca-key.pem in `directory`, after creating both if both are absent. Throws
+  // invalid_input if only one exists, or if they do not match.
   explicit CertificateAuthority(const Path& directory);
   ~CertificateAuthority();
 

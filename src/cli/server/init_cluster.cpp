@@ -138,6 +138,14 @@ void init_cluster(const InitOptions& options) {
   }
   check_distinct_urls(existing_nodes, nodes, directory);
 
+  // The existing nodes would reject the certificates of a new authority.
+  if (const Path path = net::CertificateAuthority::get_node_files(directory).ca_file;
+      !existing_nodes.empty() && !std::filesystem::exists(path)) {
+    throw Error(ErrorCode::invalid_input, "{} is absent; copy it back from {}",
+                quote_text(path.string()),
+                quote_text((directory / existing_nodes.front().name).string()));
+  }
+
   const std::set<std::string> aliases = list_aliases(options);
   const net::CertificateAuthority authority(directory);
   for (size_t index = 0; index < nodes.size(); ++index) {

@@ -1,6 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N16.
-# Promise O28 (docs/operators/operations.md: "Keep the directory: ca-key.pem signs later nodes").
 # Trigger: ca.pem was moved out of the directory of `init`, to give it to clients. `init` then adds a node.
 # Expected: `init` refuses, or keeps the key. Failure: it exits with 0, and replaces the only copy of ca-key.pem with a new
 #   authority's key. No node can be added until the authority is replaced, which stops the whole cluster.
