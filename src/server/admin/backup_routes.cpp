@@ -26,6 +26,8 @@ constexpr Milliseconds kFirstUploadRetryDelay{200};
 constexpr Milliseconds kMaxUploadRetryDelay{2000};
 // The segments of a restore that never ends are kept this long, or until this process ends.
 constexpr std::chrono::days kMaxRestoreDuration{7};
+// Two restores of one snapshot, with N later ids each, overlap with probability 2 * N / this.
+constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 42;
 
 void send_backup(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
   const auto ticket = parts.admission.admit(CostClass::bulk, {.deadline = Deadline::max()});
@@ -102,9 +104,11 @@ void restore_state(const BackupRouteParts& parts, net::Request& request, net::Re
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
   const Bytes body = request.read_body(replication::kMaxCommandBytes);
-  const replication::RestoreRepository command{
+  replication::RestoreRepository command{
       repository->get_id(), replication::deserialize<replication::RepositoryImage>(
                                 replication::unwrap_envelope(body, "repository state"))};
+  // A watch position from another restore of the same snapshot must not be valid here.
+  command.image.last_id += generate_nonce() % kIdOffsetLimit;
   SegmentProposal proposal(parts.replicator, *repository, SpaceUse::new_data);
   const replication::StatePtr state = parts.replica.read_current_state();
   for (const replication::SegmentRecord& listed : command.image.list_segments()) {

@@ -1,6 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N47.
-# Promise L25 (docs/users/watch.md: a watch never skips updates, and exits with 5 for a position from before a restore).
 # Trigger: a snapshot is restored into a new cluster, which takes pushes and is lost before its next backup. The same snapshot
 #   is restored into another new cluster at the same URL, which takes pushes too. A watcher resumes from its saved position.
 # Expected: `weir watch --from POSITION` exits with 5, or prints every update of the second cluster.
