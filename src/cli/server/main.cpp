@@ -144,6 +144,10 @@ void add_recover_command(CLI::App& app) {
                     "Recover; without this, only say what would be kept and what may be lost");
   command->add_flag("--drop-absent-segments", options->drops_absent_segments,
                     "Roll a repository back to before the first segment that this voter lacks");
+  command->add_flag("--drop-entries-after-gap", options->may_drop_entries_after_gap,
+                    "Recover even if damage has cut the stored state off from later log entries");
+  command->add_flag("--shorten-retention", options->may_shorten_retention,
+                    "Recover even if this voter's retention is shorter than the cluster's");
   command->callback([options] {
     restrict_new_files_to_owner(server::load_node_config(options->config_path));
     recover_cluster(*options);

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "replication/model/history.h"
 #include "replication/model/refs.h"
 #include "replication/voter/cluster_recovery.h"
 #include "server/node/config.h"
@@ -64,6 +65,46 @@ void print_absent_segments(const replication::IncompleteRepository& repository) 
   }
 }
 
+// The number orders voters as Raft does, by term first: a deposed leader can have more entries than
+// a voter with later, committed ones. Terms restart in each history, so that goes before the term.
+void print_log_position(const std::string& voter_name,
+                        const replication::ClusterRecovery& recovery) {
+  const replication::Sequence sequence = recovery.get_state().get_position().sequence;
+  const uint64_t raft_term = recovery.get_replay_result().raft_term;
+  const std::string digits =
+      fmt::format("{}{:06}{:012}", replication::count_ancestors(sequence), raft_term, sequence);
+  fmt::print("Voter {} has the log up to entry {} (Raft term {}, sequence {}):\n", voter_name,
+             digits.substr(digits.find_first_not_of('0')),
+             raft_term == 0 ? "unknown" : std::to_string(raft_term), sequence);
+}
+
+// Prints each loss that the operator can avoid. Returns an option that `options` lacks and that
+// would accept one of them.
+std::optional<std::string_view> report_avoidable_losses(
+    const replication::ClusterRecovery& recovery, const replication::ReplicaOptions& replica,
+    const RecoverOptions& options) {
+  std::optional<std::string_view> missing_option;
+  if (const Milliseconds retention = recovery.get_retention_of_other_voters();
+      retention > replica.retention) {
+    fmt::print(
+        "\nThe cluster's retention is {0}, and this voter's is {1}. Older ref values and deleted\n"
+        "repositories would expire at once. Set retention = \"{0}\" in {2} first.\n",
+        format_duration(retention), format_duration(replica.retention), options.config_path);
+    if (!options.may_shorten_retention) {
+      missing_option = "--shorten-retention";
+    }
+  }
+  if (recovery.get_replay_result().has_gap) {
+    fmt::print(
+        "\nThis voter's data is damaged: etcd has later log entries, but not those that lead to\n"
+        "them from the stored state. Recover another voter if one remains.\n");
+    if (!options.may_drop_entries_after_gap) {
+      missing_option = "--drop-entries-after-gap";
+    }
+  }
+  return missing_option;
+}
+
 }  // namespace
 
 void recover_cluster(const RecoverOptions& options) {
@@ -71,18 +112,26 @@ void recover_cluster(const RecoverOptions& options) {
   replication::ClusterRecovery recovery(
       config.replica, std::bind_front(has_segment_file, config.replica.data_directory));
   const replication::State& state = recovery.get_state();
-  fmt::print("Voter {} has the log up to entry {}:\n", config.replica.self.name,
-             state.get_position().sequence);
+  print_log_position(config.replica.self.name, recovery);
   for (const replication::RepositoryRecord& repository : list_repositories(state)) {
     fmt::print("  {}: {}\n", repository.name, describe_last_change(state, repository.id));
   }
+  if (recovery.get_replay_result().raft_term == 0) {
+    fmt::print("Without a term, compare this voter with the others by its sequence.\n");
+  }
   std::ranges::for_each(recovery.get_incomplete_repositories(), print_absent_segments);
+  const auto missing_option = report_avoidable_losses(recovery, config.replica, options);
   fmt::print("{}", kRisks);
+  std::fflush(stdout);
   if (!options.is_confirmed) {
-    std::fflush(stdout);
     throw Error(ErrorCode::invalid_input,
                 "nothing was changed; add --accept-data-loss to make {} the only voter",
                 config.replica.self.name);
+  }
+  if (missing_option) {
+    throw Error(ErrorCode::invalid_input,
+                "nothing was changed; avoid the loss as described above, or accept it with {}",
+                *missing_option);
   }
   recovery.execute(options.drops_absent_segments);
   fmt::print("{}", kNextSteps);

@@ -8,6 +8,8 @@ struct RecoverOptions {
   std::string config_path;
   bool is_confirmed = false;
   bool drops_absent_segments = false;
+  bool may_shorten_retention = false;
+  bool may_drop_entries_after_gap = false;
 };
 
 // Prints what a recovery from this voter keeps and may lose, and carries it out if it is confirmed.

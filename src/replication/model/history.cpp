@@ -55,6 +55,10 @@ uint64_t count_recoveries(const Membership& membership) {
   return membership.version / kCounterGap;
 }
 
+uint64_t count_ancestors(Sequence sequence) {
+  return sequence / kCounterGap;
+}
+
 Empty AssignHistoryId::apply(State& state) const {
   if (get_history_id(state) == HistoryId{}) {
     state.put(kHistoryId.make_key(), id);

@@ -45,6 +45,9 @@ void begin_history(State& state);
 // The number of begin_history() calls that precede `membership`.
 uint64_t count_recoveries(const Membership& membership);
 
+// The number of histories from which the history that has `sequence` descends.
+uint64_t count_ancestors(Sequence sequence);
+
 // Assigns the id of a cluster's first history. Does nothing if the history has an id.
 struct AssignHistoryId {
   static constexpr std::string_view kName = "assign_history_id";

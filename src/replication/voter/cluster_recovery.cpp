@@ -1,15 +1,14 @@
 #include "replication/voter/cluster_recovery.h"
 
 #include <algorithm>
-#include <map>
 
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"
+#include "replication/model/retention.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "replication/state/snapshot.h"
-#include "replication/state/state_machine.h"
 
 namespace weir::replication {
 namespace {
@@ -32,35 +31,6 @@ Path get_fallback_path(const ReplicaOptions& options) {
   return options.data_directory / "state.fallback";
 }
 
-// Log entries by Raft index. A Raft entry that is not a log entry is empty.
-using RaftEntries = std::map<uint64_t, Bytes>;
-
-// Returns the Raft index that corresponds to `position`, unless `entries` does not reach back to
-// it.
-std::optional<uint64_t> find_applied_index(const RaftEntries& entries,
-                                           const LogPosition& position) {
-  for (const auto& [index, entry] : entries) {
-    if (entry.empty()) {
-      continue;
-    }
-    if (position.sequence == 0) {
-      // A log that was founded by a recovery does not start from the empty state.
-      const bool is_first_ever = decode_entry(entry).at(0).request_id.base_sequence == 0;
-      return is_first_ever ? std::optional<uint64_t>(0) : std::nullopt;
-    }
-    if (compute_checksum(entry) == position.entry_checksum) {
-      return index;
-    }
-  }
-  // The origin of a recovered log is not one of its entries, but the first of them is based on it.
-  const auto first =
-      std::ranges::find_if(entries, [](const auto& item) { return !item.second.empty(); });
-  const bool is_origin =
-      entries.contains(1) && first != entries.end() &&
-      decode_entry(first->second).at(0).request_id.base_sequence == position.sequence;
-  return is_origin ? std::optional<uint64_t>(0) : std::nullopt;
-}
-
 }  // namespace
 
 ClusterRecovery::ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_file)
@@ -80,7 +50,8 @@ ClusterRecovery::ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_fi
     }
   }
   states.push_back(state_);
-  replay_write_ahead_log(states);
+  replay_result_ = replay_log(get_etcd_directory(options_), states);
+  state_ = states.back();
   if (state_.get_position().sequence == 0) {
     throw Error(ErrorCode::invalid_input, "voter {} has no replicated state; recover another voter",
                 options_.self.name);
@@ -107,25 +78,14 @@ void ClusterRecovery::check_other_voters() const {
   }
 }
 
-// Uncommitted entries are applied too. Any of them may have been acknowledged, and each is a valid
-// request whose submitter was told that it may take effect.
-void ClusterRecovery::replay_write_ahead_log(std::vector<State>& states) {
-  RaftEntries entries;
-  WalReader(get_etcd_directory(options_), [&](uint64_t index, ByteView data) {
-    entries.erase(entries.lower_bound(index), entries.end());
-    entries.emplace(index, extract_log_entry(data));
-  }).refresh();
-
-  const std::optional<uint64_t> applied_index = find_applied_index(entries, state_.get_position());
-  if (!applied_index) {
-    return;
-  }
-  for (uint64_t index = *applied_index + 1; entries.contains(index); ++index) {
-    if (!entries[index].empty()) {
-      apply_entry(state_, entries[index]);
-      states.push_back(state_);
+Milliseconds ClusterRecovery::get_retention_of_other_voters() const {
+  Milliseconds longest{0};
+  for (const Member& voter : get_membership(state_).list_voters()) {
+    if (voter.name != options_.self.name) {
+      longest = std::max(longest, get_announced_retention(state_, voter.name));
     }
   }
+  return longest;
 }
 
 void ClusterRecovery::execute(bool drops_absent_segments) {

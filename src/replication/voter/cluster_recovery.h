@@ -9,18 +9,22 @@
 #include "replication/options/replica_options.h"
 #include "replication/state/state_store.h"
 #include "replication/voter/absent_segments.h"
+#include "replication/voter/log_replay.h"
 
 namespace weir::replication {
 
 class ClusterRecovery {
  public:
-  // Reads the stored state and the later entries in etcd's write-ahead log, and changes nothing.
+  // Reads the stored state and the later entries in etcd's files, and changes nothing.
   // Throws conflict if the node is running, or if a reachable voter has a quorum or a later log
   // position, and invalid_input if the node is not a voter or has no stored state.
   ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_file);
 
   // What the new cluster starts with.
   const State& get_state() const { return state_; }
+  const ReplayResult& get_replay_result() const { return replay_result_; }
+  // The longest period that one of the voters which the recovery drops has announced.
+  Milliseconds get_retention_of_other_voters() const;
   const std::vector<IncompleteRepository>& get_incomplete_repositories() const {
     return incomplete_repositories_;
   }
@@ -32,8 +36,6 @@ class ClusterRecovery {
   void execute(bool drops_absent_segments);
 
  private:
-  // Appends the state after each entry to `states`.
-  void replay_write_ahead_log(std::vector<State>& states);
   void check_other_voters() const;
   void found_etcd_cluster() const;
 
@@ -41,6 +43,7 @@ class ClusterRecovery {
   const File directory_lock_;
   StateStore store_;
   State state_;
+  ReplayResult replay_result_;
   std::vector<IncompleteRepository> incomplete_repositories_;
 };
 

@@ -6,7 +6,11 @@
 
 #include "net/address.h"
 #include "replication/model/format_level.h"
+#include "replication/model/history.h"
+#include "replication/model/retention.h"
+#include "replication/peer/messages.h"
 #include "server/http/json_body.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -18,6 +22,7 @@ using replication::Role;
 
 constexpr std::string_view kSelfPath = "/peer/v1/member";
 constexpr std::string_view kHoldingsPath = "/peer/v1/holdings";
+constexpr std::string_view kHistoryPath = "/peer/v1/member-history";
 constexpr Milliseconds kPollInterval{200};
 constexpr std::chrono::seconds kPeerTimeout{5};
 constexpr std::chrono::days kMaxRemovalDuration{7};
@@ -32,6 +37,17 @@ struct CatalogPrefix {
   }
 };
 using CatalogPrefixes = std::vector<CatalogPrefix>;
+
+// Of a node's applied state. The id is zero on a new node.
+struct MemberHistory {
+  replication::HistoryId id;
+  uint64_t recovery_count = 0;
+
+  static MemberHistory read(const replication::State& state) {
+    return {get_history_id(state), count_recoveries(get_membership(state))};
+  }
+  static auto get_fields(auto& self) { return std::tie(self.id, self.recovery_count); }
+};
 
 template <typename Value>
 void send_value(net::Response& response, const Value& value) {
@@ -88,6 +104,75 @@ void send_holdings(const MemberRouteParts& parts, net::Request& request, net::Re
              }));
 }
 
+// Throws conflict if the unlisted `node` would not leave its own data for this cluster's. A former
+// voter has the state of an earlier history, and no etcd log.
+void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& node) {
+  const auto refuse = [&](std::string_view cause) {
+    return Error(ErrorCode::conflict,
+                 "node {} {}. Stop it. If it is from before a recovery of this cluster, delete the "
+                 "directory etcd in its data directory; otherwise give it an empty data directory "
+                 "and a configuration that lists this cluster's voters",
+                 quote_text(node.name), cause);
+  };
+  bool has_etcd_log = false;
+  // The etcd member of a removed voter runs for a moment, until the others have rejected it.
+  const auto is_waiting = [&] {
+    const replication::VoterReport report =
+        call_peer<replication::VoterStatus>(parts, node, replication::ReadVoterStatusCall::kPath,
+                                            replication::wrap_in_envelope(""))
+            .report;
+    has_etcd_log = report.has_log;
+    return report.standing == replication::Standing::waiting;
+  };
+  const auto is_unavailable = [](const Error& error) {
+    return error.get_code() == ErrorCode::unavailable;
+  };
+  if (node.role == Role::voter &&
+      !retry_on_error({.timeout = kPeerTimeout, .first_delay = kPollInterval}, is_unavailable,
+                      [&] { return poll_until(is_waiting, kPeerTimeout, kPollInterval); })) {
+    throw refuse("runs as a voter of another cluster");
+  }
+  MemberHistory history;
+  try {
+    history = call_peer<MemberHistory>(parts, node, kHistoryPath);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found) {  // Release 0.3.0 lacks the route.
+      throw;
+    }
+  }
+  const MemberHistory own = MemberHistory::read(*parts.replica.get_state());
+  if (history.id != replication::HistoryId{} && history.id != own.id &&
+      (has_etcd_log || history.recovery_count >= own.recovery_count)) {
+    throw refuse(fmt::format("has the data of history {}, and this cluster is in history {}",
+                             history.id.to_hex(), own.id.to_hex()));
+  }
+}
+
+// Throws conflict if the cluster's retention period would fall without voter `name`.
+void check_retention_is_kept(const MemberRouteParts& parts, const std::string& name) {
+  Milliseconds current{0};
+  Milliseconds remaining{0};
+  // A voter announces its setting about a second after it has joined.
+  const auto is_kept = [&] {
+    const replication::StatePtr state = parts.replica.read_current_state();
+    const replication::Membership membership = get_membership(*state);
+    const std::vector<Member> voters = membership.list_active_voters();
+    current = remaining = Milliseconds(0);
+    for (const Member& voter : voters) {
+      Milliseconds& longest = voter.name == name ? current : remaining;
+      longest = std::max(longest, get_announced_retention(*state, voter.name));
+    }
+    return remaining >= current || voters.size() == 1;  // RemoveMember refuses the last voter.
+  };
+  if (!poll_until(is_kept, kPeerTimeout, kPollInterval)) {
+    throw Error(ErrorCode::conflict,
+                "voter {0} stays, since the retention period would fall from {1} to {2} without "
+                "it. Restart another voter with retention = \"{1}\" and then run 'member remove', "
+                "or run that with --shorten-retention",
+                quote_text(name), format_duration(current), format_duration(remaining));
+  }
+}
+
 // One change of the membership, on behalf of a caller that waits for it.
 class MemberChange {
  public:
@@ -102,7 +187,7 @@ class MemberChange {
     }
   }
 
-  void remove_member(const std::string& name, bool waits_for_data) {
+  void remove_member(const std::string& name, bool waits_for_data, bool may_shorten_retention) {
     std::vector<Member> remaining =
         get_membership(*parts_.replica.read_current_state()).list_active_voters();
     waits_for_data &=
@@ -113,6 +198,9 @@ class MemberChange {
       if (remaining.size() == 1) {
         check_last_copies(remaining.front());
       }
+    }
+    if (!may_shorten_retention) {
+      check_retention_is_kept(parts_, name);
     }
     parts_.replica.submit(replication::RemoveMember{name});
     wait_until([&] { return find_phase(name) != MemberPhase::leaving; });
@@ -220,6 +308,9 @@ void handle_add(const MemberRouteParts& parts, net::Request& request, net::Respo
     throw Error(ErrorCode::conflict, "the cluster is at format level {}; upgrade node {} first",
                 level, quote_text(member.name));
   }
+  if (get_membership(*parts.replica.get_state()).find_member(member.name) == nullptr) {
+    check_not_in_other_cluster(parts, member);
+  }
   MemberChange(parts, response).add_member(member);
   send_members(response, *parts.replica.get_state());
 }
@@ -250,12 +341,19 @@ void handle_remove(const MemberRouteParts& parts, net::Request& request, net::Re
     forward_own_removal(parts, request, response);
     return;
   }
-  MemberChange(parts, response).remove_member(name, !request.parameters.contains("force"));
+  MemberChange(parts, response)
+      .remove_member(name, !request.parameters.contains("force"),
+                     request.parameters.contains("shorten_retention"));
   send_members(response, *parts.replica.get_state());
 }
 
 void send_self(const MemberRouteParts& parts, net::Request& /*request*/, net::Response& response) {
   send_value(response, parts.replica.get_options().self);
+}
+
+void send_history(const MemberRouteParts& parts, net::Request& /*request*/,
+                  net::Response& response) {
+  send_value(response, MemberHistory::read(*parts.replica.get_state()));
 }
 
 }  // namespace
@@ -269,6 +367,7 @@ void register_member_routes(Router& router, const MemberRouteParts& parts) {
   add_route("POST", "/admin/v1/members", Access::admin, handle_add);
   add_route("DELETE", "/admin/v1/members/{name}", Access::admin, handle_remove);
   add_route("POST", kSelfPath, Access::peer, send_self);
+  add_route("POST", kHistoryPath, Access::peer, send_history);
   add_route("POST", kHoldingsPath, Access::peer, send_holdings);
 }
 

@@ -1,6 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N8.
-# Promises C26 and C22, with B1 (adding a member loses nothing; an edge keeps every guarantee).
 # Trigger: a spare machine has run a one-voter cluster for a restore test. It gets the configuration of a new voter, but keeps its
 #   data directory. The operator starts it and runs `weir admin member add`. Users push through the edges.
 # Expected: the node or `member add` refuses, and every acknowledged push is in the cluster.

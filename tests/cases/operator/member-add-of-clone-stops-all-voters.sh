@@ -1,6 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N8.
-# Promises C26 and C24 (adding a member is online, or fails with the cause).
 # Trigger: a staging voter was cloned from a disk image with `recover`, at a URL of its own, as "Disk images" prescribes. Later it
 #   gets the configuration of a new production voter, but keeps its data directory. The operator runs `weir admin member add`.
 # Expected: the node or `member add` refuses, and the production cluster goes on.

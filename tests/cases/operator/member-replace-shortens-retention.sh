@@ -1,7 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N7.
-# Promises C26 and C8 (replacing a member loses nothing; docs/operators/retention.md: "a longer period applies once one voter has
-#   restarted with it, and a shorter one once all have").
 # Trigger: the period was lengthened on one voter, as the manual allows. That voter is replaced by one with the others' setting, as
 #   `init` writes it. 4s and 14d stand for the default and a longer period. No fault is needed.
 # Expected: the period stays, or the command refuses or warns. Failure: it succeeds silently, and superseded values expire at once.

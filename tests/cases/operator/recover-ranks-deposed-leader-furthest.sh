@@ -1,6 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N6.
-# Promises O9 and O10, with B1 (docs/operators/operations.md, "A lost quorum", steps 2 and 3).
 # Trigger: the leader is partitioned during one administrative write. The other two voters acknowledge a push. All machines then
 #   lose power, and one of those two never returns. The operator follows the runbook on the two intact voters.
 # Expected: the voter that `recover` shows as furthest has the acknowledged push, or `recover` refuses the other one.

@@ -1,6 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: N7.
-# Promises C8, C10, O10 and O17 (docs/operators/retention.md: a shorter period applies only once all voters have restarted with it).
 # Trigger: voter a has a shorter `retention` than b and c, as has every voter that `init` adds to a cluster with a longer period than
 #   the default. After a lost quorum, the runbook recovers a, and then adds b again.
 # Expected: superseded values and deleted repositories stay for the cluster's period, or `recover` warns of the change.

@@ -17,6 +17,7 @@ struct MemberOptions {
   std::string name;
   std::string node_url;
   bool is_forced = false;
+  bool may_shorten_retention = false;
 };
 
 void print_members(Console& console, const nlohmann::json& result) {
@@ -36,8 +37,11 @@ nlohmann::json add_member(AdminClient& client, const MemberOptions& options) {
 }
 
 nlohmann::json remove_member(AdminClient& client, const MemberOptions& options) {
-  const std::string path = fmt::format("members/{}{}", net::encode_url_component(options.name),
-                                       options.is_forced ? "?force=1" : "");
+  std::string path = fmt::format("members/{}{}", net::encode_url_component(options.name),
+                                 options.is_forced ? "?force=1" : "");
+  if (options.may_shorten_retention) {
+    path += options.is_forced ? "&shorten_retention=1" : "?shorten_retention=1";
+  }
   return client.call("DELETE", path);
 }
 
@@ -92,6 +96,8 @@ void add_member_subcommand(CLI::App& admin, const AdminClientPointer& client, Co
     command->add_option("NAME", options->name, "The member to remove")->required();
     command->add_flag("--force", options->is_forced,
                       "Do not wait until a majority of the other voters holds all data");
+    command->add_flag("--shorten-retention", options->may_shorten_retention,
+                      "Remove it even if the other voters have a shorter retention period");
   };
   const auto add_node_url = [&](CLI::App* command) {
     command->add_option("NODE_URL", options->node_url, "The new node, which is running")
