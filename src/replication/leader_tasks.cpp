@@ -24,6 +24,7 @@ constexpr Milliseconds kAnnouncementInterval{2'000};
 constexpr Milliseconds kFormatLevelPollInterval{1'000};
 constexpr Milliseconds kTrimPollInterval{1'000};
 constexpr Milliseconds kTransferPollInterval{100};
+constexpr Milliseconds kPartitionPollInterval{500};
 // Bounds how often leadership circulates if the measurements mislead.
 constexpr Milliseconds kMinTransferInterval{5'000};
 
@@ -55,7 +56,9 @@ LeaderTasks::LeaderTasks(Replica& replica, EtcdClient& etcd, EtcdSupervisor& sup
       trim_task_("etcd space", kTrimPollInterval,
                  std::bind_front(&LeaderTasks::manage_space, this)),
       transfer_task_("leadership handover", kTransferPollInterval,
-                     std::bind_front(&LeaderTasks::transfer_if_slow, this)) {}
+                     std::bind_front(&LeaderTasks::transfer_if_slow, this)),
+      partition_task_("partition check", kPartitionPollInterval,
+                      bind_task(&LeaderTasks::transfer_if_partitioned)) {}
 
 PeriodicTask::Task LeaderTasks::bind_task(TaskMethod method) {
   return [this, method](const std::stop_token& stop_token) {
@@ -167,7 +170,8 @@ void LeaderTasks::manage_space(const std::stop_token& stop_token) {
   const ReplicaOptions& options = replica_.get_options();
   try {
     const StatePtr state = replica_.get_state();
-    const EtcdStatus status = reclaim_etcd_space(etcd_, options, stop_token);
+    const EtcdStatus status =
+        reclaim_etcd_space(etcd_, options, next_defragmentation_time_, stop_token);
     if (status.is_leader) {
       const bool is_too_large = is_log_too_large(status, options.etcd.quota_bytes);
       trim_log(is_too_large ? 0 : options.retained_entry_count, stop_token);
@@ -217,6 +221,15 @@ void LeaderTasks::transfer_if_slow(const std::stop_token& stop_token) {
     }
   } catch (const Error& error) {
     spdlog::debug("the leadership was not handed over: {}", error.what());
+  }
+}
+
+// A voter that does not reach the leader has no log, even if it reaches a majority.
+void LeaderTasks::transfer_if_partitioned(const std::stop_token& stop_token) {
+  const std::vector<Member> candidates = latency_monitor_.list_better_connected_voters(stop_token);
+  if (!candidates.empty() && replica_.get_status().is_leader) {
+    try_transfer(candidates);
+    sleep_unless_stopped(stop_token, kMinTransferInterval);
   }
 }
 

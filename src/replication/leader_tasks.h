@@ -38,6 +38,7 @@ class LeaderTasks {
   void manage_space(const std::stop_token& stop_token);
   void trim_log(uint64_t retained_count, const std::stop_token& stop_token);
   void transfer_if_slow(const std::stop_token& stop_token);
+  void transfer_if_partitioned(const std::stop_token& stop_token);
   bool try_transfer(const std::vector<Member>& candidates);
 
   Replica& replica_;
@@ -50,6 +51,7 @@ class LeaderTasks {
   RetentionTicker ticker_;
   std::map<std::pair<RepositoryId, Epoch>, Clock::time_point> sweep_start_times_;
   Sequence trimmed_sequence_ = 0;
+  Deadline next_defragmentation_time_;
   Deadline next_transfer_time_;
 
   PeriodicTask retention_task_;
@@ -60,6 +62,7 @@ class LeaderTasks {
   PeriodicTask format_level_task_;
   PeriodicTask trim_task_;
   PeriodicTask transfer_task_;
+  PeriodicTask partition_task_;
 };
 
 }  // namespace weir::replication

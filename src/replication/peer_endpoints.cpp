@@ -31,8 +31,21 @@ std::vector<Bytes> answer_call(const PeerContext& context, const ReadEntriesCall
   return context.applied_state.get_entries_after(call.position);
 }
 
+LogPosition answer_call(const PeerContext& context, const ReadMemberHeadCall& /*call*/) {
+  return context.etcd.read_head(get_deadline_after(kCallTimeout), {});
+}
+
+Empty answer_call(const PeerContext& context, const ConfirmEntriesCall& call) {
+  context.majority_log.confirm_entries(call.entries);
+  return {};
+}
+
+// The head may stay unpublished until the caller confirms it, for which it needs the snapshot.
 Bytes answer_call(const PeerContext& context, const ReadSnapshotCall& /*call*/) {
-  return encode_snapshot(*context.replica.read_current_state(kCallTimeout));
+  context.supervisor.get_history_fence().check_not_superseded();
+  const Sequence head = context.barrier.wait_for_head(get_deadline_after(kCallTimeout));
+  return encode_snapshot(
+      *context.applied_state.wait_for(head, get_deadline_after(kEntryPollTimeout)));
 }
 
 VoterStatus answer_call(const PeerContext& context, const ReadVoterStatusCall& /*call*/) {
@@ -56,6 +69,10 @@ uint64_t answer_call(const PeerContext& context, const ReadClusterTimeCall& /*ca
 
 uint64_t answer_call(const PeerContext& context, const ReadLatencyCall& /*call*/) {
   return context.latency_monitor.get_quorum_latency().count();
+}
+
+uint64_t answer_call(const PeerContext& context, const ReadReachableCountCall& /*call*/) {
+  return context.latency_monitor.count_reachable_voters({});
 }
 
 std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVoterCall& call) {
@@ -108,7 +125,10 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadClockCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterTimeCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterIdCall>(context),
+          make_endpoint<ReadMemberHeadCall>(context),
+          make_endpoint<ConfirmEntriesCall>(context),
           make_endpoint<ReadLatencyCall>(context),
+          make_endpoint<ReadReachableCountCall>(context),
           make_endpoint<ReplaceVoterCall>(context)};
 }
 

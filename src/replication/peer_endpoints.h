@@ -1,7 +1,9 @@
 #pragma once
 
+#include "replication/log/read_barrier.h"
 #include "replication/peer/cluster_clock.h"
 #include "replication/peer/latency_monitor.h"
+#include "replication/peer/majority_log.h"
 #include "replication/replica.h"
 #include "replication/voter/etcd_supervisor.h"
 
@@ -15,6 +17,8 @@ struct PeerContext {
   EtcdSupervisor& supervisor;
   const LatencyMonitor& latency_monitor;
   const ClusterClock& clock;
+  const MajorityLog& majority_log;
+  ReadBarrier& barrier;
 };
 
 std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context);

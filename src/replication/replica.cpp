@@ -11,6 +11,7 @@
 #include "replication/model/history.h"
 #include "replication/model/receipts.h"
 #include "replication/peer/cluster_clock.h"
+#include "replication/peer/majority_log.h"
 #include "replication/peer/remote_log.h"
 #include "replication/peer_endpoints.h"
 #include "replication/state/state_store.h"
@@ -92,16 +93,36 @@ class Replica::Implementation {
                             ? std::make_unique<LatencyMonitor>(
                                   options, peers, [this] { return supervisor->is_follower(); })
                             : nullptr),
+        majority_log(is_voter() ? make_majority_log() : nullptr),
         barrier(get_log(), applied_state, get_attempt_timeout(options)),
         appender(get_log(), get_attempt_timeout(options)),
         follower(get_log(), applied_state, make_follower_callbacks()) {}
 
   bool is_voter() const { return options.self.role == Role::voter; }
 
-  Log& get_log() const { return is_voter() ? static_cast<Log&>(*etcd) : *remote_log; }
+  Log& get_log() const { return is_voter() ? static_cast<Log&>(*majority_log) : *remote_log; }
+
+  std::unique_ptr<MajorityLog> make_majority_log() {
+    const auto update_marker = [this] {
+      supervisor->get_report();
+      if (!supervisor->is_trusted()) {
+        throw Error(ErrorCode::unavailable, "voter {} has not rejoined yet", options.self.name);
+      }
+    };
+    return std::make_unique<MajorityLog>(
+        options.self.name, *etcd, applied_state, peers,
+        MajorityLog::Callbacks{update_marker, [this] { supervisor->report_corruption(); }});
+  }
 
   LogFollower::Callbacks make_follower_callbacks() {
-    return {.fetch_snapshot =
+    // An edge receives only entries that a voter has published.
+    return {.offer_state =
+                [this](StatePtr state) {
+                  if (!is_voter()) {
+                    applied_state.publish(std::move(state));
+                  }
+                },
+            .fetch_snapshot =
                 [this](const std::stop_token& token) { return peers.fetch_snapshot(token); },
             // The rejoin rules keep the log from going back without this voter.
             .may_have_rolled_back =
@@ -176,6 +197,7 @@ class Replica::Implementation {
   const std::unique_ptr<RemoteLog> remote_log;            // Null on a voter.
   const std::unique_ptr<EtcdSupervisor> supervisor;       // Null on an edge.
   const std::unique_ptr<LatencyMonitor> latency_monitor;  // Null on an edge.
+  const std::unique_ptr<MajorityLog> majority_log;        // Null on an edge.
   ReadBarrier barrier;
   Appender appender;
   LogFollower follower;
@@ -245,7 +267,8 @@ std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
   std::vector<PeerEndpoint> endpoints;
   if (parts.is_voter()) {
     endpoints = make_voter_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor,
-                                      *parts.latency_monitor, parts.clock});
+                                      *parts.latency_monitor, parts.clock, *parts.majority_log,
+                                      parts.barrier});
   }
   endpoints.push_back(make_announcement_endpoint(parts.peers));
   endpoints.push_back(make_format_level_endpoint());
@@ -330,6 +353,10 @@ bool Replica::is_voter_slow(const std::string& name) const {
 
 int64_t Replica::get_unix_time() {
   return implementation_->clock.get_unix_time();
+}
+
+int64_t Replica::get_max_unix_time() {
+  return implementation_->clock.get_max_unix_time();
 }
 
 ReplicaStatus Replica::get_status() const {

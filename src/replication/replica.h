@@ -65,6 +65,8 @@ class Replica final : public ReplicatedLog {
 
   // See peer/clock_estimator.h. Throws unavailable until a majority has answered once.
   int64_t get_unix_time();
+  // Later than get_unix_time() while the voters' clocks leave the time undecided.
+  int64_t get_max_unix_time();
   // On an edge: whether that voter has lately been much slower than another.
   bool is_voter_slow(const std::string& name) const;
   ReplicaStatus get_status() const;

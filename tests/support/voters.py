@@ -67,8 +67,8 @@ def fail_segment_writes(node: Node) -> Iterator[None]:
 
 
 def delete_markers(cluster: Cluster) -> None:
-    """Deletes the continuity markers of a stopped cluster, as a reboot does."""
-    shutil.rmtree(cluster.directory / "runtime")
+    """Deletes the continuity markers, as a reboot does. A running voter cannot add one."""
+    shutil.rmtree((cluster.directory / "runtime").rename(cluster.directory / "runtime.deleted"))
 
 
 def start_new_voter(cluster: Cluster, reused_name: Optional[str] = None) -> Node:

@@ -10,6 +10,7 @@
 #include "client/swarm/piece_server.pb.h"
 #include "net/certificate_authority.h"
 #include "net/server/http_server.h"
+#include "util/age_timer.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "util/threads.h"
@@ -23,26 +24,15 @@ constexpr size_t kMaxRequestCount = 256;
 constexpr size_t kReservedCount = 16;
 constexpr size_t kMaxConnectionCount = 2048;
 
-// The monotonic clock stops while a laptop sleeps, and the wall clock can be set back.
-class Stopwatch {
- public:
-  std::chrono::seconds get_elapsed_time() const {
-    return std::max(std::chrono::duration_cast<std::chrono::seconds>(Clock::now() - start_),
-                    std::chrono::seconds(get_unix_time() - unix_start_));
+struct Store {
+  bool is_expired() const { return age.get_age() >= wire::kCredentialLifetime; }
+  // This host's clock may be wrong, so it only measures the time since a node stated its own.
+  int64_t get_node_time() const {
+    return trust.node_time() + std::chrono::floor<std::chrono::seconds>(age.get_age()).count();
   }
 
- private:
-  Clock::time_point start_ = Clock::now();
-  int64_t unix_start_ = get_unix_time();
-};
-
-struct Store {
-  bool is_expired() const { return age.get_elapsed_time() >= wire::kCredentialLifetime; }
-  // This host's clock may be wrong, so it only measures the time since a node stated its own.
-  int64_t get_node_time() const { return trust.node_time() + age.get_elapsed_time().count(); }
-
   wire::proto::SwarmTrust trust;  // Without keys until the first claim has returned.
-  Stopwatch age;
+  AgeTimer age;
 };
 
 struct PieceRequest {

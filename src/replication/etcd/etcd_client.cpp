@@ -45,6 +45,15 @@ std::vector<EtcdMember> parse_members(const Json& response) {
   return members;
 }
 
+bool is_intact(ByteView entry) {
+  try {
+    unwrap_envelope(entry, "log entry");
+    return true;
+  } catch (const Error& error) {
+    return error.get_code() != ErrorCode::corruption;
+  }
+}
+
 // Returns the entries in one message of a watch, and advances `next_revision` past them.
 std::vector<Bytes> parse_watch_result(const Json& result, uint64_t& next_revision) {
   if (get_integer_field(result, "compact_revision") != 0) {
@@ -57,6 +66,10 @@ std::vector<Bytes> parse_watch_result(const Json& result, uint64_t& next_revisio
   for (const Json& event : get_field(result, "events")) {
     const Json& pair = get_field(event, "kv");
     const uint64_t revision = get_integer_field(pair, "mod_revision");
+    // etcd 3.4.23 repeats a watch's events after it has installed a snapshot (etcd-io/etcd#15275).
+    if (revision < next_revision) {
+      continue;
+    }
     if (revision != next_revision++) {
       throw Error(ErrorCode::corruption, "the log has a gap: expected etcd revision {} but got {}",
                   next_revision - 1, revision);
@@ -114,8 +127,7 @@ ByteView extract_log_entry(ByteView raft_entry_data) {
 EtcdClient::EtcdClient(const ReplicaOptions& options)
     : url_(get_etcd_client_url(options) + "/v3/"),
       election_timeout_(options.etcd.election_timeout),
-      http_({.tls = options.tls}),
-      stale_read_guard_(election_timeout_) {}
+      http_({.tls = options.tls}) {}
 
 void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
   const Bytes head = wrap_in_envelope(serialize(compute_checksum(entry)));
@@ -124,29 +136,22 @@ void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token
   call_gateway(http_, url_ + "kv/txn", {{"success", operations}}, deadline, stop_token);
 }
 
+// A deposed leader of etcd 3.4.23 can answer a linearizable read from its old state
+// (etcd-io/etcd#20418), so this is a Raft proposal, which reads at its own position in the log.
+// The deletion is never executed. It only keeps etcd from treating the transaction as a read, and
+// unlike a put it is allowed during a NOSPACE alarm.
 EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_token& stop_token) {
-  const Json range = make_bounds_request();
-  const auto read = [&] {
-    const Json response = call_gateway(http_, url_ + "kv/range", range, deadline, stop_token);
-    return std::pair(get_raft_term(response), response);
-  };
-  // The deletion is never executed. It only keeps etcd from treating the transaction as a read,
-  // and unlike a put it is allowed during a NOSPACE alarm.
-  const auto propose = [&] {
-    const Json transaction = {
-        {"success", Json::array({{{"request_range", range}}})},
-        {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
-    const Json result = call_gateway(http_, url_ + "kv/txn", transaction, deadline, stop_token);
-    const Json& responses = get_field(result, "responses");
-    if (!responses.is_array() || responses.size() != 1) {
-      throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
-    }
-    return std::pair(get_raft_term(result), get_field(responses.front(), "response_range"));
-  };
+  const Json transaction = {
+      {"success", Json::array({{{"request_range", make_bounds_request()}}})},
+      {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
   const Clock::time_point start = Clock::now();
-  const auto [raft_term, response] = stale_read_guard_.read_linearizably(read, propose);
-  record_read({start, raft_term});
-  return Bounds::parse(response);
+  const Json result = call_gateway(http_, url_ + "kv/txn", transaction, deadline, stop_token);
+  const Json& responses = get_field(result, "responses");
+  if (!responses.is_array() || responses.size() != 1) {
+    throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
+  }
+  record_read({start, get_raft_term(result)});
+  return Bounds::parse(get_field(responses.front(), "response_range"));
 }
 
 void EtcdClient::record_read(const EtcdRead& read) {
@@ -184,8 +189,11 @@ void EtcdClient::follow(const LogPosition& position, EntryVisitor visitor,
     const std::vector<Bytes> received = parse_watch_result(result, next_revision);
     std::span<const Bytes> entries = received;
     if (!is_verified && !entries.empty()) {
-      unwrap_envelope(entries.front(), "log entry");
-      check_not_diverged(position, {position.sequence, compute_checksum(entries.front())});
+      // The head has its own copy of the checksum, so an idle log may end with a damaged entry.
+      if (position != bounds.head || is_intact(entries.front())) {
+        unwrap_envelope(entries.front(), "log entry");
+        check_not_diverged(position, {position.sequence, compute_checksum(entries.front())});
+      }
       entries = entries.subspan(1);
       is_verified = true;
     }
@@ -198,7 +206,7 @@ void EtcdClient::follow(const LogPosition& position, EntryVisitor visitor,
 
 void EtcdClient::trim(Sequence sequence, const std::stop_token& stop_token) {
   const Deadline deadline = get_deadline_after(kControlTimeout);
-  // Only the origin matters, which never changes. read_bounds() can fail on a full database.
+  // Only the origin matters, which never changes.
   const Bounds bounds = Bounds::parse(
       call_gateway(http_, url_ + "kv/range", make_bounds_request(), deadline, stop_token));
   if (sequence > bounds.origin.sequence) {

@@ -9,7 +9,6 @@
 #include <mutex>
 
 #include "net/http_client.h"
-#include "replication/etcd/workarounds/stale_reads.h"
 #include "replication/log/log.h"
 #include "replication/options/replica_options.h"
 
@@ -85,7 +84,6 @@ class EtcdClient final : public Log {
   const std::string url_;
   const Milliseconds election_timeout_;
   net::HttpClient http_;
-  StaleReadGuard stale_read_guard_;
   mutable std::mutex mutex_;  // Guards `last_read_`.
   EtcdRead last_read_;
 };

@@ -14,8 +14,9 @@ bool is_log_too_large(const EtcdStatus& status, uint64_t quota_bytes);
 bool is_database_small(const EtcdStatus& status, uint64_t quota_bytes);
 
 // One step for this voter's member. Call it periodically, with or without a quorum.
-// Returns the status after it.
+// Returns the status after it. The caller keeps `next_defragmentation_time` between the steps.
 EtcdStatus reclaim_etcd_space(EtcdClient& etcd, const ReplicaOptions& options,
+                              Deadline& next_defragmentation_time,
                               const std::stop_token& stop_token);
 
 }  // namespace weir::replication

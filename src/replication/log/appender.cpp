@@ -27,13 +27,13 @@ void Appender::enqueue(const std::shared_ptr<const Request>& request) {
 }
 
 void Appender::run(const std::stop_token& stop_token) {
-  while (!stop_token.stop_requested()) {
+  repeat_until_stopped("log append", stop_token, [&] {
     Batch batch = take_batch(stop_token);
     if (!batch.parts.empty()) {
       const bool is_appended = try_append(batch, stop_token);
       requeue_remaining_parts(std::move(batch), is_appended);
     }
-  }
+  });
 }
 
 Appender::Batch Appender::take_batch(const std::stop_token& stop_token) {
@@ -56,14 +56,15 @@ Appender::Batch Appender::take_batch(const std::stop_token& stop_token) {
 }
 
 bool Appender::try_append(const Batch& batch, const std::stop_token& stop_token) {
-  const Bytes entry = encode_entry(generate_nonce(), batch.parts);
-  const Deadline deadline = get_deadline_after(attempt_timeout_.get() +
-                                               Milliseconds(entry.size() / kBytesPerMillisecond));
+  Deadline deadline = Deadline::max();
   try {
+    const Bytes entry = encode_entry(generate_nonce(), batch.parts);
+    deadline = get_deadline_after(attempt_timeout_.get() +
+                                  Milliseconds(entry.size() / kBytesPerMillisecond));
     log_.append(entry, deadline, stop_token);
     attempt_timeout_.record_success();
     return true;
-  } catch (const Error& error) {
+  } catch (const std::exception& error) {
     spdlog::debug("a log append will be repeated: {}", error.what());
     attempt_timeout_.record_failure(deadline);
     sleep_unless_stopped(stop_token, kRetryDelay);

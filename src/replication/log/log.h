@@ -29,10 +29,14 @@ class Log {
                       const std::stop_token& stop_token) = 0;
 };
 
-// Throws the conflict error of Log::follow() unless a log that ends at `head` can contain
-// `position`.
+// Whether a log that ends at `head` cannot contain `position`.
+inline bool has_diverged(const LogPosition& position, const LogPosition& head) {
+  return head.sequence <= position.sequence && head != position;
+}
+
+// Throws the conflict error of Log::follow() if has_diverged().
 inline void check_not_diverged(const LogPosition& position, const LogPosition& head) {
-  if (head.sequence <= position.sequence && head != position) {
+  if (has_diverged(position, head)) {
     throw Error(ErrorCode::conflict,
                 "the log was rolled back or has forked: it does not contain entry {} with checksum "
                 "{:016x}, which this node has applied",
@@ -65,5 +69,10 @@ class AttemptTimeout {
 
 // The pause after a failed call, which keeps a refused connection from becoming a busy loop.
 inline constexpr Milliseconds kRetryDelay{25};
+
+// The body of a thread that the node cannot work without. Any exception from `step`, std::bad_alloc
+// included, is logged under `name`, and `step` is called again after a pause.
+void repeat_until_stopped(std::string_view name, const std::stop_token& stop_token,
+                          absl::FunctionRef<void()> step);
 
 }  // namespace weir::replication

@@ -25,43 +25,51 @@ std::string LogFollower::get_problem() const {
 }
 
 void LogFollower::run(const std::stop_token& stop_token) {
-  bool has_diverged = false;
-  while (!stop_token.stop_requested()) {
+  const std::stop_callback forward_stop(stop_token, [&] { stop_source_.request_stop(); });
+  repeat_until_stopped("log follower", stop_source_.get_token(), [&] {
     try {
-      if (!follow_or_install_snapshot(stop_token)) {
-        return;
-      }
+      follow_or_install_snapshot(stop_token);
     } catch (const Error& error) {
       if (error.get_code() == ErrorCode::unavailable) {
         sleep_unless_stopped(stop_token, kRetryDelay);
-        continue;
+        return;
       }
       // Damage to the local log can look like a divergence, so the first divergence is reported as
       // corruption, which replaces the local copy.
-      const bool is_first_divergence =
-          error.get_code() == ErrorCode::conflict && !std::exchange(has_diverged, true);
-      if (error.get_code() == ErrorCode::corruption || is_first_divergence) {
+      if (error.get_code() == ErrorCode::conflict && !std::exchange(has_diverged_, true)) {
         callbacks_.report_corruption();
       }
       set_problem(error.what());
       sleep_unless_stopped(stop_token, kProblemRetryDelay);
     }
-  }
+  });
 }
 
-bool LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) {
-  const auto apply_entries = [&](std::span<const Bytes> entries) {
-    applied_state_.apply(entries);
+void LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) {
+  const auto stage_entries = [&](std::span<const Bytes> entries) {
+    callbacks_.offer_state(applied_state_.stage(entries));
     set_problem("");
   };
+  // The staged entries may be from a member that has since been replaced.
+  applied_state_.discard_staged();
   try {
-    log_.follow(applied_state_.get()->get_position(), apply_entries, stop_token);
-    return true;
+    log_.follow(applied_state_.get()->get_position(), stage_entries, stop_token);
+    return;
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::expired) {
+    // A new member gets a copy of the leader's database, which may have the same damage. So the
+    // state must also get past the entry.
+    if (error.get_code() == ErrorCode::corruption) {
+      callbacks_.report_corruption();
+      set_problem(error.what());
+      sleep_unless_stopped(stop_token, kProblemRetryDelay);
+    } else if (error.get_code() != ErrorCode::expired) {
       throw;
     }
   }
+  install_snapshot(stop_token);
+}
+
+void LogFollower::install_snapshot(const std::stop_token& stop_token) {
   State snapshot = callbacks_.fetch_snapshot(stop_token);
   const LogPosition position = applied_state_.get()->get_position();
   // That says nothing about this node's own log, so it is not reported as a divergence.
@@ -74,13 +82,13 @@ bool LogFollower::follow_or_install_snapshot(const std::stop_token& stop_token) 
   // Nothing has been derived from the empty state.
   if (position.sequence > 0 && (has_other_id || callbacks_.may_have_rolled_back(snapshot))) {
     callbacks_.leave_history(snapshot);
-    return false;
+    stop_source_.request_stop();
+    return;
   }
   spdlog::info("installing a state snapshot: from log entry {} to {}", position.sequence,
                snapshot.get_position().sequence);
   applied_state_.install(std::move(snapshot));
   set_problem("");
-  return true;
 }
 
 void LogFollower::set_problem(const std::string& problem) {

@@ -13,7 +13,9 @@ namespace weir::replication {
 class LogFollower {
  public:
   struct Callbacks {
-    // Returns a current state from a peer. Called when the next entry has been trimmed.
+    // Called with each staged state. It publishes that, unless another thread does.
+    std::function<void(StatePtr)> offer_state;
+    // Returns a recent state from a peer. Called when the next entry is trimmed or damaged.
     std::function<State(const std::stop_token&)> fetch_snapshot;
     // Whether a snapshot with the same history id may come from disk images that were restored with
     // no recovery. It then counts as one of another history.
@@ -33,13 +35,17 @@ class LogFollower {
 
  private:
   void run(const std::stop_token& stop_token);
-  // Returns false after Callbacks::leave_history().
-  bool follow_or_install_snapshot(const std::stop_token& stop_token);
+  void follow_or_install_snapshot(const std::stop_token& stop_token);
+  void install_snapshot(const std::stop_token& stop_token);
   void set_problem(const std::string& problem);
 
   Log& log_;
   AppliedState& applied_state_;
   const Callbacks callbacks_;
+  // Used by `thread_` only.
+  bool has_diverged_ = false;
+  std::stop_source stop_source_;  // Also stopped after Callbacks::leave_history().
+
   mutable std::mutex mutex_;
   std::string problem_;
   std::jthread thread_;

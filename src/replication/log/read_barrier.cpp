@@ -41,8 +41,11 @@ void ReadBarrier::run(const std::stop_token& stop_token) {
   const auto is_round_needed = [&] {
     return waiter_count_ > 0 && requested_round_ > completed_round_;
   };
-  std::unique_lock lock(mutex_);
-  while (round_requested_.wait(lock, stop_token, is_round_needed) && !stop_token.stop_requested()) {
+  repeat_until_stopped("read barrier", stop_token, [&] {
+    std::unique_lock lock(mutex_);
+    if (!round_requested_.wait(lock, stop_token, is_round_needed)) {
+      return;
+    }
     const uint64_t round = ++started_round_;
     lock.unlock();
     if (run_round(round, stop_token)) {
@@ -51,8 +54,7 @@ void ReadBarrier::run(const std::stop_token& stop_token) {
     } else {
       sleep_unless_stopped(stop_token, kRetryDelay);
     }
-    lock.lock();
-  }
+  });
 }
 
 bool ReadBarrier::run_round(uint64_t round, const std::stop_token& stop_token) {

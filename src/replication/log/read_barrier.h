@@ -17,13 +17,15 @@ class ReadBarrier {
   // Throws unavailable at `deadline` and after stop().
   StatePtr read_current_state(Deadline deadline);
 
+  // The first half of read_current_state(): returns the sequence that it would wait for.
+  Sequence wait_for_head(Deadline deadline);
+
   // When read_current_state() last returned.
   Clock::time_point get_last_success_time() const { return last_success_time_; }
 
   void stop() { thread_.request_stop(); }
 
  private:
-  Sequence wait_for_head(Deadline deadline);
   void run(const std::stop_token& stop_token);
   // Returns false after a failure.
   bool run_round(uint64_t round, const std::stop_token& stop_token);

@@ -12,10 +12,13 @@ namespace {
 constexpr std::chrono::seconds kTolerance{5};
 constexpr std::chrono::days kMaxDisagreementTime{1};
 
-// Of two middle values the earlier is taken, so that in doubt nothing expires.
-Milliseconds find_median(std::vector<Milliseconds>& offsets) {
+// Of two middle values, takes the one that is nearer to `reference`, or else the earlier.
+Milliseconds find_median(std::vector<Milliseconds>& offsets,
+                         std::optional<Milliseconds> reference) {
   std::ranges::sort(offsets);
-  return offsets[(offsets.size() - 1) / 2];
+  const Milliseconds earlier = offsets[(offsets.size() - 1) / 2];
+  const Milliseconds later = offsets[offsets.size() / 2];
+  return reference && later - *reference < *reference - earlier ? later : earlier;
 }
 
 bool is_near(Milliseconds left, Milliseconds right) {
@@ -30,16 +33,22 @@ void ClockEstimator::record_sample(Clock::time_point now, ClockSample sample) {
     return std::cmp_greater_equal(std::ranges::count_if(others, std::bind_front(is_near, offset)),
                                   majority);
   };
-  const Milliseconds wall_median = find_median(sample.wall_offsets);
+  const Milliseconds wall_median =
+      find_median(sample.wall_offsets, is_established_ ? offset_ : std::nullopt);
   const bool have_all_answered = sample.wall_offsets.size() == sample.voter_count;
   const bool has_estimates = !sample.cluster_offsets.empty();
-  const Milliseconds median = has_estimates ? find_median(sample.cluster_offsets) : wall_median;
+  // An estimate is wrong only if its node's clock stood still, so the later of two is taken.
+  const Milliseconds median =
+      has_estimates ? find_median(sample.cluster_offsets, std::ranges::max(sample.cluster_offsets))
+                    : wall_median;
+  const Milliseconds later_wall_median = sample.wall_offsets[sample.wall_offsets.size() / 2];
 
   Milliseconds offset = offset_.value_or(median);
   if (!is_established_) {
     offset = median;
-    is_established_ =
-        has_estimates || have_all_answered || is_confirmed(wall_median, sample.wall_offsets);
+    is_established_ = has_estimates ||
+                      (have_all_answered && is_near(wall_median, later_wall_median)) ||
+                      is_confirmed(wall_median, sample.wall_offsets);
     agreement_time_ = now;
   } else if (!is_near(offset, median) && is_confirmed(median, sample.cluster_offsets)) {
     offset = median;  // This node's monotonic clock stood still, as in a suspended machine.
@@ -54,6 +63,9 @@ void ClockEstimator::record_sample(Clock::time_point now, ClockSample sample) {
     agreement_time_ = now;
   }
   offset_ = offset;
+  max_offset_ = is_established_     ? offset
+                : have_all_answered ? later_wall_median
+                                    : sample.wall_offsets.back();
 }
 
 }  // namespace weir::replication

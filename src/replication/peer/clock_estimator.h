@@ -7,8 +7,8 @@
 
 namespace weir::replication {
 
-// What the voters reported in one round. Each value is a Unix time minus this node's monotonic
-// clock.
+// What the voters reported in one round. Each value is a Unix time minus this node's
+// get_boot_time().
 struct ClockSample {
   size_t voter_count = 0;
   std::vector<Milliseconds> wall_offsets;     // Of their wall clocks.
@@ -25,10 +25,13 @@ class ClockEstimator {
 
   // Unix time minus the monotonic clock. Empty before the first sample.
   std::optional<Milliseconds> get_offset() const { return offset_; }
+  // The latest offset that may be right. It equals get_offset() once that is established.
+  Milliseconds get_max_offset() const { return max_offset_; }
   bool is_established() const { return is_established_; }
 
  private:
   std::optional<Milliseconds> offset_;
+  Milliseconds max_offset_{0};
   bool is_established_ = false;
   Clock::time_point agreement_time_;  // When the median last agreed with `offset_`.
 };

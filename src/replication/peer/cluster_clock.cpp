@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "util/age_timer.h"
+
 namespace weir::replication {
 namespace {
 
@@ -11,8 +13,8 @@ constexpr std::chrono::seconds kSampleInterval{1};
 constexpr std::chrono::seconds kEstablishedSampleInterval{5};
 constexpr std::chrono::seconds kSampleTimeout{2};
 
-Milliseconds get_monotonic_time() {
-  return std::chrono::duration_cast<Milliseconds>(Clock::now().time_since_epoch());
+int64_t to_unix_time(Milliseconds offset) {
+  return std::chrono::floor<std::chrono::seconds>(get_boot_time() + offset).count();
 }
 
 }  // namespace
@@ -30,27 +32,35 @@ ClusterClock::ClusterClock(VoterClient& peers)
         }
       }) {}
 
-int64_t ClusterClock::get_unix_time() {
+ClockEstimator ClusterClock::get_estimator() {
   std::unique_lock lock(mutex_);
   if (!estimator_.get_offset()) {
     lock.unlock();
     sample_voters({});
     lock.lock();
   }
-  const Milliseconds time = get_monotonic_time() + estimator_.get_offset().value_or(Milliseconds());
-  return std::chrono::floor<std::chrono::seconds>(time).count();
+  return estimator_;
+}
+
+int64_t ClusterClock::get_unix_time() {
+  return to_unix_time(get_estimator().get_offset().value_or(Milliseconds()));
+}
+
+int64_t ClusterClock::get_max_unix_time() {
+  return to_unix_time(get_estimator().get_max_offset());
 }
 
 std::optional<Milliseconds> ClusterClock::find_established_time() const {
   const std::scoped_lock lock(mutex_);
   const std::optional<Milliseconds> offset = estimator_.get_offset();
-  return offset && estimator_.is_established() ? std::optional(get_monotonic_time() + *offset)
+  return offset && estimator_.is_established() ? std::optional(get_boot_time() + *offset)
                                                : std::nullopt;
 }
 
 void ClusterClock::sample_voters(const std::stop_token& stop_token) {
   const std::vector<Member> voters = peers_.get_membership().list_active_voters();
   const Deadline deadline = get_deadline_after(kSampleTimeout);
+  const Milliseconds max_boot_time = get_boot_time() + kSampleTimeout;
   std::mutex sample_mutex;
   ClockSample sample{.voter_count = voters.size()};
   run_on_threads(voters.size(), voters.size(), [&](size_t index) {
@@ -58,9 +68,10 @@ void ClusterClock::sample_voters(const std::stop_token& stop_token) {
       const uint64_t time_ms =
           peers_.try_call(voters[index], call, deadline, stop_token).value_or(0);
       // A late answer means that this process was paused, and says nothing about the clocks.
-      if (time_ms != 0 && Clock::now() <= deadline) {
+      if (const Milliseconds boot_time = get_boot_time();
+          time_ms != 0 && boot_time <= max_boot_time) {
         const std::scoped_lock lock(sample_mutex);
-        offsets.push_back(Milliseconds(time_ms) - get_monotonic_time());
+        offsets.push_back(Milliseconds(time_ms) - boot_time);
       }
     };
     read_offset(ReadClockCall{}, sample.wall_offsets);

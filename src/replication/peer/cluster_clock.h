@@ -16,10 +16,14 @@ class ClusterClock {
 
   // Seconds since 1970. Throws unavailable if no majority has answered since the start.
   int64_t get_unix_time();
+  // The same for ClockEstimator::get_max_offset().
+  int64_t get_max_unix_time();
   // Since 1970, for other nodes. It never waits.
   std::optional<Milliseconds> find_established_time() const;
 
  private:
+  // Returns a copy that has had a sample.
+  ClockEstimator get_estimator();
   // Throws unavailable unless a majority of the active voters answers.
   void sample_voters(const std::stop_token& stop_token);
 

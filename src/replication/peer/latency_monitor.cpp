@@ -70,6 +70,47 @@ std::vector<Member> LatencyMonitor::list_faster_voters() const {
   return detector_.list_faster_voters();
 }
 
+size_t LatencyMonitor::count_reachable_voters(const std::stop_token& stop_token) const {
+  const std::vector<Member> voters = peers_.get_membership().list_active_voters();
+  const Deadline deadline = get_deadline_after(kProbeTimeout);
+  std::atomic<size_t> count = 0;
+  run_on_threads(voters.size(), voters.size(), [&](size_t index) {
+    if (voters[index].name == options_.self.name ||
+        peers_.try_call(voters[index], ReadLatencyCall{}, deadline, stop_token)) {
+      ++count;
+    }
+  });
+  return count;
+}
+
+std::vector<Member> LatencyMonitor::list_better_connected_voters(
+    const std::stop_token& stop_token) const {
+  std::unique_lock lock(mutex_);
+  const std::vector<VoterLatency> others = reachable_others_;
+  lock.unlock();
+  const size_t own_count = others.size() + 1;
+  if (own_count >= peers_.get_membership().list_active_voters().size()) {
+    return {};
+  }
+  std::vector<uint64_t> counts(others.size());
+  const Deadline deadline = get_deadline_after(2 * kProbeTimeout);
+  run_on_threads(others.size(), others.size(), [&](size_t index) {
+    counts[index] =
+        peers_.try_call(others[index].voter, ReadReachableCountCall{}, deadline, stop_token)
+            .value_or(0);
+  });
+  const uint64_t max_count = counts.empty() ? 0 : std::ranges::max(counts);
+  std::vector<Member> voters;
+  if (max_count > own_count && max_count > count_reachable_voters(stop_token)) {
+    for (size_t index = 0; index < others.size(); ++index) {
+      if (counts[index] == max_count) {
+        voters.push_back(others[index].voter);
+      }
+    }
+  }
+  return voters;
+}
+
 void LatencyMonitor::measure_round(const std::stop_token& stop_token) {
   const std::vector<Member> voters = peers_.get_membership().list_active_voters();
   std::vector<Milliseconds> round_trips(voters.size(), kProbeTimeout);
@@ -95,6 +136,7 @@ void LatencyMonitor::measure_round(const std::stop_token& stop_token) {
   std::ranges::sort(round_trips);
   const std::scoped_lock lock(mutex_);
   quorum_latency_ = round_trips.at(get_majority(voters.size()) - 1) + get_disk_latency();
+  reachable_others_ = others;
   detector_.record_round(Clock::now(), quorum_latency_, std::move(others));
 }
 

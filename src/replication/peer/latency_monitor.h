@@ -46,6 +46,11 @@ class LatencyMonitor {
   Milliseconds get_quorum_latency() const;
   std::vector<Member> list_faster_voters() const;
 
+  // Asks the active voters now. The count includes this voter.
+  size_t count_reachable_voters(const std::stop_token& stop_token) const;
+  // The voters that reach more voters than this one did both before and after they were asked.
+  std::vector<Member> list_better_connected_voters(const std::stop_token& stop_token) const;
+
  private:
   void measure_round(const std::stop_token& stop_token);
   void measure_disk();
@@ -59,7 +64,8 @@ class LatencyMonitor {
   mutable std::mutex mutex_;  // Guards the fields up to the tasks.
   Milliseconds quorum_latency_;
   SlowVoterDetector detector_;
-  std::array<Milliseconds, 2> sync_times_{};  // Of the latest probes, the newest last.
+  std::vector<VoterLatency> reachable_others_;  // Those that answered in the last round.
+  std::array<Milliseconds, 2> sync_times_{};    // Of the latest probes, the newest last.
   std::optional<Clock::time_point> sync_start_time_;
 
   PeriodicTask task_;

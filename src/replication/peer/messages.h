@@ -4,6 +4,7 @@
 #pragma once
 
 #include "replication/etcd/etcd_client.h"
+#include "replication/log/applied_state.h"
 #include "replication/rejoin/rejoin_controller.h"
 
 namespace weir::replication {
@@ -37,7 +38,24 @@ struct ReadEntriesCall {
   static auto get_fields(auto& self) { return std::tie(self.position); }
 };
 
-// The voter's state after a read barrier, from encode_snapshot().
+// The head in the voter's own etcd member (peer/majority_log.h). Release 0.3.0 lacks the route.
+struct ReadMemberHeadCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/member-head";
+  using Response = LogPosition;
+};
+
+// Succeeds once the voter has the same entries (peer/majority_log.h), and fails with conflict if it
+// has others. Release 0.3.0 lacks the route.
+struct ConfirmEntriesCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/confirm";
+  using Response = Empty;
+
+  EntryChecksums entries;
+
+  static auto get_fields(auto& self) { return std::tie(self.entries); }
+};
+
+// A recent state of a voter that has a quorum, from encode_snapshot().
 struct ReadSnapshotCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/snapshot";
   using Response = Bytes;
@@ -80,6 +98,12 @@ struct ReadClusterTimeCall : Empty {
 // The voter's quorum latency (peer/latency_monitor.h), in milliseconds.
 struct ReadLatencyCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/latency";
+  using Response = uint64_t;
+};
+
+// How many voters answer the voter now, with itself. Release 0.3.0 lacks the route.
+struct ReadReachableCountCall : Empty {
+  static constexpr std::string_view kPath = "/peer/v1/replication/reachable-count";
   using Response = uint64_t;
 };
 

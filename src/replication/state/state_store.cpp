@@ -11,11 +11,21 @@ namespace {
 // own do not: a directory whose files were copied at different times.
 constexpr ByteView kChecksumKey = "\xff";
 
+// Bounds a batch's header, the framing of one of its records, and the pair of kChecksumKey.
+constexpr size_t kMaxRecordOverheadBytes = 32;
+
+// RocksDB reports an unreadable block like a full disk, and only the text differs.
+bool is_unreadable(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  return status.IsIOError() && text.ends_with(std::generic_category().message(EIO)) &&
+         (text.find("While reading file") != text.npos || text.find("While pread") != text.npos);
+}
+
 void check_status(const rocksdb::Status& status, const Path& directory) {
   if (status.ok()) {
     return;
   }
-  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound();
+  const bool is_damaged = status.IsCorruption() || status.IsPathNotFound() || is_unreadable(status);
   throw Error(is_damaged ? ErrorCode::corruption : ErrorCode::io_failure, "state database {}: {}",
               directory.string(), status.ToString());
 }
@@ -107,7 +117,13 @@ void StateStore::save(const State& state) {
   if (!database_) {
     load();
   }
-  rocksdb::WriteBatch batch;
+  // A batch that fails to grow trips an assertion in Debian's build of RocksDB.
+  size_t batch_bytes = 2 * kMaxRecordOverheadBytes;
+  state.get_map().visit_changes_since(
+      stored_map_, [&](ByteView key, std::optional<ByteView> value) {
+        batch_bytes += key.size() + value.value_or(ByteView()).size() + kMaxRecordOverheadBytes;
+      });
+  rocksdb::WriteBatch batch(batch_bytes);
   uint64_t checksum = stored_checksum_;
   state.get_map().visit_changes_since(
       stored_map_, [&](ByteView key, std::optional<ByteView> value) {

@@ -23,15 +23,21 @@ Scope get_required_scope(Access access) {
 
 // Fills in the caller of `request`, or returns the refusal. A repository that does not exist is
 // refused like one that the token does not cover, so a refusal reveals no name.
-std::optional<Error> check_token(const replication::State& state, int64_t unix_time,
+std::optional<Error> check_token(const replication::State& state, replication::Replica& replica,
                                  std::string_view text, net::Request& request, Access access,
                                  std::string_view repository_name) {
   const std::optional<replication::Token> token = find_token_by_text(state, text);
   if (!token) {
     return Error(ErrorCode::unauthenticated, "the token is not valid, or has been revoked");
   }
-  if (token->expiry_unix_time <= static_cast<uint64_t>(unix_time)) {
-    return Error(ErrorCode::unauthenticated, "token {} has expired", token->id);
+  if (token->expiry_unix_time <= static_cast<uint64_t>(replica.get_max_unix_time())) {
+    if (token->expiry_unix_time <= static_cast<uint64_t>(replica.get_unix_time())) {
+      return Error(ErrorCode::unauthenticated, "token {} has expired", token->id);
+    }
+    return Error(ErrorCode::unavailable,
+                 "token {} has expired by one voter's clock but not by another's, and no majority "
+                 "of the voters agrees on the time",
+                 token->id);
   }
   const auto repository = replication::find_repository(state, repository_name);
   const auto repository_id = repository ? std::optional(repository->id) : std::nullopt;
@@ -83,24 +89,29 @@ void TokenAuthorizer::authorize(net::Request& request, Access access, std::strin
   if (text.empty()) {
     throw Error(ErrorCode::unauthenticated, "a token is required; send it as the password");
   }
-  const bool is_state_recent = barrier_time_.load() > Clock::now() - kMaxStateAge;
-  if (is_state_recent && !check_token(*replica_.get_state(), replica_.get_unix_time(), text,
-                                      request, access, repository)) {
+  if (is_state_recent() &&
+      !check_token(*replica_.get_state(), replica_, text, request, access, repository)) {
     return;
   }
   const replication::StatePtr state = read_current_state(replication::kDefaultTimeout);
   if (const std::optional<Error> refusal =
-          check_token(*state, replica_.get_unix_time(), text, request, access, repository)) {
+          check_token(*state, replica_, text, request, access, repository)) {
     throw Error(*refusal);
   }
 }
 
 replication::StatePtr TokenAuthorizer::read_current_state(Milliseconds timeout) {
-  const Clock::time_point start = Clock::now();
+  const AgeTimer timer;
   replication::StatePtr state = replica_.read_current_state(timeout);
   // A race can store an earlier time, which only causes one more barrier.
-  barrier_time_ = start;
+  const std::scoped_lock lock(mutex_);
+  barrier_timer_ = timer;
   return state;
+}
+
+bool TokenAuthorizer::is_state_recent() const {
+  const std::scoped_lock lock(mutex_);
+  return barrier_timer_ && barrier_timer_->get_age() < kMaxStateAge;
 }
 
 }  // namespace weir::server

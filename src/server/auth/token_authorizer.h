@@ -7,10 +7,11 @@
 
 #pragma once
 
-#include <atomic>
+#include <mutex>
 
 #include "replication/replica.h"
 #include "server/http/router.h"
+#include "util/age_timer.h"
 #include "util/threads.h"
 
 namespace weir::server {
@@ -28,11 +29,13 @@ class TokenAuthorizer {
 
  private:
   replication::StatePtr read_current_state(Milliseconds timeout);
+  bool is_state_recent() const;
 
   replication::Replica& replica_;
-  // The start of the latest read barrier that succeeded.
-  std::atomic<Clock::time_point> barrier_time_{Clock::time_point::min()};
-  // Keeps barrier_time_ recent, so that requests do not wait for a barrier.
+  mutable std::mutex mutex_;
+  // Since the start of the latest read barrier that succeeded. Guarded by `mutex_`.
+  std::optional<AgeTimer> barrier_timer_;
+  // Keeps the state recent, so that requests do not wait for a barrier.
   PeriodicTask refresh_task_;
 };
 

@@ -4,6 +4,7 @@
 #include "replication/model/refs.h"
 #include "server/http/native_pattern.h"
 #include "server/watch/change_notifier.h"
+#include "util/age_timer.h"
 #include "wire/watch.h"
 #include "wire/watch.pb.h"
 
@@ -142,6 +143,7 @@ void serve_watch(replication::Replica& replica, AdmissionController& admission,
   }
   const auto subscription =
       notifier.add_subscription(id, {query.patterns().begin(), query.patterns().end()});
+  const AgeTimer timer;
   ChangeCursor cursor(id, query);
   proto::WatchFrame frame = cursor.read_frame(*replica.get_state());
   state.reset();
@@ -161,6 +163,10 @@ void serve_watch(replication::Replica& replica, AdmissionController& admission,
       frame = cursor.read_frame(*signal.state);
     } else {
       frame = cursor.read_frame(*replica.get_state());
+    }
+    // After a suspension of the machine, the token must be checked before another event is sent.
+    if (!frame.events().empty() && timer.get_age() > kResponseDuration) {
+      return;
     }
   }
   write_frame(output, frame);

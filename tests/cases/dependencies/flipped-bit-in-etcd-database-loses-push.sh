@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N38.
-# Promises: C1 (a damaged disk gives no wrong answer and loses nothing acknowledged), B1, B2, B3, C6, C7.
+# Promise: a damaged disk gives no wrong answer and loses nothing acknowledged.
 # Trigger: one bit of etcd/member/snap/db flips on one of three voters, in the index of the last applied Raft entry,
 #   while that voter is stopped. A push lands on the others meanwhile, and the voter starts again.
 # Expected: the voter detects the damage and is replaced, or refuses reads and pushes.

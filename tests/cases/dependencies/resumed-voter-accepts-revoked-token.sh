@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N44.
-# Promises: S4 (no node serves a request that starts more than 4 s after its token's revocation), C1 (pauses of any length).
+# Promise: no node serves a request that starts more than 4 s after its token's revocation, after a pause of any length.
 # Trigger: one voter's machine is suspended for 20 s, and a token is revoked meanwhile. CLOCK_MONOTONIC does not count a
 #   suspension. The script stops the voter with SIGSTOP, disconnects it, and omits that time from that clock
 #   (suspended_clock.c; needs cc).

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: KS54.
-# Promise: B4 (an acknowledged push becomes visible everywhere within 5 seconds). A cause for the known bug KS54.
+# Promise: an acknowledged push becomes visible everywhere within 5 seconds.
 # Trigger: the one link between the leader and one other voter is cut for 30 s. Each of the two still reaches the third voter.
 # Expected: the voter takes its read barrier and the log through the third voter, as an edge does, or that voter becomes the leader.
 # Failure: it shows no push, and answers 503, for as long as the link is cut.

@@ -1,10 +1,9 @@
 #!/usr/bin/env bash
-# Known issue: KS6.
-# Known bug KS6. Promises: B1, B3, C25 (a voter with an old disk never forms a quorum that lacks an acknowledged push).
+# Promise: a voter with an old disk never forms a quorum that lacks an acknowledged push.
 # Trigger: one follower's weir-server is paused, but not its etcd, and the other follower is cut off. A copy of the paused voter's
 #   files is taken, and 2 s later a push creates a tag. The voter is killed, its files are overwritten in place by the copy,
 #   and it starts again while the leader is down.
-# Expected: the two followers wait for the leader.
+# Expected: the push is not acknowledged, or the two followers wait for the leader.
 # Failure: they form a quorum, and the acknowledged tag is gone, also after the leader returns.
 # CONTROL=1: weir-server is not paused after the copy.
 source "$(dirname "$0")/lib.sh"
@@ -22,7 +21,11 @@ sleep .5
 cp -a $data $WORK/image
 is_control && kill -CONT ${PID[$restored]}
 sleep 2
-timeout 30 git push -q ${URL[$leader]}/game.git main:refs/tags/release || fail_setup "the push of the tag failed"
+timeout 30 git push -q ${URL[$leader]}/game.git main:refs/tags/release || {
+  is_control && fail_setup "the push of the tag failed"
+  echo "the push was not acknowledged"
+  exit 0
+}
 sleep 1
 stop_process $restored $leader
 (

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N25.
-# Promise: C25 ("a voter that starts with a damaged disk rejoins by itself"), C28.
+# Promise: a voter that starts with a damaged disk rejoins by itself.
 # Trigger: one block of a stopped voter's etcd write-ahead log gives EIO. Needs root and a loop device.
 # Expected: the member is replaced, as it is when the same block has wrong bytes.
 # Failure: the voter stays not_ready until an operator acts. The status names the file.

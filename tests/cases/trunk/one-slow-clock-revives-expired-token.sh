@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N44.
-# Promise: S5, C1. docs/guarantees.md excepts only a majority of wrong clocks.
+# Promise: a token expires on time. docs/guarantees.md excepts only a majority of wrong clocks.
 # Trigger: one of three voters is down, and the other two restart. The wall clock of one of them is 10 minutes behind. Needs libfaketime.
 # Expected: a token that has expired is still refused, or the nodes answer 503.
 # Failure: both voters, also the one with the right clock, accept it. Of two clocks they take the earlier.

@@ -29,6 +29,8 @@ constexpr std::array kDamageMessages = {
     // The write-ahead log.
     "crc mismatch", R"("error":"wal: )", R"("error":"proto: )", R"("error":"unexpected EOF)",
     "cannot use none as id",
+    // A block of either is unreadable, or a write to it was lost.
+    "input/output error",
     // Raft has found that the log lacks entries that this member acknowledged.
     "is out of range [", "missing log entry"};
 

@@ -135,7 +135,9 @@ void WalReader::read_frames() {
     while (read_frame()) {
     }
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::corruption) {
+    // An unreadable block ends the log as a damaged one does. A visitor must not miss entries.
+    const bool is_unreadable = error.get_code() == ErrorCode::io_failure && !visitor_;
+    if (error.get_code() != ErrorCode::corruption && !is_unreadable) {
       throw;
     }
   }

@@ -1,0 +1,151 @@
+#include "replication/peer/majority_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace weir::replication {
+namespace {
+
+constexpr std::chrono::seconds kComparisonInterval{2};
+constexpr std::chrono::seconds kComparisonTimeout{2};
+constexpr Milliseconds kConfirmationTimeout = 3 * kEntryPollTimeout;
+
+}  // namespace
+
+MajorityLog::MajorityLog(std::string voter_name, Log& member_log, AppliedState& applied_state,
+                         VoterClient& peers, Callbacks callbacks)
+    : voter_name_(std::move(voter_name)),
+      member_log_(member_log),
+      applied_state_(applied_state),
+      peers_(peers),
+      callbacks_(std::move(callbacks)),
+      comparison_task_("head comparison", kComparisonInterval,
+                       std::bind_front(&MajorityLog::compare_heads, this)),
+      publication_thread_([this](const std::stop_token& stop_token) {
+        repeat_until_stopped("log publication", stop_token,
+                             [&] { publish_staged_entries(stop_token); });
+      }) {}
+
+void MajorityLog::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
+  member_log_.append(entry, deadline, stop_token);
+}
+
+void MajorityLog::follow(const LogPosition& position, EntryVisitor visitor,
+                         const std::stop_token& stop_token) {
+  member_log_.follow(position, visitor, stop_token);
+}
+
+// The voters of the published state may all have been removed by the staged entries.
+std::vector<Member> MajorityLog::list_active_voters() const {
+  const Membership staged = get_membership(*applied_state_.get_staged());
+  const Membership known = peers_.get_membership();
+  return (staged.version > known.version ? staged : known).list_active_voters();
+}
+
+template <typename Call>
+std::optional<typename Call::Response> MajorityLog::call_voter(const Member& voter,
+                                                               const Call& call, Deadline deadline,
+                                                               const std::stop_token& stop_token) {
+  try {
+    return peers_.call(voter, call, deadline, stop_token);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
+LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& stop_token) {
+  const std::scoped_lock lock(head_mutex_);
+  const LogPosition published = applied_state_.get()->get_position();
+  std::vector<Member> voters = list_active_voters();
+  const size_t majority = get_majority(voters.size());
+  const size_t own_count =
+      std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
+  const auto round = head_poll_.start_round(
+      voters, [this, published, deadline](const Member& voter, const std::stop_token& token) {
+        const LogPosition head =
+            call_voter(voter, ReadMemberHeadCall{}, deadline, token).value_or(published);
+        check_not_diverged(published, head);
+        return head;
+      });
+  const LogPosition own_head = member_log_.read_head(deadline, stop_token);
+  check_not_diverged(published, own_head);
+  std::vector<LogPosition> heads =
+      round->wait_for_answers(majority - own_count, deadline, stop_token);
+  heads.push_back(own_head);
+  return std::ranges::max(heads, {}, &LogPosition::sequence);
+}
+
+void MajorityLog::confirm_entries(const EntryChecksums& entries,
+                                  const std::stop_token& stop_token) const {
+  applied_state_.wait_for_same_entries(entries, get_deadline_after(kEntryPollTimeout), stop_token);
+  callbacks_.update_marker();
+}
+
+void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
+  const std::optional<StagedState> staged = applied_state_.wait_for_staged_state(stop_token);
+  if (!staged) {
+    return;
+  }
+  const std::vector<Member> voters = list_active_voters();
+  const Deadline deadline = get_deadline_after(kConfirmationTimeout);
+  const auto round = confirmation_poll_.start_round(
+      voters, [this, call = ConfirmEntriesCall{staged->entries}, deadline](
+                  const Member& voter, const std::stop_token& token) {
+        if (voter.name == voter_name_) {
+          confirm_entries(call.entries, token);
+        } else {
+          call_voter(voter, call, deadline, token);
+        }
+        return LogPosition{};
+      });
+  try {
+    round->wait_for_answers(get_majority(voters.size()), deadline, stop_token);
+    applied_state_.publish(staged->state);
+  } catch (const Error& error) {
+    spdlog::debug("log entry {} is not published yet: {}", staged->entries.last_sequence,
+                  error.what());
+    report_divergence(round->count_errors(ErrorCode::conflict), voters.size());
+    sleep_unless_stopped(stop_token, kRetryDelay);
+  }
+}
+
+// Heads are linearizable, so in one log each voter's is between the two reads of the own.
+void MajorityLog::compare_heads(const std::stop_token& stop_token) {
+  const std::vector<Member> voters = list_active_voters();
+  try {
+    const LogPosition earlier =
+        member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);
+    std::vector<std::optional<LogPosition>> heads(voters.size());
+    run_on_threads(voters.size(), voters.size(), [&](size_t index) {
+      if (voters[index].name != voter_name_) {
+        heads[index] = peers_.try_call(voters[index], ReadMemberHeadCall{},
+                                       get_deadline_after(kComparisonTimeout), stop_token);
+      }
+    });
+    const LogPosition later =
+        member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);
+    const auto is_dissenting = [&](const std::optional<LogPosition>& head) {
+      return head && (has_diverged(earlier, *head) || has_diverged(*head, later));
+    };
+    report_divergence(std::ranges::count_if(heads, is_dissenting), voters.size());
+  } catch (const Error& error) {
+    spdlog::debug("cannot compare the voters' heads: {}", error.what());
+    if (error.get_code() == ErrorCode::corruption) {
+      callbacks_.report_corruption();
+    }
+  }
+}
+
+void MajorityLog::report_divergence(size_t dissenting_count, size_t voter_count) const {
+  if (dissenting_count >= get_majority(voter_count)) {
+    spdlog::error("the log of this voter's etcd member differs from that of {} of the {} voters",
+                  dissenting_count, voter_count);
+    callbacks_.report_corruption();
+  }
+}
+
+}  // namespace weir::replication

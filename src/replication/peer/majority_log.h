@@ -1,0 +1,77 @@
+// A voter's view of the log: its own etcd member's, as far as a majority of the voters has the
+// same.
+//
+// Raft orders the entries, but each member applies them to its database alone, and numbers them
+// there. Damage, or a defect of etcd, can make one member omit or add entries with no gap. So:
+//
+//   1. An entry from the own member is only staged. It is published, and so served and
+//   acknowledged,
+//      once a majority of the voters has staged the same entries at the same sequence numbers.
+//   2. A head is the latest of those that a majority of the members has read after the call began.
+//
+// If at most a minority has diverged, each majority includes a right member. By rule 1 a published
+// state is then on the right log, and by rule 2 a barrier misses no entry of it. A member that a
+// majority contradicts is reported as damaged, and nothing that it returned has been published.
+//
+// A voter confirms entries only after it has written a continuity marker that covers them. So a
+// rollback of its files to before a published entry invalidates the marker (rejoin_controller.h).
+//
+// A voter of a release before 0.4.0 lacks both calls, and counts as agreeing.
+
+#pragma once
+
+#include "replication/peer/voter_client.h"
+#include "replication/peer/voter_poll.h"
+
+namespace weir::replication {
+
+// Thread-safe.
+class MajorityLog final : public Log {
+ public:
+  struct Callbacks {
+    // Writes a continuity marker for all that the member has applied. Throws if there is none.
+    std::function<void()> update_marker;
+    // Called while the member's log is damaged, or differs from that of a majority.
+    std::function<void()> report_corruption;
+  };
+
+  // The references must outlive the log. It publishes what is staged in `applied_state`.
+  MajorityLog(std::string voter_name, Log& member_log, AppliedState& applied_state,
+              VoterClient& peers, Callbacks callbacks);
+
+  void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
+  LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
+  // The caller must stage the entries, and not publish them.
+  void follow(const LogPosition& position, EntryVisitor visitor,
+              const std::stop_token& stop_token) override;
+
+  // Answers a ConfirmEntriesCall.
+  void confirm_entries(const EntryChecksums& entries, const std::stop_token& stop_token = {}) const;
+
+ private:
+  std::vector<Member> list_active_voters() const;
+  // Returns nullopt if `voter` lacks the route.
+  template <typename Call>
+  std::optional<typename Call::Response> call_voter(const Member& voter, const Call& call,
+                                                    Deadline deadline,
+                                                    const std::stop_token& stop_token);
+  // Waits for staged entries, and makes one attempt to publish them.
+  void publish_staged_entries(const std::stop_token& stop_token);
+  // Finds a divergence that no staged entry shows, such as the omission of the latest entries.
+  void compare_heads(const std::stop_token& stop_token);
+  void report_divergence(size_t dissenting_count, size_t voter_count) const;
+
+  const std::string voter_name_;
+  Log& member_log_;
+  AppliedState& applied_state_;
+  VoterClient& peers_;
+  const Callbacks callbacks_;
+
+  std::mutex head_mutex_;  // Held for a whole round of `head_poll_`.
+  VoterPoll head_poll_;
+  VoterPoll confirmation_poll_;  // Used by `publication_thread_` only.
+  PeriodicTask comparison_task_;
+  std::jthread publication_thread_;
+};
+
+}  // namespace weir::replication
