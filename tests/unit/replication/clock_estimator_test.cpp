@@ -41,7 +41,27 @@ TEST_F(ClockEstimatorTest, RestartedNodeTakesTheEstimateOfTheOthers) {
 TEST_F(ClockEstimatorTest, TwoClocksThatDisagreeEstablishNothing) {
   record({-12h, 0s});
   EXPECT_FALSE(estimator.is_established());
+  EXPECT_EQ(estimator.get_max_offset(), 0s);
   EXPECT_EQ(record({-12h, 0s, 0s}), 0s);
+}
+
+TEST_F(ClockEstimatorTest, HalfOfAllClocksEstablishesNothing) {
+  estimator.record_sample(now, {2, {-12h, 0s}});
+  EXPECT_FALSE(estimator.is_established());
+  EXPECT_EQ(estimator.get_max_offset(), 0s);
+}
+
+TEST_F(ClockEstimatorTest, OneSlowClockOfTwoNeverMovesTheTime) {
+  record({0s, 0s, 0s});
+  for (Milliseconds offset = 0s; offset > -20s; offset -= 1s) {
+    EXPECT_EQ(record({offset, 0s}), 0s);
+  }
+  now += 25h;
+  EXPECT_EQ(record({-12h, 0s}), 0s);
+}
+
+TEST_F(ClockEstimatorTest, RestartedNodeIgnoresAnEstimateThatStoodStill) {
+  EXPECT_EQ(record({-1h, 0s, 0s}, {-1h, 0s}), 0s);
 }
 
 TEST_F(ClockEstimatorTest, SuspendedNodeCatchesUp) {

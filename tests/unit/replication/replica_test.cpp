@@ -117,6 +117,23 @@ TEST(Replica, InstallsASnapshotWhenTheLogHasBeenTrimmed) {
   EXPECT_EQ(get_ref_number(*cluster.read_state(3), repository, kTopic), 41);
 }
 
+// The first voter cannot publish the entry without the second, which needs its snapshot to confirm.
+TEST(Replica, ServesASnapshotWhileTheHeadAwaitsTheCallersConfirmation) {
+  TestCluster cluster({.retained_entry_count = 8});
+  const RepositoryRecord repository = create_repository(cluster);
+  const LogPosition old_position = cluster.read_state(0)->get_position();
+  advance_topic(cluster.get_replica(0), repository, 0, 40);
+  wait_until([&] { return is_trimmed(cluster.get_options(1), old_position); },
+             "the log is trimmed");
+  cluster.stop_node(2);
+  cluster.stop_node(1);
+  std::filesystem::remove_all(get_state_directory(cluster.get_options(1)));
+  const std::jthread pusher([&] { advance_topic(cluster.get_replica(0), repository, 40, 41); });
+  cluster.start_node(1);
+  wait_until([&] { return get_ref_number(*cluster.read_state(1), repository, kTopic) == 41; },
+             "the push is visible");
+}
+
 // The entries add up to twice the quota, and are far fewer than are retained by count.
 TEST(Replica, TrimsByBytesAndRecoversFromAFullDatabase) {
   constexpr uint64_t kQuotaBytes = 4 * kMebibyte;

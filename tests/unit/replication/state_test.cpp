@@ -178,6 +178,20 @@ TEST_F(StateStoreTest, SavesAgainAfterWritesHaveFailed) {
   EXPECT_EQ(encode_snapshot(store.load()), encode_snapshot(state));
 }
 
+// A read of /proc/self/mem at offset 0 fails with EIO.
+TEST_F(StateStoreTest, DiscardsAnUnreadableDatabase) {
+  save_two_states();
+  const Bytes name = read_file(directory.get_path() / "CURRENT");
+  const Path manifest = directory.get_path() / name.substr(0, name.find('\n'));
+  std::filesystem::remove(manifest);
+  std::filesystem::create_symlink("/proc/self/mem", manifest);
+  StateStore store(directory.get_path());
+  EXPECT_TRUE(list_repositories(store.load()).empty());
+  store.save(state);
+  EXPECT_EQ(encode_snapshot(store.load()), encode_snapshot(state));
+  std::filesystem::remove_all(directory.get_path().string() + ".damaged");
+}
+
 TEST_F(StateStoreTest, DiscardsADamagedDatabase) {
   save_two_states();
   StateStore(directory.get_path()).load();  // Turns RocksDB's log into a table file.
