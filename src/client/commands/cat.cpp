@@ -1,5 +1,6 @@
 #include "client/commands/cat.h"
 
+#include "client/store/pack_repair.h"
 #include "client/store/paths.h"
 #include "client/workspace/checkout/checkout_blobs.h"
 #include "client/workspace/history/revision.h"
@@ -62,8 +63,13 @@ void write_tree_listing(git::HashAlgorithm algorithm, ByteView tree, Sink& outpu
 
 void write_object(LocalRepository& repository, ObjectFetcher& fetcher, std::string_view name,
                   const Path& current_directory, Sink& output) {
-  const git::ObjectId id = resolve_object(repository, fetcher, name, current_directory);
   const ObjectStore& objects = repository.get_objects();
+  git::ObjectId id;
+  const auto warn = [&](std::string_view message) { fetcher.get_progress().warn(message); };
+  run_with_pack_repair(objects, warn, [&](bool /*is_repeated*/) {
+    id = resolve_object(repository, fetcher, name, current_directory);
+    objects.verify_object(id);  // Bytes that have reached `output` cannot be withdrawn.
+  });
   const std::optional<git::ObjectHeader> header = objects.try_read_header(id);
   if (header && header->type == git::ObjectType::tree) {
     write_tree_listing(objects.get_algorithm(), objects.read(id, header->type), output);

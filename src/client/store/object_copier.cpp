@@ -11,6 +11,7 @@ namespace weir::client {
 namespace {
 
 std::vector<git::PackIndexEntry> list_by_offset(const git::PackIndex& index) {
+  index.verify_checksum();  // The CRC of an entry does not cover its id.
   std::vector<git::PackIndexEntry> entries(index.get_entry_count());
   for (uint32_t position = 0; position < entries.size(); ++position) {
     entries[position] = {index.get_id(position), index.get_crc(position),

@@ -8,6 +8,7 @@
 #include "client/store/loose_objects.h"
 #include "client/store/pack_reader.h"
 #include "client/store/staged_file.h"
+#include "git/hasher.h"
 #include "util/error.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -84,6 +85,13 @@ PackList scan_packs(const std::vector<Path>& directories, git::HashAlgorithm alg
     return std::pair(pack->get_index().get_entry_count(), pack.get());
   });
   return packs;
+}
+
+// zlib's checksum covers the bytes of an entry, but not the index offset that led to the entry.
+void check_content_hash(const git::ObjectId& id, const git::ObjectId& actual_id) {
+  if (actual_id != id) {
+    throw DamagedObjectError(id, Error(ErrorCode::corruption, "it does not match its hash"));
+  }
 }
 
 }  // namespace
@@ -204,6 +212,9 @@ std::optional<git::Object> ObjectStore::try_read(const git::ObjectId& id) const 
                       },
                       [&](const LooseObject& object) { result = object.read_object(); },
                   });
+  if (result) {
+    check_content_hash(id, git::hash_object(algorithm_, result->type, result->data));
+  }
   return result;
 }
 
@@ -219,13 +230,31 @@ std::optional<git::ObjectHeader> ObjectStore::try_read_header(const git::ObjectI
 }
 
 void ObjectStore::read_to_sink(const git::ObjectId& id, Sink& output) const {
+  git::Hasher hasher(algorithm_);
+  CallbackSink hashing_output([&](ByteView data) {
+    hasher.write(data);
+    output.write(data);
+  });
   const Overloaded read{
-      [&](const Pack& pack, uint64_t offset) { pack_reader_->read_to_sink(pack, offset, output); },
-      [&](const LooseObject& object) { object.read_to_sink(output); },
+      [&](const Pack& pack, uint64_t offset) {
+        const git::ObjectHeader header = pack_reader_->read_header(pack, offset);
+        hasher = git::Hasher(algorithm_, header.type, header.size);
+        pack_reader_->read_to_sink(pack, offset, hashing_output);
+      },
+      [&](const LooseObject& object) {
+        hasher = git::Hasher(algorithm_, object.get_header().type, object.get_header().size);
+        object.read_to_sink(hashing_output);
+      },
   };
   if (!read_stored(id, read)) {
     throw Error(ErrorCode::not_found, "object {} is missing", id);
   }
+  check_content_hash(id, hasher.finish());
+}
+
+void ObjectStore::verify_object(const git::ObjectId& id) const {
+  CallbackSink discard([](ByteView) {});
+  read_to_sink(id, discard);
 }
 
 std::vector<git::ObjectId> ObjectStore::find_by_prefix(std::string_view prefix,

@@ -17,7 +17,8 @@ class PackReader;
 // (virtual/blob_alternate.h). It is meant for stock Git, so ObjectStore ignores it.
 inline constexpr std::string_view kVirtualAlternateSuffix = "weir-virtual/control/objects";
 
-// The stored copy of an object cannot be decoded. Its code is corruption.
+// The stored copy of an object cannot be decoded, or does not hash to its id. Its code is
+// corruption.
 class DamagedObjectError final : public Error {
  public:
   DamagedObjectError(const git::ObjectId& id, const Error& cause)
@@ -32,7 +33,7 @@ class DamagedObjectError final : public Error {
 };
 
 // Reads a Git objects directory and its alternates: packs and loose objects. It never fetches.
-// Reads do not hash the content; damaged data throws DamagedObjectError. Thread-safe.
+// Each read of content hashes it; damaged data throws DamagedObjectError. Thread-safe.
 //
 // It suits a process that runs for weeks: a pack whose file was removed is unmapped at the next
 // refresh() or miss, once no reader uses it.
@@ -57,9 +58,13 @@ class ObjectStore final : public git::ObjectSource {
 
   // These look at the directory again before they report an object as absent.
   std::optional<git::Object> try_read(const git::ObjectId& id) const override;
+  // The header is not verified, since that would need the content.
   std::optional<git::ObjectHeader> try_read_header(const git::ObjectId& id) const;
-  // Writes the content, in constant memory unless it is stored as a delta. Throws not_found.
+  // Writes the content, in constant memory unless it is stored as a delta. Throws not_found. The
+  // hash is compared after the last write, so the caller discards the output after an exception.
   void read_to_sink(const git::ObjectId& id, Sink& output) const;
+  // As read_to_sink(), without output.
+  void verify_object(const git::ObjectId& id) const;
 
   // For copying an entry without inflating it. It uses the same listings as contains().
   std::optional<PackedLocation> find_packed(const git::ObjectId& id) const;

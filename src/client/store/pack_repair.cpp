@@ -2,7 +2,6 @@
 
 #include "client/store/object_copier.h"
 #include "client/store/pack_merge.h"
-#include "git/hasher.h"
 
 namespace weir::client {
 namespace {
@@ -12,11 +11,13 @@ constexpr int kMaxRepairCount = 128;
 
 bool is_object_intact(const ObjectStore& store, const git::ObjectId& id) {
   try {
-    const git::ObjectHeader header = store.try_read_header(id).value_or(git::ObjectHeader());
-    git::Hasher hasher(store.get_algorithm(), header.type, header.size);
-    store.read_to_sink(id, hasher);
-    return hasher.finish() == id;
-  } catch (const DamagedObjectError&) {
+    store.verify_object(id);
+    return true;
+  } catch (const Error& error) {
+    // A damaged id or fan-out entry makes the search of the index miss the entry.
+    if (error.get_code() != ErrorCode::corruption && error.get_code() != ErrorCode::not_found) {
+      throw;
+    }
     return false;
   }
 }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N53.
-# Promise: W2, B7, B10 (the client hashes every object from any source before use; no file gets the bytes of a damaged pack).
+# Promise: the client hashes every object from any source before use; no file gets the bytes of a damaged pack.
 # Trigger: one bit flips in the offset table of a fetched pack's index, so that the offset is that of another blob.
 #          A sync then checks that blob out from .git.
 # Expected: the sync fetches the blob again, or fails.

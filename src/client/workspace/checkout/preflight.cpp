@@ -56,6 +56,9 @@ uint64_t get_blob_size(const ObjectStore& objects, const FileChange& change) {
   const std::optional<git::ObjectHeader> header =
       objects.try_read_header(change.new_record->get_id());
   if (!header || header->type != git::ObjectType::blob) {
+    if (header) {
+      objects.verify_object(change.new_record->get_id());  // Damage can explain the type.
+    }
     throw Error(ErrorCode::not_found, "blob {} of {} is missing", change.new_record->get_id(),
                 quote_text(change.get_path()));
   }
