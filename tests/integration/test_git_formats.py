@@ -79,7 +79,7 @@ def test_core_fsync_is_set_in_adopted_and_older_workspaces(git, origin, tmp_path
     workspace = origin.clone()
     workspace.run("config", "--unset", "core.fsync")
     workspace.run_weir("status")
-    assert workspace.get_output("config", "core.fsync") == "index"
+    assert workspace.get_output("config", "core.fsync") == "added"
     workspace.run("config", "core.fsync", "all")
     workspace.run_weir("sync")
     assert workspace.get_output("config", "--get-all", "core.fsync") == "all"
@@ -88,4 +88,4 @@ def test_core_fsync_is_set_in_adopted_and_older_workspaces(git, origin, tmp_path
     workspace.run_weir("-C", clone.path, "status")
     assert clone.get_output("config", "core.fsync", check=False) == ""
     workspace.run_weir("-C", clone.path, "adopt")
-    assert clone.get_output("config", "core.fsync") == "index"
+    assert clone.get_output("config", "core.fsync") == "added"

@@ -1,6 +1,7 @@
 """Sparse files, named profiles and `weir profile`."""
 
 import pytest
+from support.workspaces import SPARSE_INDEX_ENVIRONMENT
 
 FILES = {
     "README": "root",
@@ -21,7 +22,7 @@ def first_commit(origin):
 
 
 def test_profile_with_includes_uses_a_sparse_index(origin):
-    workspace = origin.clone("--profile", "game")
+    workspace = origin.clone("--profile", "game", env=SPARSE_INDEX_ENVIRONMENT)
     assert workspace.get_output("ls-files", "--sparse").split() == [
         ".weir/",
         "README",

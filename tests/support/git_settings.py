@@ -50,7 +50,7 @@ VARIED = [
     "includeIf.onbranch:nothing.path={root}/included",
     "index.recordEndOfIndexEntries=true index.recordOffsetTable=true index.threads=2",
     "index.skipHash=true",
-    "index.sparse=false",
+    "index.sparse=true",
     "index.version=4",
     "init.defaultBranch=trunk init.defaultObjectFormat=sha256",
     "init.templateDir={root}/template",

@@ -13,6 +13,13 @@ from typing import Any, Mapping, Optional, Sequence, Union
 from support.git import Git, GitRepository
 from support.programs import Argument, run_weir
 
+# The environment of a clone whose profile is to use a sparse index.
+SPARSE_INDEX_ENVIRONMENT = {
+    "GIT_CONFIG_COUNT": "1",
+    "GIT_CONFIG_KEY_0": "index.sparse",
+    "GIT_CONFIG_VALUE_0": "true",
+}
+
 
 @dataclass(frozen=True)
 class Entry:

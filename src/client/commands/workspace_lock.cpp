@@ -19,19 +19,6 @@ namespace {
 constexpr Milliseconds kSilentWaitTime{500};
 constexpr Milliseconds kPollInterval{2};
 
-// For a workspace of an earlier release. A full or read-only disk must not fail the command.
-void add_missing_settings(LocalRepository& repository, ObjectFetcher& fetcher) {
-  const std::vector<ConfigChange> settings = get_fsync_settings(repository.get_config());
-  if (settings.empty() || repository.get_remote_setting("vcs") != "weir") {
-    return;
-  }
-  try {
-    update_config(repository.get_directory(), settings);
-  } catch (const Error& error) {
-    fetcher.get_progress().warn(fmt::format("cannot set core.fsync: {}", error.what()));
-  }
-}
-
 }  // namespace
 
 // The lock is on the directory itself, so taking it needs no free disk space.
@@ -58,7 +45,7 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
   }
   remove_stale_locks(repository.get_directory());
   remove_stale_pack_files(repository.get_objects());
-  add_missing_settings(repository, fetcher);
+  add_missing_settings(repository, fetcher.get_progress());
   if (purpose == LockPurpose::force_checkout) {
     return;
   }

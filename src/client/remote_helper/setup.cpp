@@ -3,8 +3,12 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include "client/workspace/sparse/selection.h"
+
 namespace weir::client {
 namespace {
+
+constexpr char kFsyncKey[] = "core.fsync";
 
 std::string get_vcs_key(std::string_view remote_name) {
   return fmt::format("remote.{}.vcs", remote_name);
@@ -19,6 +23,26 @@ std::string make_fallback_alias() {
       absl::StrReplaceAll(("/" / program).native(), {{"'", R"('\'')"}}));
 }
 
+// Returns those that `config` lacks.
+std::vector<ConfigChange> get_protective_settings(const Config& config) {
+  std::vector<ConfigChange> settings;
+  // Git's default syncs no loose object, ref or index, and a power loss can leave them empty.
+  // Releases up to 0.3.0 wrote "index".
+  if (config.get_string(kFsyncKey).value_or("index") == "index") {
+    settings.push_back({kFsyncKey, {"added"}});
+  }
+  // `git gc` does not traverse a promisor object, so it takes the local objects below one for
+  // unreachable. The server may have expired its copies.
+  if (config.get_string("gc.pruneExpire") != "never") {
+    settings.push_back({"gc.pruneExpire", {"never"}});
+  }
+  // Otherwise Git before 2.41 keeps those as loose objects, and then advises `git prune`.
+  if (!config.get_string("gc.cruftPacks")) {
+    settings.push_back({"gc.cruftPacks", {"true"}});
+  }
+  return settings;
+}
+
 }  // namespace
 
 std::vector<ConfigChange> get_workspace_settings(const Config& config,
@@ -28,16 +52,46 @@ std::vector<ConfigChange> get_workspace_settings(const Config& config,
       {"alias.remote-weir", {make_fallback_alias()}},
       // Git refuses unknown helpers in commands that no user typed, such as submodule updates.
       {"protocol.weir.allow", {"always"}}};
-  std::ranges::move(get_fsync_settings(config), std::back_inserter(settings));
+  std::ranges::move(get_protective_settings(config), std::back_inserter(settings));
   return settings;
 }
 
-// Even `git status` replaces the index. Unless Git syncs it, a power loss can leave it empty.
-std::vector<ConfigChange> get_fsync_settings(const Config& config) {
-  if (config.get_string("core.fsync")) {
-    return {};
+void add_missing_settings(LocalRepository& repository, Progress& progress) {
+  if (repository.get_remote_setting("vcs") != "weir") {
+    return;
   }
-  return {{"core.fsync", {"index"}}};
+  try {
+    const GitDirectory& directory = repository.get_directory();
+    std::vector<ConfigChange> settings = get_protective_settings(repository.get_config());
+    if (!settings.empty()) {
+      // A value in the workspace's own file is the user's choice for this workspace.
+      const Config own_config = Config::load_file(directory.common_dir / "config");
+      std::erase_if(settings, [&](const ConfigChange& setting) {
+        return setting.key != kFsyncKey && own_config.get_string(setting.key);
+      });
+    }
+    if (!settings.empty()) {
+      update_config(directory, settings);
+    }
+    update_sparse_settings(repository);
+  } catch (const Error& error) {
+    progress.warn(fmt::format("cannot update the workspace's Git settings: {}", error.what()));
+  }
+}
+
+void inherit_fsync_setting(const Config& workspace_config, const GitDirectory& submodule,
+                           Progress& progress) {
+  try {
+    const std::optional<std::string> value = workspace_config.get_string(kFsyncKey);
+    const Path path = submodule.common_dir / "config";
+    // The search of the text saves a process for each submodule and sync.
+    if (value && read_file(path).find("\tfsync = ") == Bytes::npos &&
+        !Config::load_file(path).get_string(kFsyncKey)) {
+      update_config(submodule, {{kFsyncKey, {*value}}});
+    }
+  } catch (const Error& error) {
+    progress.warn(fmt::format("cannot set core.fsync in a submodule: {}", error.what()));
+  }
 }
 
 ConfigChange get_helper_removal(std::string_view remote_name) {

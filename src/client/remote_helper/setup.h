@@ -2,7 +2,8 @@
 
 #pragma once
 
-#include "client/store/config.h"
+#include "client/store/local_repository.h"
+#include "client/transport/progress.h"
 
 namespace weir::client {
 
@@ -12,8 +13,15 @@ namespace weir::client {
 std::vector<ConfigChange> get_workspace_settings(const Config& config,
                                                  std::string_view remote_name);
 
-// The part of them that makes Git sync the index. Empty if `config` has a value of core.fsync.
-std::vector<ConfigChange> get_fsync_settings(const Config& config);
+// Gives a workspace of an earlier release the settings that protect local work, and may reload the
+// configuration. It does nothing in a clone that was not adopted. A failure, as on a full or
+// read-only disk, is only a warning.
+void add_missing_settings(LocalRepository& repository, Progress& progress);
+
+// Gives a submodule's repository the workspace's core.fsync, unless it has a value of its own. A
+// failure is only a warning.
+void inherit_fsync_setting(const Config& workspace_config, const GitDirectory& submodule,
+                           Progress& progress);
 
 // Removes what get_workspace_settings() sets for the remote.
 ConfigChange get_helper_removal(std::string_view remote_name);

@@ -1,6 +1,4 @@
 #!/bin/bash
-# Known issue: KC40, KC41.
-# KC40. Promises W1, U7 (limit X30). Needs Git 2.39 on PATH.
 # Trigger: in a workspace with a profile and default settings, a file is added with `git add -N`, and `git mv` renames another.
 # Expected: the index keeps its entries and the staged change.
 # Failure: Git damages the sparse index that weir turned on, and the staged change is lost.

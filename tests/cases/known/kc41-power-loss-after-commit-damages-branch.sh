@@ -1,6 +1,4 @@
 #!/bin/bash
-# Known issue: KC40, KC41.
-# KC41. Promises B8, W7 (limit X26). Needs root, a loop device, mkfs.ext4 and xfs_io.
 # Trigger: the workspace's file system (a private ext4 image, default options) loses power 7 s after `git commit`.
 # Expected: the branch has the old or the new commit, and the workspace works.
 # Failure: the branch names an empty object, or is empty itself, and Git and weir fail.

@@ -1,6 +1,7 @@
 #include "client/workspace/sparse/selection.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/store/lock_file.h"
 #include "client/workspace/attributes/conversion.h"
@@ -14,6 +15,11 @@ constexpr std::string_view kIncludeDirective = "%include";
 constexpr std::string_view kRootFilesDirective = "%root-files";
 constexpr std::string_view kProfileComment = "# weir v1 profile ";
 constexpr std::string_view kDirectoryComment = "# weir v1 directory /";
+constexpr char kSparseIndexKey[] = "index.sparse";
+// Releases up to 0.3.0 set it together with index.sparse, so it tells that value from the user's.
+constexpr char kSparseAdviceKey[] = "advice.sparseIndexExpanded";
+// Git ignores this extension, and libgit2 refuses a repository that has it.
+constexpr char kLibraryGuardKey[] = "extensions.noop-v1";
 
 Path get_patterns_path(const GitDirectory& directory) {
   return directory.git_dir / "info" / "sparse-checkout";
@@ -35,6 +41,43 @@ void enable_worktree_config(const LocalRepository& repository) {
     }
   }
   update_config(directory, changes);
+}
+
+// Returns whether it has changed the configuration. Another worktree may need the extension.
+bool update_library_guard(const LocalRepository& repository, bool is_needed) {
+  const GitDirectory& directory = repository.get_directory();
+  const bool is_set = repository.get_config().get_string(kLibraryGuardKey).has_value();
+  if (is_needed == is_set || (is_set && list_worktree_directories(directory).size() > 1)) {
+    return false;
+  }
+  if (is_needed) {
+    update_config(directory,
+                  {{"core.repositoryFormatVersion", {"1"}}, {kLibraryGuardKey, {"true"}}});
+  } else {
+    update_config(directory, {{kLibraryGuardKey, {}}});
+  }
+  return true;
+}
+
+// Returns the scopes in which an earlier release has set index.sparse.
+std::vector<ConfigScope> list_default_sparse_index_scopes(const LocalRepository& repository) {
+  const auto has_default = [](const Config& config) {
+    return config.get_bool(kSparseIndexKey) == true && config.get_bool(kSparseAdviceKey) == false;
+  };
+  if (!has_default(repository.get_config())) {
+    return {};
+  }
+  const GitDirectory& directory = repository.get_directory();
+  std::vector<ConfigScope> scopes;
+  for (const auto& [path, scope] :
+       {std::pair(directory.common_dir / "config", ConfigScope::repository),
+        {directory.git_dir / "config.worktree", ConfigScope::worktree}}) {
+    // `git sparse-checkout` may have written index.sparse again, in the worktree's file.
+    if (exists(path) && (!scopes.empty() || has_default(Config::load_file(path)))) {
+      scopes.push_back(scope);
+    }
+  }
+  return scopes;
 }
 
 std::string parse_include(std::string_view line) {
@@ -149,20 +192,23 @@ void write_sparse_state(const LocalRepository& repository, const SparseState& st
   if (list_worktree_directories(directory).size() > 1) {
     enable_worktree_config(repository);
   }
+  const bool is_index_sparse = uses_sparse_index(repository.get_config(), true);
+  if (state != SparseState()) {
+    update_library_guard(repository, !is_index_sparse);
+  }
   const Path path = get_patterns_path(directory);
   LockSet lock(directory);
   lock.acquire(path);
   lock.replace_file(path, state.to_sparse_checkout());
   if (state == SparseState()) {
     update_config(directory, {{"core.sparseCheckout", {"false"}}}, ConfigScope::worktree);
+    update_library_guard(repository, /*is_needed=*/false);
     return;
   }
   std::vector<ConfigChange> changes = {{"core.sparseCheckout", {"true"}},
                                        {"core.sparseCheckoutCone", {"true"}}};
-  if (uses_sparse_index(repository.get_config(), true)) {
-    changes.push_back({"index.sparse", {"true"}});
-    // Newer Git otherwise blames the user's files whenever a command such as gc expands the index.
-    changes.push_back({"advice.sparseIndexExpanded", {"false"}});
+  if (is_index_sparse) {
+    changes.push_back({kSparseIndexKey, {"true"}});  // The value may be from the environment.
   }
   update_config(directory, changes, ConfigScope::worktree);
 }
@@ -172,8 +218,24 @@ bool is_sparse_checkout_enabled(const Config& config) {
 }
 
 bool uses_sparse_index(const Config& config, bool is_state_written) {
-  return config.get_bool("index.sparse").value_or(is_state_written) &&
+  return config.get_bool(kSparseIndexKey).value_or(false) &&
          (is_state_written || config.get_bool("core.sparsecheckoutcone").value_or(false));
+}
+
+void update_sparse_settings(LocalRepository& repository) {
+  const Config& config = repository.get_config();
+  const std::vector<ConfigScope> scopes = list_default_sparse_index_scopes(repository);
+  // The extension comes first, so that libgit2 never opens the full index.
+  const bool has_changed =
+      update_library_guard(repository, is_sparse_checkout_enabled(config) &&
+                                           (!scopes.empty() || !uses_sparse_index(config, false)));
+  for (const ConfigScope scope : scopes | std::views::reverse) {
+    update_config(repository.get_directory(), {{kSparseIndexKey, {}}, {kSparseAdviceKey, {}}},
+                  scope);
+  }
+  if (has_changed || !scopes.empty()) {
+    repository.reload_config();
+  }
 }
 
 bool expects_files_outside_cone(const Config& config) {

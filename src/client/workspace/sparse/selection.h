@@ -48,8 +48,14 @@ void write_sparse_state(const LocalRepository& repository, const SparseState& st
 bool is_sparse_checkout_enabled(const Config& config);
 
 // Whether Git reads and writes a sparse index: now, or with `is_state_written` once
-// write_sparse_state() has run. That turns index.sparse on unless the user has turned it off.
+// write_sparse_state() has run. Only the user turns index.sparse on: Git before 2.56 can corrupt
+// such an index and lose the staged changes, and `git status` of every version can fail on one.
 bool uses_sparse_index(const Config& config, bool is_state_written);
+
+// Removes an index.sparse that an earlier release has set. Makes libgit2 refuse a sparse checkout
+// with a full index, in which it would stage the deletion of every absent file. Reloads the
+// configuration if it changes it.
+void update_sparse_settings(LocalRepository& repository);
 
 // Whether a file outside the cone is to be ignored. Otherwise Git treats it as checked out.
 bool expects_files_outside_cone(const Config& config);
