@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/large_files/upload.h"
+#include "client/push/other_promisors.h"
 #include "client/push/receive_pack_client.h"
 
 namespace weir::client {
@@ -43,6 +44,7 @@ class PushSender {
   std::vector<OutgoingObject> upload_objects() {
     std::vector<git::ObjectId> tips(updates_.size());
     std::ranges::transform(updates_, tips.begin(), &RefPush::new_id);
+    fetch_from_other_promisors(repository_, remote_, tips);
     OutgoingObjects outgoing = find_outgoing_objects(remote_, repository_.get_objects(), tips);
     result_.large_blob_count = outgoing.large_blobs.size();
     result_.object_count = outgoing.small_objects.size() + outgoing.large_blobs.size();

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N64.
-# Promise: W1 (stock Git works in a workspace, with the result that it has in any partial clone), W24.
+# Promise: stock Git works in a workspace, with the result that it has in any partial clone.
 # Trigger: a workspace fetches a vendor's repository with --filter=blob:none, merges it, and pushes the merge to Weir.
 # Expected: the push succeeds, as it does from a plain partial clone, where Git fetches the vendor's absent blobs first.
 # Failure: the helper omits every object that is absent locally. The push fails with "refers to the missing blob" each time.
