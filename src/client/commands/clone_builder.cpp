@@ -122,7 +122,7 @@ bool CloneBuilder::try_populate(const GitDirectory& directory, WorkTreeKind kind
     result_.checkout = fetch_and_check_out(repository, fetcher, kind);
   });
   result_.flush_marker->finish();
-  record_pin_renewal(directory);
+  record_pin_renewal(directory, listing_.retention);
   result_.statistics += fetcher.get_remote_statistics();
   return true;
 }

@@ -1,7 +1,8 @@
 // Safety argument. A blob goes only if the server has confirmed that its refs reach it, and no
 // local work needs it. The blobs that stay are durable in new packs before an old pack goes. A
-// command that has run meanwhile is seen under the workspace's lock, by the indexes and the marks
-// of `weir hydrate`. Stock Git takes no such lock, and is seen by its use of the packs.
+// command that has run meanwhile is seen under the locks of all worktrees, by the indexes, the
+// intent logs and the marks of `weir hydrate`. Stock Git takes no such lock, and is seen by its use
+// of the packs.
 
 #include "client/commands/evict.h"
 
@@ -12,6 +13,7 @@
 #include <map>
 
 #include "client/commands/fetch.h"
+#include "client/commands/workspace_lock.h"
 #include "client/host_store/host_store.h"
 #include "client/promises/pins.h"
 #include "client/store/object_copier.h"
@@ -20,17 +22,65 @@
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
+#include "client/workspace/checkout/intent.h"
 #include "client/workspace/history/revision.h"
 #include "client/workspace/index/index.h"
+#include "git/object_walk.h"
+#include "util/retry.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
 
 using IdSet = absl::flat_hash_set<git::ObjectId>;
 
-// Attribute files always stay, because they decide whether a file counts as edited.
-IdSet list_blobs_in_use(const LocalRepository& repository, bool includes_checked_out) {
+constexpr Milliseconds kWorktreeLockTimeout{5000};
+constexpr Milliseconds kWorktreeLockPollInterval{10};
+
+std::vector<GitDirectory> list_worktrees(const GitDirectory& directory) {
+  std::vector<GitDirectory> worktrees;
+  for (Path& git_directory : list_worktree_directories(directory)) {
+    worktrees.emplace_back(directory).git_dir = std::move(git_directory);
+  }
+  return worktrees;
+}
+
+// Skips absent trees, and those in `visited_trees`.
+void add_blobs_of_tree(const ObjectStore& objects, const git::ObjectId& root, IdSet& visited_trees,
+                       IdSet& ids) {
+  for (std::vector<git::ObjectId> pending = {root}; !pending.empty();) {
+    const std::optional<git::Object> tree = objects.try_read(pending.back());
+    pending.pop_back();
+    for (const git::TreeEntry& entry :
+         git::TreeView(objects.get_algorithm(), tree ? ByteView(tree->data) : ByteView())) {
+      if (!entry.is_tree()) {
+        ids.insert(entry.id);
+      } else if (visited_trees.insert(entry.id).second) {
+        pending.push_back(entry.id);
+      }
+    }
+  }
+}
+
+// An interrupted checkout is completed or undone offline, so it needs the files of both commits.
+IdSet list_blobs_of_interrupted_checkouts(LocalRepository& repository) {
+  const ObjectStore& objects = repository.get_objects();
   IdSet ids;
+  IdSet visited_trees;
+  for (const GitDirectory& worktree : list_worktrees(repository.get_directory())) {
+    const CheckoutIntent intent = read_intent(worktree).value_or(CheckoutIntent());
+    for (const auto& commit : {intent.old_head.commit, intent.new_head.commit}) {
+      if (commit && objects.try_read_header(*commit)) {
+        add_blobs_of_tree(objects, git::peel_to_tree(objects, *commit), visited_trees, ids);
+      }
+    }
+  }
+  return ids;
+}
+
+// Attribute files always stay, because they decide whether a file counts as edited.
+IdSet list_blobs_in_use(LocalRepository& repository, bool includes_checked_out) {
+  IdSet ids = list_blobs_of_interrupted_checkouts(repository);
   for (const Path& git_directory : list_worktree_directories(repository.get_directory())) {
     for (const IndexEntry& entry :
          read_index(git_directory / "index", repository.get_algorithm()).entries) {
@@ -62,19 +112,7 @@ void add_blobs_of_commits(LocalRepository& repository, ObjectFetcher& fetcher,
   const ObjectStore& objects = repository.get_objects();
   IdSet visited_trees;
   for (const git::ObjectId& commit : commits) {
-    std::vector<git::ObjectId> pending = {read_commit_tree(repository, fetcher, commit)};
-    while (!pending.empty()) {
-      const std::optional<git::Object> tree = objects.try_read(pending.back());
-      pending.pop_back();
-      for (const git::TreeEntry& entry :
-           git::TreeView(objects.get_algorithm(), tree ? ByteView(tree->data) : ByteView())) {
-        if (!entry.is_tree()) {
-          ids.insert(entry.id);
-        } else if (visited_trees.insert(entry.id).second) {
-          pending.push_back(entry.id);
-        }
-      }
-    }
+    add_blobs_of_tree(objects, read_commit_tree(repository, fetcher, commit), visited_trees, ids);
   }
 }
 
@@ -83,6 +121,7 @@ void add_blobs_of_local_work(LocalRepository& repository, ObjectFetcher& fetcher
                              const LocalWork& work, IdSet& ids) {
   ids.insert(work.changed_blobs.begin(), work.changed_blobs.end());
   std::vector<git::ObjectId> bases = work.bases;
+  std::ranges::copy(work.tag_bases, std::back_inserter(bases));
   std::ranges::copy(work.reflog_bases, std::back_inserter(bases));
   add_blobs_of_commits(
       repository, fetcher,
@@ -104,6 +143,14 @@ void exclude_packs_in_use(const ObjectStore& objects, PackList& packs, Progress&
 
 bool has_precious_objects(const LocalRepository& repository) {
   return repository.get_config().get_bool("extensions.preciousobjects").value_or(false);
+}
+
+// Otherwise Git does not fetch an absent blob, and takes it for damage.
+bool has_promisor_remote(const LocalRepository& repository) {
+  const Config& config = repository.get_config();
+  return config.get_bool(fmt::format("remote.{}.promisor", repository.get_remote_name())) == true ||
+         repository.get_remote_setting("partialclonefilter") ||
+         config.get_string("extensions.partialclone") == repository.get_remote_name();
 }
 
 // It has an empty file for each hydrated large blob.
@@ -142,14 +189,18 @@ class Eviction {
       return result_;
     }
     copy_remaining_objects();
-    if (!options_.holds_workspace_lock) {
+    std::vector<File> worktree_locks;
+    if (!options_.holds_workspace_lock ||
+        list_worktree_directories(repository_.get_directory()).size() > 1) {
       merge_lock.reset();  // It comes after the workspace's lock.
       workspace_lock = lock_workspace();
+      worktree_locks = lock_other_worktrees();
       merge_lock = exclude_pack_merges(objects_);
       keep_blobs_of_later_commands(index_times != read_index_times(repository_.get_directory()));
     }
     remove_packs();
     workspace_lock.reset();
+    worktree_locks.clear();
     update_host_store();
     return result_;
   }
@@ -165,6 +216,27 @@ class Eviction {
     return options_.holds_workspace_lock
                ? std::nullopt
                : std::optional(lock_directory(repository_.get_directory().git_dir, LOCK_EX));
+  }
+
+  // A sync there relies on stored blobs before it writes its intent log. The wait has a timeout,
+  // since an eviction there may wait for this worktree.
+  std::vector<File> lock_other_worktrees() const {
+    std::vector<File> locks;
+    for (const GitDirectory& worktree : list_worktrees(repository_.get_directory())) {
+      if (std::error_code removed;
+          equivalent(worktree.git_dir, repository_.get_directory().git_dir, removed) || removed) {
+        continue;
+      }
+      std::optional<File> lock;
+      if (!poll_until([&] { return (lock = try_lock_workspace(worktree)).has_value(); },
+                      kWorktreeLockTimeout, kWorktreeLockPollInterval)) {
+        throw Error(ErrorCode::conflict,
+                    "a weir command is running in the worktree of {}; repeat this after it ends",
+                    quote_text(worktree.git_dir.native()));
+      }
+      locks.push_back(std::move(*lock));
+    }
+    return locks;
   }
 
   void list_packs(const std::vector<git::ObjectId>& pushed_tips) {
@@ -241,15 +313,18 @@ class Eviction {
   void keep_blobs_of_later_commands(bool has_index_changed) {
     objects_.refresh();
     IdSet needed;
-    if (has_index_changed) {
+    if (!has_index_changed) {
+      needed = list_blobs_of_interrupted_checkouts(repository_);
+    } else {
       needed = list_blobs_in_use(repository_, options_.includes_checked_out);
       const std::vector<git::ObjectId> changed = find_local_work(repository_).changed_blobs;
       needed.insert(changed.begin(), changed.end());
-      absl::erase_if(needed, [&](const git::ObjectId& id) { return !evicted_.contains(id); });
     }
+    absl::erase_if(needed, [&](const git::ObjectId& id) { return !evicted_.contains(id); });
     std::erase_if(packs_, [&](const OldPack& old) {
       const std::optional<git::ObjectId> large_id = find_sole_large_blob(*old.pack);
-      return (large_id && needed.erase(*large_id) > 0) || is_hydrated(old) ||
+      return (large_id && needed.erase(*large_id) > 0) ||
+             (options_.is_automatic && is_hydrated(old)) ||
              !std::ranges::all_of(old.replacements, [](const Path& path) { return exists(path); });
     });
     ObjectCopier copier(objects_);
@@ -333,6 +408,12 @@ EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
   if (has_precious_objects(repository)) {
     throw Error(ErrorCode::conflict, "extensions.preciousObjects forbids deleting objects");
   }
+  if (!has_promisor_remote(repository)) {
+    throw Error(ErrorCode::conflict,
+                "remote {} is not a promisor remote, so Git could not fetch evicted blobs again; "
+                "run 'weir adopt' first",
+                quote_text(repository.get_remote_name()));
+  }
   EvictResult large;
   try {
     return fetch_and_evict(repository, fetcher, options);
@@ -357,8 +438,9 @@ EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
 EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
                         const std::vector<git::ObjectId>& pushed_tips,
                         const EvictOptions& options) {
-  return has_precious_objects(repository) ? EvictResult()
-                                          : Eviction(repository, fetcher, options).run(pushed_tips);
+  return has_precious_objects(repository) || !has_promisor_remote(repository)
+             ? EvictResult()
+             : Eviction(repository, fetcher, options).run(pushed_tips);
 }
 
 void mark_blobs_hydrated(LocalRepository& repository) {

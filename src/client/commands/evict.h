@@ -27,8 +27,9 @@ struct EvictResult {
 
 // Removes blobs from the workspace's own promisor packs. It first fetches, and removes only blobs
 // that the server then confirms to be reachable from its refs. It keeps the blobs that local
-// commits and staged changes introduce, those of bases whose promise can expire, and the packs that
-// a running Git uses. The caller holds the WorkspaceLock.
+// commits and staged changes introduce, those of interrupted checkouts and of bases whose promise
+// can expire, and the packs that a running Git uses. Throws conflict unless the remote is a
+// promisor. The caller holds the WorkspaceLock.
 EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher, const EvictOptions& options);
 
 // The part of evict() after the fetch. `pushed_tips` are commits that the server has.

@@ -24,8 +24,8 @@ std::vector<git::ObjectId> resolve_commits(LocalRepository& repository, ObjectFe
 PinResult pin(LocalRepository& repository, ObjectFetcher& fetcher,
               const std::vector<std::string>& revisions) {
   if (revisions.empty()) {
-    fetch(repository, fetcher);  // `weir status` then sees the same deleted branches.
-    return pin_local_work(repository, fetcher, find_local_work(repository));
+    // After the fetch, `weir status` sees the same deleted branches.
+    return pin_local_work(repository, fetcher, fetch(repository, fetcher).retention);
   }
   return pin_objects(repository, fetcher, resolve_commits(repository, fetcher, revisions));
 }

@@ -51,6 +51,15 @@ class TargetFinder {
         tag_(qualify_name(name_, kTagPrefix)) {}
 
   SyncTarget find() {
+    const SyncTarget target = resolve_target();
+    if (options_.fetches_refs && !fetched_) {
+      renew_pins_if_due(repository_, fetcher_.get_progress());
+    }
+    return target;
+  }
+
+ private:
+  SyncTarget resolve_target() {
     if (revision_ == "HEAD" && head_.commit) {
       fetch_commit(*head_.commit);
       return {{head_, head_.branch ? head_.commit : std::nullopt}};
@@ -67,7 +76,6 @@ class TargetFinder {
     return find_detached_target();
   }
 
- private:
   void warn(const std::string& message) const { fetcher_.get_progress().warn(message); }
 
   std::string quote_branch() const { return quote_text(branch_->substr(kBranchPrefix.size())); }

@@ -25,7 +25,7 @@ std::map<std::string, std::string> find_committed_edits(
   if (const auto tip = find_original_tip_of_rebase(repository.get_directory())) {
     refs.push_back({"ORIG_HEAD", *tip});
   }
-  for (auto [ref, bases] : list_unpushed_work(repository, refs, remote_tips)) {
+  for (auto [ref, bases] : list_unpushed_work(fetcher, refs, remote_tips)) {
     if (bases.empty()) {
       bases.emplace_back(repository.get_algorithm());
     }

@@ -33,27 +33,33 @@ class ObjectVerifier {
       append_in_pack_order(*pack, ids);
     }
     tbb::parallel_for_each(packs, [this](const PackPointer& pack) {
-      check_trailer(pack->get_path());
-      check_trailer(Path(pack->get_path()).replace_extension(".idx"));
+      check_trailer(pack->get_path(), pack->get_pack_file());
+      check_trailer(Path(pack->get_path()).replace_extension(".idx"), pack->get_index_file());
     });
     tbb::parallel_for_each(ids, [this](const git::ObjectId& id) { check_hash(id); });
     return ids.size();
   }
 
-  // Blobs are promised. Unless `has_all_trees`, absent trees are left to check_absent_trees().
+  // Blobs are promised. Absent trees are left to check_absent_trees(), except that a local object
+  // must not name one if `has_all_trees`.
   // `boundary` is sorted, and has the commits whose parents are cut off.
   void check_connectivity(const std::vector<git::ObjectId>& tips,
                           const std::vector<git::ObjectId>& boundary, bool has_all_trees) {
     const PromisorObjects promisor_objects(objects_);
     tbb::parallel_for_each(tips, [&](const git::ObjectId& id, tbb::feeder<git::ObjectId>& feeder) {
       const auto follow = [&](const git::ObjectId& child, git::ObjectType type) {
-        if (type == git::ObjectType::tree && !has_all_trees && !objects_.contains(child)) {
-          (promisor_objects.contains(id) ? promised_trees_ : absent_trees_).insert(child);
-          return;
+        if (type == git::ObjectType::tree && !objects_.contains(child)) {
+          const bool is_promised = promisor_objects.contains(id);
+          if (!has_all_trees || is_promised) {
+            // With `has_all_trees`, only a fetch with another filter explains the absence.
+            (is_promised && !has_all_trees ? promised_trees_ : absent_trees_).insert(child);
+            return;
+          }
         }
         const bool is_cut_off =
             type == git::ObjectType::commit && std::ranges::binary_search(boundary, id);
-        if (type != git::ObjectType::blob && !is_cut_off && visited_.insert(child).second) {
+        if (type != git::ObjectType::blob && !is_cut_off && !tracked_objects_.contains(child) &&
+            visited_.insert(child).second) {
           feeder.add(child);
         }
       };
@@ -65,8 +71,12 @@ class ObjectVerifier {
     });
   }
 
+  // Call it after the check_connectivity() of the remote-tracking refs.
+  void mark_visited_as_tracked() { tracked_objects_.swap(visited_); }
+
   // A local commit or tree may name a tree that only the server has, as outside the profile. The
-  // server is asked only about those that no fetched object promises.
+  // server is asked only about those that no fetched object promises. A workspace whose filter
+  // keeps all trees fetches them.
   void check_absent_trees(ObjectFetcher& fetcher) {
     BlobRequest request;
     for (const git::ObjectId& id : absent_trees_) {
@@ -78,14 +88,21 @@ class ObjectVerifier {
       return;
     }
     BlobConsumer ignore_content;
+    const bool has_all_trees = fetcher.get_repository().has_all_trees();
     for (const MissingObject& tree : fetcher.stream_objects(request, ignore_content).missing) {
-      problems_.push_back(
-          fmt::format("tree {} of unpushed work is missing, here and on the server", tree.id));
+      problems_.push_back(fmt::format("tree {}{} is missing, here and on the server", tree.id,
+                                      has_all_trees ? "" : " of unpushed work"));
+    }
+    if (has_all_trees && problems_.empty()) {
+      std::vector<git::ObjectId> ids(request.blobs.size());
+      std::ranges::transform(request.blobs, ids.begin(), &RequestedBlob::id);
+      fetcher.fetch_trees(std::move(ids));
     }
   }
 
-  // A blob that local work adds may be the server's too, as after a rename or a cherry-pick. The
-  // server is asked only about the absent ones that no tree of check_connectivity() promises.
+  // A blob that local work adds may be the server's too, as after a rename or a cherry-pick.
+  // The server is asked only about the absent ones that no remote-tracking ref promises. A fetched
+  // tree that only local work reaches may have expired.
   void check_local_blobs(LocalRepository& repository, ObjectFetcher& fetcher) {
     std::vector<git::ObjectId> blobs = find_local_work(repository).changed_blobs;
     std::erase_if(blobs, [&](const git::ObjectId& id) { return objects_.contains(id); });
@@ -131,7 +148,7 @@ class ObjectVerifier {
     }
     const PromisorObjects promisor_objects(objects_);
     IdSet promised_blobs;
-    tbb::parallel_for_each(visited_, [&](const git::ObjectId& id) {
+    tbb::parallel_for_each(tracked_objects_, [&](const git::ObjectId& id) {
       if (promisor_objects.contains(id) && objects_.find_type(id) == git::ObjectType::tree) {
         git::for_each_reference(objects_.get_algorithm(), git::ObjectType::tree,
                                 objects_.read(id, git::ObjectType::tree),
@@ -145,9 +162,8 @@ class ObjectVerifier {
     std::erase_if(blobs, [&](const git::ObjectId& id) { return promised_blobs.contains(id); });
   }
 
-  void check_trailer(const Path& path) {
-    const MappedFile file(path);
-    const ByteView data = file.get_data();
+  // `data` was mapped earlier, since `git gc` may have removed the file at `path`.
+  void check_trailer(const Path& path, ByteView data) {
     const size_t body_size = data.size() - git::get_hash_size(objects_.get_algorithm());
     if (git::hash_bytes(objects_.get_algorithm(), data.substr(0, body_size)).get_bytes() !=
         data.substr(body_size)) {
@@ -157,29 +173,34 @@ class ObjectVerifier {
 
   void check_hash(const git::ObjectId& id) {
     try {
-      const git::ObjectHeader header = objects_.try_read_header(id).value_or(git::ObjectHeader());
-      git::Hasher hasher(objects_.get_algorithm(), header.type, header.size);
-      objects_.read_to_sink(id, hasher);
-      if (hasher.finish() != id) {
-        problems_.push_back(fmt::format("object {} does not match its hash", id));
-      }
+      objects_.verify_object(id);
     } catch (const Error& error) {
-      problems_.push_back(fmt::format("object {} is unreadable: {}", id, error.what()));
+      // `git gc` may have pruned it. The later checks report an absent object that is needed.
+      if (error.get_code() != ErrorCode::not_found) {
+        problems_.push_back(fmt::format("object {} is unreadable: {}", id, error.what()));
+      }
     }
   }
 
   const ObjectStore& objects_;
-  IdSet visited_;
-  IdSet absent_trees_;    // Named by local objects.
-  IdSet promised_trees_;  // Absent, and named by fetched objects.
+  IdSet tracked_objects_;  // Reached by remote-tracking refs.
+  IdSet visited_;          // All others.
+  IdSet absent_trees_;     // Named by local objects.
+  IdSet promised_trees_;   // Absent, and named by fetched objects.
   tbb::concurrent_vector<std::string> problems_;
 };
 
-std::vector<git::ObjectId> list_tips(const LocalRepository& repository) {
+std::vector<git::ObjectId> list_ref_values(const LocalRepository& repository,
+                                           std::string_view prefix) {
   std::vector<git::ObjectId> tips;
-  for (const LocalRef& ref : repository.get_refs().list()) {
+  for (const LocalRef& ref : repository.get_refs().list(prefix)) {
     tips.push_back(ref.id);
   }
+  return tips;
+}
+
+std::vector<git::ObjectId> list_tips(const LocalRepository& repository) {
+  std::vector<git::ObjectId> tips = list_ref_values(repository, "refs/");
   if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
     tips.push_back(*head);
   }
@@ -192,9 +213,13 @@ VerifyResult verify(LocalRepository& repository, ObjectFetcher& fetcher) {
   ObjectVerifier verifier(repository.get_objects());
   VerifyResult result{.object_count = verifier.check_hashes()};
   verifier.throw_if_damaged();
-  verifier.check_connectivity(list_tips(repository),
-                              read_shallow_boundary(repository.get_directory()),
-                              repository.has_all_trees());
+  const std::vector<git::ObjectId> tracked_tips = list_ref_values(repository, "refs/remotes/");
+  const std::vector<git::ObjectId> tips = list_tips(repository);
+  const std::vector<git::ObjectId> boundary = read_shallow_boundary(repository.get_directory());
+  verifier.check_connectivity(tracked_tips, boundary, repository.has_all_trees());
+  verifier.throw_if_damaged();
+  verifier.mark_visited_as_tracked();
+  verifier.check_connectivity(tips, boundary, repository.has_all_trees());
   verifier.check_absent_trees(fetcher);
   verifier.throw_if_damaged();
 

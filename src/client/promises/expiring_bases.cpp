@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/promises/pins.h"
 #include "client/store/promise_ledger.h"
 #include "client/store/promisor_objects.h"
 #include "client/workspace/history/divergence.h"
@@ -39,11 +40,21 @@ IdSet list_unshared_commits(const ObjectStore& objects, std::span<const LocalRef
   return {commits.begin(), commits.end()};
 }
 
-// Walks from `tip` through local commits, and returns the first commits that are shared or came
-// from the server.
-std::vector<git::ObjectId> find_bases(const ObjectStore& objects,
-                                      const PromisorObjects& promisor_objects,
-                                      const IdSet& unshared, const git::ObjectId& tip) {
+// Moves the commits that came from the server out of `commits`, and returns them.
+std::vector<git::ObjectId> extract_promisor_commits(const ObjectStore& objects, IdSet& commits) {
+  const PromisorObjects promisor_objects(objects);
+  std::vector<git::ObjectId> extracted;
+  std::ranges::copy_if(commits, std::back_inserter(extracted),
+                       [&](const git::ObjectId& id) { return promisor_objects.contains(id); });
+  for (const git::ObjectId& id : extracted) {
+    commits.erase(id);
+  }
+  return extracted;
+}
+
+// Walks from `tip` through `local_commits`, and returns the first other commits.
+std::vector<git::ObjectId> find_bases(const ObjectStore& objects, const IdSet& local_commits,
+                                      const git::ObjectId& tip) {
   std::vector<git::ObjectId> bases;
   std::vector<git::ObjectId> pending = {tip};
   IdSet visited;
@@ -53,7 +64,7 @@ std::vector<git::ObjectId> find_bases(const ObjectStore& objects,
     if (!visited.insert(id).second) {
       continue;
     }
-    if (!unshared.contains(id) || promisor_objects.contains(id)) {
+    if (!local_commits.contains(id)) {
       bases.push_back(id);
     } else if (const std::optional<git::Object> commit = objects.try_read(id)) {
       std::ranges::copy(git::parse_commit(objects.get_algorithm(), commit->data).parents,
@@ -78,15 +89,18 @@ std::vector<LocalRef> list_local_work(const LocalRepository& repository, bool in
   return refs;
 }
 
-std::vector<UnpushedWork> list_unpushed_work(LocalRepository& repository,
-                                             std::span<const LocalRef> refs,
+std::vector<UnpushedWork> list_unpushed_work(ObjectFetcher& fetcher, std::span<const LocalRef> refs,
                                              std::span<const git::ObjectId> remote_tips) {
-  const ObjectStore& objects = repository.get_objects();
-  const PromisorObjects promisor_objects(objects);
-  const IdSet unshared = list_unshared_commits(objects, refs, remote_tips);
+  const ObjectStore& objects = fetcher.get_repository().get_objects();
+  IdSet local_commits = list_unshared_commits(objects, refs, remote_tips);
+  if (const auto fetched = extract_promisor_commits(objects, local_commits); !fetched.empty()) {
+    const auto dropped =
+        find_unreachable_objects(objects.get_algorithm(), fetcher.get_remote(), fetched);
+    local_commits.insert(dropped.begin(), dropped.end());
+  }
   std::vector<UnpushedWork> work;
   for (const LocalRef& ref : refs) {
-    std::vector<git::ObjectId> bases = find_bases(objects, promisor_objects, unshared, ref.id);
+    std::vector<git::ObjectId> bases = find_bases(objects, local_commits, ref.id);
     if (bases != std::vector{ref.id}) {
       work.push_back({ref, std::move(bases)});
     }
@@ -98,11 +112,12 @@ std::vector<ExpiringBase> find_expiring_bases(LocalRepository& repository,
                                               std::span<const LocalRef> refs,
                                               std::span<const git::ObjectId> remote_tips) {
   const ObjectStore& objects = repository.get_objects();
-  const PromisorObjects promisor_objects(objects);
   const IdSet unshared = list_unshared_commits(objects, refs, remote_tips);
+  IdSet local_commits = unshared;
+  extract_promisor_commits(objects, local_commits);
   std::map<git::ObjectId, ExpiringBase> bases;
   for (const LocalRef& ref : refs) {
-    for (const git::ObjectId& commit : find_bases(objects, promisor_objects, unshared, ref.id)) {
+    for (const git::ObjectId& commit : find_bases(objects, local_commits, ref.id)) {
       if (unshared.contains(commit)) {
         bases.try_emplace(commit, ExpiringBase{commit}).first->second.refs.push_back(ref.name);
       }

@@ -8,7 +8,7 @@
 
 #include <span>
 
-#include "client/store/local_repository.h"
+#include "client/fetch/object_fetcher.h"
 
 namespace weir::client {
 
@@ -28,9 +28,9 @@ struct UnpushedWork {
   std::vector<git::ObjectId> bases;  // The newest commits of the remote that it reaches.
 };
 
-// Those of `refs` whose commit neither came from the remote nor is reached by `remote_tips`.
-std::vector<UnpushedWork> list_unpushed_work(LocalRepository& repository,
-                                             std::span<const LocalRef> refs,
+// Those of `refs` whose commit neither `remote_tips` nor the server's refs reach. The server is
+// asked only about commits that came from it, since it may have dropped them since.
+std::vector<UnpushedWork> list_unpushed_work(ObjectFetcher& fetcher, std::span<const LocalRef> refs,
                                              std::span<const git::ObjectId> remote_tips);
 
 // Returns the newest commits from the server that `refs` reach and `remote_tips` do not, sorted.

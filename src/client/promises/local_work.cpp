@@ -1,6 +1,7 @@
 #include "client/promises/local_work.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <ranges>
@@ -24,16 +25,26 @@ using IdSet = absl::flat_hash_set<git::ObjectId>;
 
 constexpr std::string_view kTrackingPrefix = "refs/remotes/";
 // Files of a worktree whose lines start with commit ids.
-constexpr std::array<std::string_view, 10> kCommitListFiles = {"HEAD",
+constexpr std::array<std::string_view, 12> kCommitListFiles = {"HEAD",
                                                                "MERGE_HEAD",
                                                                "CHERRY_PICK_HEAD",
                                                                "REVERT_HEAD",
                                                                "MERGE_AUTOSTASH",
                                                                "rebase-merge/autostash",
                                                                "rebase-merge/orig-head",
+                                                               "rebase-merge/onto",
+                                                               "sequencer/head",
                                                                "rebase-apply/autostash",
                                                                "rebase-apply/orig-head",
                                                                kMountedCommitsFile};
+// The remaining steps of a cherry-pick, a revert or a rebase, such as "pick ID" or "merge -C ID".
+constexpr std::array<std::string_view, 2> kTodoFiles = {"sequencer/todo",
+                                                        "rebase-merge/git-rebase-todo"};
+constexpr std::array<std::string_view, 3> kWorktreeRefDirectories = {"refs/bisect", "refs/worktree",
+                                                                     "refs/rewritten"};
+constexpr size_t kMinAbbreviatedIdSize = 4;
+// A later fetch may make an abbreviated id ambiguous.
+constexpr size_t kMaxAbbreviationMatchCount = 16;
 
 // Appends the ids that are word `word_index` of a line of `text`, from the last line to the first.
 void append_ids(ByteView text, size_t word_index, git::HashAlgorithm algorithm, IdList& ids) {
@@ -50,19 +61,24 @@ void append_ids(ByteView text, size_t word_index, git::HashAlgorithm algorithm, 
 
 class LocalWorkFinder {
  public:
-  explicit LocalWorkFinder(LocalRepository& repository)
-      : repository_(repository), objects_(repository.get_objects()), promisor_objects_(objects_) {}
+  LocalWorkFinder(LocalRepository& repository, const LocalWorkOptions& options)
+      : repository_(repository),
+        options_(options),
+        objects_(repository.get_objects()),
+        promisor_objects_(objects_) {}
 
   LocalWork find() {
     read_refs();
     read_reflogs();
     for (const Path& git_directory : list_worktree_directories(repository_.get_directory())) {
-      read_worktree(git_directory);
+      run_step([&] { read_worktree(git_directory); });
     }
     // A local commit that only a reflog names is as irreplaceable as any other.
     std::ranges::copy_if(logged_commits_, std::back_inserter(roots_),
                          [&](const auto& id) { return !promisor_objects_.contains(id); });
-    walk_local_commits();
+    work_.bases = walk_local_commits(std::move(roots_));
+    work_.tag_bases = walk_local_commits(std::move(tag_roots_));
+    sort_newest_first(work_.tag_bases);
     if (repository_.read_head().branch) {
       std::ranges::copy_if(logged_commits_, std::back_inserter(work_.reflog_bases),
                            [&](const auto& id) {
@@ -70,15 +86,28 @@ class LocalWorkFinder {
                            });
     }
     sort_and_deduplicate(work_.changed_blobs);
+    sort_and_deduplicate(work_.unread_trees);
+    sort_and_deduplicate(work_.promisor_trees);
     return std::move(work_);
   }
 
  private:
+  void run_step(absl::FunctionRef<void()> step) const {
+    try {
+      step();
+    } catch (const Error& error) {
+      if (!options_.handle_error) {
+        throw;
+      }
+      options_.handle_error(error);
+    }
+  }
+
   void read_refs() {
-    IdSet server_tags;
+    absl::flat_hash_set<std::pair<std::string, git::ObjectId>> server_tags;
     for (const Promise& promise : read_promises(repository_.get_directory())) {
       if (promise.ref.starts_with(kTagPrefix)) {
-        server_tags.insert(promise.tip);
+        server_tags.emplace(promise.ref, promise.tip);
       }
     }
     const std::string own_prefix =
@@ -89,8 +118,10 @@ class LocalWorkFinder {
         if (ref.name.starts_with(own_prefix)) {
           tracking_tips_.push_back(ref.id);
         }
-      } else if (!ref.name.starts_with(kTagPrefix) || !server_tags.contains(ref.id)) {
+      } else if (!ref.name.starts_with(kTagPrefix)) {
         roots_.push_back(ref.id);
+      } else if (!server_tags.contains(std::pair(ref.name, ref.id))) {
+        tag_roots_.push_back(ref.id);
       }
     }
   }
@@ -114,11 +145,55 @@ class LocalWorkFinder {
     }
   }
 
+  // A series has up to one line for each commit of a branch, so the parents of its commits are
+  // left out.
+  void read_todo_file(const Path& path) {
+    const Bytes content = read_file_if_exists(path).value_or("");
+    IdList commits;
+    IdSet parents;
+    for (const std::string_view line : split_trimmed_lines(content)) {
+      const std::vector<std::string> words =
+          absl::StrSplit(std::string(line), absl::ByAnyChar(" \t"), absl::SkipEmpty());
+      const size_t index = words.size() > 1 && words[1].starts_with('-') ? 2 : 1;
+      if (line.starts_with('#') || index >= words.size() ||
+          words[index].size() < kMinAbbreviatedIdSize) {
+        continue;
+      }
+      for (const git::ObjectId& id :
+           objects_.find_by_prefix(words[index], kMaxAbbreviationMatchCount)) {
+        if (const auto object = objects_.try_read(id);
+            object && object->type == git::ObjectType::commit) {
+          commits.push_back(id);
+          const git::Commit commit = git::parse_commit(objects_.get_algorithm(), object->data);
+          parents.insert(commit.parents.begin(), commit.parents.end());
+        }
+      }
+    }
+    std::ranges::copy_if(commits, std::back_inserter(roots_),
+                         [&](const git::ObjectId& id) { return !parents.contains(id); });
+  }
+
+  void read_worktree_refs(const Path& directory) {
+    std::error_code absent;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory, absent)) {
+      if (entry.is_regular_file(absent)) {
+        append_ids(read_file_if_exists(entry.path()).value_or(""), 0, objects_.get_algorithm(),
+                   roots_);
+      }
+    }
+  }
+
   void read_worktree(const Path& git_directory) {
     read_reflog(git_directory / "logs/HEAD", logged_commits_);
     for (const std::string_view name : kCommitListFiles) {
       append_ids(read_file_if_exists(git_directory / name).value_or(""), 0,
                  objects_.get_algorithm(), roots_);
+    }
+    for (const std::string_view name : kWorktreeRefDirectories) {
+      read_worktree_refs(git_directory / name);
+    }
+    for (const std::string_view name : kTodoFiles) {
+      read_todo_file(git_directory / name);
     }
     // Only a running mount can write its pending index. The mounted commits cover what it shows.
     if (std::error_code error;
@@ -147,8 +222,7 @@ class LocalWorkFinder {
 
   // A pushed commit, or one that stock Git cloned, is the server's without being in a promisor
   // pack.
-  IdSet list_unpushed_commits() const {
-    IdList candidates = roots_;
+  IdSet list_unpushed_commits(IdList candidates) const {
     std::erase_if(candidates, [&](const auto& id) { return promisor_objects_.contains(id); });
     if (candidates.empty()) {
       return {};
@@ -158,48 +232,94 @@ class LocalWorkFinder {
   }
 
   // Git has pruned the commits of some reflog entries, and a ref may name any type of object.
-  void peel_roots() {
-    sort_and_deduplicate(roots_);
+  // Returns the commits.
+  IdList peel_roots(IdList roots) {
+    sort_and_deduplicate(roots);
+    std::erase_if(roots, [&](const git::ObjectId& id) { return !objects_.contains(id); });
     IdList commits;
-    for (const git::ObjectId& id : roots_) {
-      if (objects_.contains(id)) {
-        if (const auto peeled = git::peel_tags(objects_, id);
-            peeled.type == git::ObjectType::commit) {
-          commits.push_back(peeled.id);
+    for (const git::ObjectId& id : roots) {
+      run_step([&] {
+        const git::PeeledObject peeled = git::peel_tags(objects_, id);
+        if (peeled.type == git::ObjectType::tree) {
+          add_changed_blobs(peeled.id, {});
+        } else {
+          (peeled.type == git::ObjectType::blob ? work_.changed_blobs : commits)
+              .push_back(peeled.id);
         }
-      }
+      });
     }
-    roots_ = std::move(commits);
+    return commits;
   }
 
-  void walk_local_commits() {
-    peel_roots();
-    const IdSet unpushed = list_unpushed_commits();
-    for (IdList pending = roots_; !pending.empty();) {
+  // Returns the bases that no earlier call has returned.
+  IdList walk_local_commits(IdList roots) {
+    IdList pending = peel_roots(std::move(roots));
+    IdSet unpushed(pending.begin(), pending.end());  // Stays if the comparison fails.
+    run_step([&] { unpushed = list_unpushed_commits(pending); });
+    IdList bases;
+    while (!pending.empty()) {
       const git::ObjectId id = pending.back();
       pending.pop_back();
       if (!visited_.insert(id).second || !objects_.contains(id)) {
         continue;
       }
-      if (promisor_objects_.contains(id) || !unpushed.contains(id)) {
-        work_.bases.push_back(id);
-        continue;
+      if (!options_.unknown_commits.contains(id) &&
+          (promisor_objects_.contains(id) || !unpushed.contains(id))) {
+        bases.push_back(id);
+      } else {
+        run_step([&] { read_local_commit(id, pending); });
       }
-      const Bytes content = objects_.read(id, git::ObjectType::commit);
-      const auto commit = git::parse_commit(objects_.get_algorithm(), content);
-      std::ranges::copy(commit.parents, std::back_inserter(pending));
-      IdList parent_trees;
-      for (const git::ObjectId& parent : commit.parents) {
-        if (objects_.contains(parent) && objects_.contains(read_tree_id(parent))) {
-          parent_trees.push_back(read_tree_id(parent));
-        }
-      }
-      add_changed_blobs(commit.tree, parent_trees);
     }
+    return bases;
+  }
+
+  // Appends its parents to `pending`.
+  void read_local_commit(const git::ObjectId& id, IdList& pending) {
+    const Bytes content = objects_.read(id, git::ObjectType::commit);
+    const auto commit = git::parse_commit(objects_.get_algorithm(), content);
+    std::ranges::copy(commit.parents, std::back_inserter(pending));
+    IdList parent_trees;
+    for (const git::ObjectId& parent : commit.parents) {
+      if (objects_.contains(parent) && objects_.contains(read_tree_id(parent))) {
+        parent_trees.push_back(read_tree_id(parent));
+      }
+    }
+    add_changed_blobs(commit.tree, parent_trees);
+  }
+
+  void sort_newest_first(IdList& commits) const {
+    std::vector<std::pair<int64_t, git::ObjectId>> dated_commits;
+    for (const git::ObjectId& id : commits) {
+      dated_commits.emplace_back(0, id);
+      run_step([&] {
+        const Bytes content = objects_.read(id, git::ObjectType::commit);
+        dated_commits.back().first =
+            git::parse_commit(objects_.get_algorithm(), content).get_commit_time();
+      });
+    }
+    std::ranges::sort(dated_commits, std::greater());
+    std::ranges::copy(dated_commits | std::views::values, commits.begin());
+  }
+
+  // Records a tree that local work introduces. Returns false if a filter has left it out.
+  bool add_changed_tree(const git::ObjectId& id) {
+    if (!objects_.contains(id)) {
+      if (id != git::get_empty_tree_id(objects_.get_algorithm())) {
+        work_.unread_trees.push_back(id);
+      }
+      return false;
+    }
+    if (promisor_objects_.contains(id)) {
+      work_.promisor_trees.push_back(id);
+    }
+    return true;
   }
 
   // Adds the blobs of `tree` that differ from those of every parent.
   void add_changed_blobs(const git::ObjectId& tree, IdList parent_trees) {
+    if (!add_changed_tree(tree)) {
+      return;
+    }
     if (parent_trees.empty()) {
       parent_trees.emplace_back(objects_.get_algorithm());
     }
@@ -214,9 +334,14 @@ class LocalWorkFinder {
         if (entry->is_blob() && (!common || common->contains(entry->id))) {
           changed.insert(entry->id);
         }
-        // A filter may have left trees out.
-        return objects_.contains(entry->id) &&
-               (change.old_entry == nullptr || objects_.contains(change.old_entry->id));
+        if (!entry->is_tree() || !add_changed_tree(entry->id)) {
+          return false;
+        }
+        if (change.old_entry != nullptr && !objects_.contains(change.old_entry->id)) {
+          add_changed_blobs(entry->id, {});
+          return false;
+        }
+        return true;
       });
       common = std::move(changed);
     }
@@ -224,9 +349,11 @@ class LocalWorkFinder {
   }
 
   LocalRepository& repository_;
+  const LocalWorkOptions& options_;
   const ObjectStore& objects_;
   const PromisorObjects promisor_objects_;
   IdList roots_;
+  IdList tag_roots_;
   IdList tracking_tips_;
   IdList logged_commits_;
   IdSet visited_;
@@ -235,9 +362,9 @@ class LocalWorkFinder {
 
 }  // namespace
 
-LocalWork find_local_work(LocalRepository& repository) {
+LocalWork find_local_work(LocalRepository& repository, const LocalWorkOptions& options) {
   repository.get_objects().refresh();
-  return LocalWorkFinder(repository).find();
+  return LocalWorkFinder(repository, options).find();
 }
 
 }  // namespace weir::client

@@ -1,13 +1,19 @@
 #include "client/promises/pins.h"
 
 #include <algorithm>
+#include <deque>
+#include <ranges>
 
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/workspace_registry.h"
 #include "client/fetch/remote_nodes.h"
 #include "client/store/paths.h"
 #include "client/store/promise_ledger.h"
+#include "client/store/promisor_objects.h"
+#include "git/commit.h"
+#include "git/hasher.h"
 #include "util/schema.h"
+#include "util/text.h"
 #include "wire/promised_objects.h"
 #include "wire/promised_objects.pb.h"
 #include "wire/promises.h"
@@ -21,8 +27,16 @@ constexpr int kRenewalsPerRetentionPeriod = 16;
 // An identity has 1,000 pins for all its workspaces.
 constexpr size_t kMaxPinnedBlobs = 64;
 constexpr size_t kMaxPinnedReflogCommits = 64;
+constexpr size_t kMaxPinnedTagCommits = 800;
+// Bounds the requests of one renewal when the quota is exhausted.
+constexpr size_t kMaxRefusedRequestCount = 32;
+// Each query about commits looks four times as far back as the one before.
+constexpr size_t kFirstCommitQuerySize = 16;
+constexpr size_t kMaxCommitQuerySize = 65536;
+// For a renewal in a command that otherwise needs no server.
+constexpr Milliseconds kOptionalRenewalRetryTimeout{2000};
 
-// Its mtime is the time of the last renewal.
+// Its mtime is the time of the last renewal. It holds the retention period in seconds, if known.
 Path get_renewal_marker(const GitDirectory& directory) {
   return directory.get_weir_directory() / "pins-renewed";
 }
@@ -58,6 +72,27 @@ struct PinOutcome {
   PinResult pinned;
   IdList expired_ids;
   IdList unknown_ids;
+  IdList refused_ids;                  // Those past the quota.
+  std::optional<Error> first_failure;  // Of reading local work or downloading its blobs.
+
+  void add(const PinOutcome& other) {
+    std::ranges::copy(other.pinned.ids, std::back_inserter(pinned.ids));
+    pinned.expiry_time = std::max(pinned.expiry_time, other.pinned.expiry_time);
+    std::ranges::copy(other.expired_ids, std::back_inserter(expired_ids));
+    std::ranges::copy(other.refused_ids, std::back_inserter(refused_ids));
+  }
+
+  void throw_if_incomplete() const {
+    if (first_failure) {
+      throw Error(*first_failure);
+    }
+    if (!refused_ids.empty()) {
+      throw Error(ErrorCode::limit_exceeded,
+                  "the quota of pins is exhausted, so these objects can expire:{}\n"
+                  "Delete the tags and branches that you no longer need.",
+                  format_ids(refused_ids));
+    }
+  }
 
   void throw_if_expired() const {
     if (!expired_ids.empty()) {
@@ -84,6 +119,70 @@ PinOutcome try_pin_objects(git::HashAlgorithm algorithm, Remote& remote, const I
            std::ranges::count(outcome.unknown_ids, id) > 0;
   });
   return outcome;
+}
+
+// The server refuses a request as a whole if it passes the quota. Its halves may still fit, or hold
+// only renewals. Earlier ids have priority.
+PinOutcome pin_within_quota(git::HashAlgorithm algorithm, Remote& remote, const IdList& ids) {
+  PinOutcome outcome;
+  size_t refusal_count = 0;
+  for (std::vector<std::span<const git::ObjectId>> batches = {ids}; !batches.empty();) {
+    const std::span<const git::ObjectId> batch = batches.back();
+    batches.pop_back();
+    try {
+      outcome.add(try_pin_objects(algorithm, remote, {batch.begin(), batch.end()}));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::limit_exceeded) {
+        throw;
+      }
+      if (batch.size() > 1 && ++refusal_count <= kMaxRefusedRequestCount) {
+        batches.push_back(batch.subspan(batch.size() / 2));
+        batches.push_back(batch.first(batch.size() / 2));
+      } else {
+        std::ranges::copy(batch, std::back_inserter(outcome.refused_ids));
+      }
+    }
+  }
+  return outcome;
+}
+
+// Returns the commits that `bases` reach and that the server has never had, as after a push to
+// another URL or a fetch from another remote.
+absl::flat_hash_set<git::ObjectId> find_unknown_commits(ObjectFetcher& fetcher,
+                                                        const IdList& bases) {
+  const ObjectStore& objects = fetcher.get_repository().get_objects();
+  absl::flat_hash_set<git::ObjectId> unknown_commits;
+  absl::flat_hash_set<git::ObjectId> queried;
+  const auto append_parents = [&](const git::ObjectId& id, std::deque<git::ObjectId>& queue) {
+    const Bytes content = objects.read(id, git::ObjectType::commit);
+    std::ranges::copy(git::parse_commit(objects.get_algorithm(), content).parents,
+                      std::back_inserter(queue));
+  };
+  std::deque<git::ObjectId> queue(bases.begin(), bases.end());
+  for (size_t extra_count = 0; !queue.empty();
+       extra_count = std::clamp(4 * extra_count, kFirstCommitQuerySize, kMaxCommitQuerySize)) {
+    BlobRequest request;
+    for (const size_t size = queue.size() + extra_count;
+         !queue.empty() && request.blobs.size() < size; queue.pop_front()) {
+      const git::ObjectId id = queue.front();
+      if (objects.contains(id) && queried.insert(id).second) {
+        request.blobs.push_back({id});
+        if (extra_count > 0) {
+          append_parents(id, queue);
+        }
+      }
+    }
+    queue.clear();
+    BlobConsumer ignore_content;
+    for (const MissingObject& commit : fetcher.stream_objects(request, ignore_content).missing) {
+      if (!commit.is_expired) {
+        unknown_commits.insert(commit.id);
+        append_parents(commit.id, queue);
+      }
+    }
+    std::erase_if(queue, [&](const git::ObjectId& id) { return queried.contains(id); });
+  }
+  return unknown_commits;
 }
 
 // Returns the blobs that have expired.
@@ -131,54 +230,129 @@ void unpin_objects(LocalRepository& repository, ObjectFetcher& fetcher, const Id
 
 IdList find_unreachable_objects(git::HashAlgorithm algorithm, Remote& remote,
                                 std::span<const git::ObjectId> ids) {
+  // An empty body would parse as "all are reachable", so each request ends with an id that no
+  // object has, and the response must end with it too.
+  const git::ObjectId sentinel_id = git::hash_bytes(algorithm, "no object");
   IdList unreachable;
   while (!ids.empty()) {
-    const auto batch = ids.first(std::min(ids.size(), wire::kMaxQueriedObjects));
+    const auto batch = ids.first(std::min(ids.size(), wire::kMaxQueriedObjects - 1));
     ids = ids.subspan(batch.size());
     wire::proto::ReachabilityRequest request;
-    request.set_object_ids(wire::join_ids(batch));
+    request.set_object_ids(wire::join_ids(batch).append(sentinel_id.get_bytes()));
     const Bytes body = request.SerializeAsString();
     Bytes buffer;
-    remote.download({.endpoint = std::string(wire::kReachabilityEndpoint), .body = body}, buffer,
-                    [&](ByteView bytes) {
-                      const auto response = parse_message<wire::proto::ReachabilityResponse>(
-                          bytes, ErrorCode::corruption);
-                      std::ranges::copy(wire::split_ids(algorithm, response.unreachable_ids()),
-                                        std::back_inserter(unreachable));
-                    });
+    remote.download(
+        {.endpoint = std::string(wire::kReachabilityEndpoint), .body = body}, buffer,
+        [&](ByteView bytes) {
+          const auto response =
+              parse_message<wire::proto::ReachabilityResponse>(bytes, ErrorCode::corruption);
+          const IdList answer = wire::split_ids(algorithm, response.unreachable_ids());
+          if (answer.empty() || answer.back() != sentinel_id) {
+            throw Error(ErrorCode::corruption, "the reachability response is incomplete");
+          }
+          unreachable.insert(unreachable.end(), answer.begin(), answer.end() - 1);
+        });
   }
   return unreachable;
 }
 
 namespace {
 
-// Leaves the ledger to the caller. Sets `requested_ids` to the ids that it tried to pin.
+// Keeps the bases of `work` that no ref of the server reaches.
+void remove_reachable_bases(git::HashAlgorithm algorithm, Remote& remote, LocalWork& work) {
+  work.bases = find_unreachable_objects(algorithm, remote, work.bases);
+  work.tag_bases = find_unreachable_objects(algorithm, remote, work.tag_bases);
+}
+
+// Leaves the ledger to the caller. The requests are in the order of priority, and no refusal keeps
+// a later one from being sent.
 PinOutcome request_pins_for_work(LocalRepository& repository, ObjectFetcher& fetcher,
-                                 const LocalWork& work, IdList& requested_ids) {
+                                 bool copies_objects) {
+  PinOutcome outcome;
+  LocalWorkOptions options{.handle_error = [&](const Error& error) {
+    outcome.first_failure = outcome.first_failure.value_or(error);
+  }};
+  const auto run_step = [&](absl::FunctionRef<void()> step) {
+    try {
+      step();
+    } catch (const Error& error) {
+      options.handle_error(error);
+    }
+  };
+  LocalWork work = find_local_work(repository, options);
+  if (copies_objects) {
+    run_step([&] { copy_referenced_objects(repository.get_objects(), work.promisor_trees); });
+  }
+
   Remote& remote = fetcher.get_remote();
   const git::HashAlgorithm algorithm = repository.get_algorithm();
+  remove_reachable_bases(algorithm, remote, work);
+  IdList bases = work.bases;
+  std::ranges::copy(work.tag_bases, std::back_inserter(bases));
+  run_step([&] { options.unknown_commits = find_unknown_commits(fetcher, bases); });
+  if (!options.unknown_commits.empty()) {
+    work = find_local_work(repository, options);
+    remove_reachable_bases(algorithm, remote, work);
+  }
+  std::ranges::copy(find_unreachable_objects(algorithm, remote, work.unread_trees),
+                    std::back_inserter(work.bases));
+  outcome.add(pin_within_quota(algorithm, remote, work.bases));
+
   IdList blobs = work.changed_blobs;
   std::erase_if(blobs, [&](const auto& id) { return repository.get_objects().contains(id); });
   blobs = find_unreachable_objects(algorithm, remote, blobs);
+  if (blobs.size() <= kMaxPinnedBlobs) {
+    PinOutcome blob_outcome = pin_within_quota(algorithm, remote, blobs);
+    blobs = std::exchange(blob_outcome.refused_ids, {});
+    outcome.add(blob_outcome);
+  }
 
-  IdList ids = find_unreachable_objects(algorithm, remote, work.bases);
-  const bool pins_blobs = blobs.size() <= kMaxPinnedBlobs;
-  if (pins_blobs) {
-    ids.insert(ids.end(), blobs.begin(), blobs.end());
-  }
-  // An unknown base came from another remote.
-  PinOutcome outcome = try_pin_objects(algorithm, remote, ids);
-  if (!pins_blobs) {
-    std::ranges::copy(download_blobs(fetcher, blobs), std::back_inserter(outcome.expired_ids));
-  }
+  const auto tags_end =
+      work.tag_bases.begin() + std::ssize(work.tag_bases | std::views::take(kMaxPinnedTagCommits));
+  outcome.add(pin_within_quota(algorithm, remote, {work.tag_bases.begin(), tags_end}));
+  outcome.refused_ids.insert(outcome.refused_ids.end(), tags_end, work.tag_bases.end());
+
   IdList logged = find_unreachable_objects(algorithm, remote, work.reflog_bases);
   logged.resize(std::min(logged.size(), kMaxPinnedReflogCommits));
-  const PinResult logged_pins = try_pin_objects(algorithm, remote, logged).pinned;
-  std::ranges::copy(logged_pins.ids, std::back_inserter(outcome.pinned.ids));
-  outcome.pinned.expiry_time = std::max(outcome.pinned.expiry_time, logged_pins.expiry_time);
-  requested_ids = std::move(ids);
-  std::ranges::copy(logged, std::back_inserter(requested_ids));
+  outcome.add({.pinned = pin_within_quota(algorithm, remote, logged).pinned});
+  if (!blobs.empty()) {
+    run_step([&] { outcome.add({.expired_ids = download_blobs(fetcher, blobs)}); });
+  }
   return outcome;
+}
+
+// Returns nullopt if the last renewal has not recorded it.
+std::optional<std::chrono::seconds> read_retention(const GitDirectory& directory) {
+  const Bytes content = read_file_if_exists(get_renewal_marker(directory)).value_or("");
+  const std::optional<uint64_t> seconds = parse_unsigned(content.substr(0, content.find('\n')));
+  return seconds ? std::optional(std::chrono::seconds(*seconds)) : std::nullopt;
+}
+
+// Returns the root of the working tree.
+Path register_workspace(const LocalRepository& repository) {
+  // Git starts a remote helper at the top of the working tree.
+  const Path& known_work_tree = repository.get_directory().work_tree;
+  Path work_tree = known_work_tree.empty() ? std::filesystem::current_path() : known_work_tree;
+  WorkspaceRegistry::open_workspaces().add_workspace(work_tree);
+  return work_tree;
+}
+
+PinOutcome renew_and_record_pins(LocalRepository& repository, ObjectFetcher& fetcher,
+                                 std::chrono::seconds retention) {
+  PinOutcome outcome = request_pins_for_work(repository, fetcher, /*copies_objects=*/true);
+  IdList answered_ids = outcome.pinned.ids;
+  std::ranges::copy(outcome.expired_ids, std::back_inserter(answered_ids));
+  if (!answered_ids.empty()) {
+    update_ledger(repository, answered_ids, outcome.pinned);
+  }
+  if (!outcome.first_failure) {
+    record_pin_renewal(repository.get_directory(), retention);
+  }
+  return outcome;
+}
+
+void warn_of_failed_renewal(ObjectFetcher& fetcher, const Error& error) {
+  fetcher.get_progress().warn(fmt::format("cannot renew the pins of local work: {}", error.what()));
 }
 
 bool has_pins(const GitDirectory& directory) {
@@ -190,14 +364,10 @@ bool has_pins(const GitDirectory& directory) {
 }  // namespace
 
 PinResult pin_local_work(LocalRepository& repository, ObjectFetcher& fetcher,
-                         const LocalWork& work) {
-  IdList requested_ids;
-  const PinOutcome outcome = request_pins_for_work(repository, fetcher, work, requested_ids);
-  if (!requested_ids.empty()) {
-    update_ledger(repository, requested_ids, outcome.pinned);
-  }
-  record_pin_renewal(repository.get_directory());
+                         std::chrono::seconds retention) {
+  const PinOutcome outcome = renew_and_record_pins(repository, fetcher, retention);
   outcome.throw_if_expired();
+  outcome.throw_if_incomplete();
   return outcome.pinned;
 }
 
@@ -207,25 +377,40 @@ Milliseconds get_renewal_interval(std::chrono::seconds retention) {
 
 void renew_pins_if_due(LocalRepository& repository, ObjectFetcher& fetcher,
                        std::chrono::seconds retention) {
-  // Git starts a remote helper at the top of the working tree.
-  const Path& known_work_tree = repository.get_directory().work_tree;
-  const Path work_tree =
-      known_work_tree.empty() ? std::filesystem::current_path() : known_work_tree;
-  WorkspaceRegistry::open_workspaces().add_workspace(work_tree);
+  const Path work_tree = register_workspace(repository);
   if (!is_renewal_due(repository.get_directory(), retention)) {
     return;
   }
   try {
-    const PinResult pins = pin_local_work(repository, fetcher, find_local_work(repository));
+    const PinOutcome outcome = renew_and_record_pins(repository, fetcher, retention);
     // Without pins nothing can expire for one retention period, so only they justify a daemon.
-    if (!pins.ids.empty()) {
+    if (!outcome.pinned.ids.empty()) {
       const std::vector<std::string> origins =
           list_token_origins(repository.get_directory(), repository.get_config());
       call_daemon(kRenewPinsMethod, encode_workspace_request(work_tree, origins));
     }
+    outcome.throw_if_expired();
+    outcome.throw_if_incomplete();
   } catch (const Error& error) {
-    fetcher.get_progress().warn(
-        fmt::format("cannot renew the pins of local work: {}", error.what()));
+    warn_of_failed_renewal(fetcher, error);
+  }
+}
+
+void renew_pins_if_due(LocalRepository& repository, Progress& progress) {
+  if (!repository.get_remote_setting("url")) {
+    return;
+  }
+  const std::optional<std::chrono::seconds> retention = read_retention(repository.get_directory());
+  if (retention && !is_renewal_due(repository.get_directory(), *retention)) {
+    register_workspace(repository);
+    return;
+  }
+  ObjectFetcher fetcher(repository, progress);
+  fetcher.limit_retry_timeout(kOptionalRenewalRetryTimeout);
+  try {
+    renew_pins_if_due(repository, fetcher, fetcher.list_remote_refs({{"HEAD"}}).retention);
+  } catch (const Error& error) {
+    warn_of_failed_renewal(fetcher, error);
   }
 }
 
@@ -234,14 +419,18 @@ bool renew_pins_in_background(LocalRepository& repository, ObjectFetcher& fetche
   if (!is_renewal_due(repository.get_directory(), retention)) {
     return has_pins(repository.get_directory());
   }
-  IdList requested_ids;
-  return !request_pins_for_work(repository, fetcher, find_local_work(repository), requested_ids)
-              .pinned.ids.empty();
+  const PinOutcome outcome = request_pins_for_work(repository, fetcher, /*copies_objects=*/false);
+  try {
+    outcome.throw_if_incomplete();
+  } catch (const Error& error) {
+    warn_of_failed_renewal(fetcher, error);  // A failure would lengthen the daemon's interval.
+  }
+  return !outcome.pinned.ids.empty() || !outcome.refused_ids.empty() || outcome.first_failure;
 }
 
-void record_pin_renewal(const GitDirectory& directory) {
+void record_pin_renewal(const GitDirectory& directory, std::chrono::seconds retention) {
   create_directories_durably(directory.get_weir_directory());
-  write_file(get_renewal_marker(directory), "\n");
+  write_file(get_renewal_marker(directory), fmt::format("{}\n", retention.count()));
 }
 
 }  // namespace weir::client

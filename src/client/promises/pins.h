@@ -24,11 +24,12 @@ void unpin_objects(LocalRepository& repository, ObjectFetcher& fetcher,
 std::vector<git::ObjectId> find_unreachable_objects(git::HashAlgorithm algorithm, Remote& remote,
                                                     std::span<const git::ObjectId> ids);
 
-// Keeps what `work` needs fetchable. Of that which no ref of the server reaches, it pins the bases
-// and the absent blobs, or downloads the blobs if they are many. Throws expired, after doing the
-// rest, if a base is gone.
+// Keeps what find_local_work() lists available. Of that which no ref of the server reaches, it pins
+// the bases and the absent blobs, or downloads the blobs if they are many. It copies local objects
+// below promisor trees into promisor packs. After doing the rest, it throws expired if a base is
+// gone, limit_exceeded past the quota of pins, or the error of an unreadable index or object.
 PinResult pin_local_work(LocalRepository& repository, ObjectFetcher& fetcher,
-                         const LocalWork& work);
+                         std::chrono::seconds retention);
 
 // How often the pins of a server with the retention period `retention` are renewed.
 Milliseconds get_renewal_interval(std::chrono::seconds retention);
@@ -38,12 +39,16 @@ Milliseconds get_renewal_interval(std::chrono::seconds retention);
 void renew_pins_if_due(LocalRepository& repository, ObjectFetcher& fetcher,
                        std::chrono::seconds retention);
 
+// The same for a command that has listed no refs. It makes no request unless the renewal is due by
+// the last known retention period, and retries only briefly, since the command may run offline.
+void renew_pins_if_due(LocalRepository& repository, Progress& progress);
+
 // The daemon's renewal. It records nothing in the repository, which the user may be deleting: a new
 // file would make that fail, or bring `.git` back. Returns whether the repository needs pins.
 bool renew_pins_in_background(LocalRepository& repository, ObjectFetcher& fetcher,
                               std::chrono::seconds retention);
 
 // Starts the interval. A new clone has nothing to pin.
-void record_pin_renewal(const GitDirectory& directory);
+void record_pin_renewal(const GitDirectory& directory, std::chrono::seconds retention);
 
 }  // namespace weir::client

@@ -1,5 +1,8 @@
 #include "client/remote_helper/upload_pack_bridge.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "client/fetch/checked_fetch.h"
@@ -7,33 +10,50 @@
 #include "client/promises/survey.h"
 #include "client/remote_helper/lazy_fetch.h"
 #include "client/remote_helper/messages.h"
+#include "client/remote_helper/setup.h"
 #include "client/store/pack_writer.h"
 #include "client/store/promisor_objects.h"
+#include "client/store/shallow_file.h"
 #include "git/filter.h"
 #include "util/algorithm.h"
+#include "util/retry.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
 namespace {
 
 constexpr ByteView kResponseEndPacket = "0002";
+// Applies only if the boundary stays and another process has inherited Git's end of the pipe.
+constexpr std::chrono::minutes kPackStoreTimeout{30};
+constexpr Milliseconds kPackStorePollInterval{10};
+
+bool is_output_closed() {
+  pollfd output{.fd = STDOUT_FILENO};
+  return ::poll(&output, 1, 0) > 0;
+}
 
 std::string normalize_filter(std::string_view spec) {
   return spec.empty() ? "" : git::ObjectFilter::parse(spec).to_spec();
 }
 
+bool omits_trees(std::string_view spec) {
+  const git::ObjectFilter filter =
+      spec.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(spec);
+  return filter.tree_depth_limit || !filter.keeps_type(git::ObjectType::tree);
+}
+
 }  // namespace
 
 struct UploadPackBridge::Request {
-  Bytes encoded;
+  Bytes encoded;  // Without the haves, the filter, "done" and the flush packet.
   std::string command;
   std::vector<std::string> ref_prefixes;
   std::vector<git::ObjectId> wants;
   std::vector<git::ObjectId> haves;
+  std::vector<git::ObjectId> boundary;  // The repository's shallow commits.
   std::string filter;
   bool is_done = false;
   bool accepts_unborn = false;
-  bool is_shallow = false;  // The repository is.
   bool changes_depth = false;
   bool only_negotiates = false;
 
@@ -45,12 +65,16 @@ struct UploadPackBridge::Request {
       ref_prefixes.emplace_back(value);
     } else if (name == "want" || name == "have") {
       (name == "want" ? wants : haves).push_back(git::ObjectId::parse_hex(algorithm, value));
+    } else if (name == "shallow") {
+      boundary.push_back(git::ObjectId::parse_hex(algorithm, value));
     } else if (name == "filter") {
       filter = normalize_filter(value);
     }
+    if (name != "have" && name != "filter" && name != "done") {
+      git::append_packet(encoded, std::string(line) + '\n');
+    }
     is_done |= name == "done";
     accepts_unborn |= name == "unborn";
-    is_shallow |= name == "shallow";
     changes_depth |= name.starts_with("deepen");
     only_negotiates |= name == "wait-for-done";
   }
@@ -77,7 +101,9 @@ void UploadPackBridge::serve(Source& input) {
     output_.write(kResponseEndPacket);
     output_.flush();
   }
+  copy_deepened_history();
   if (retention_) {
+    add_missing_settings(repository_, progress_);  // `git fetch` may run `git gc` next.
     renew_pins_if_due(repository_, fetcher_, *retention_);
   }
 }
@@ -90,7 +116,6 @@ std::optional<UploadPackBridge::Request> UploadPackBridge::read_request(
   for (; packet.is_data() || packet.type == git::PacketType::delimiter;
        packet = input.read_packet()) {
     if (packet.is_data()) {
-      git::append_packet(request.encoded, packet.payload);
       request.add_line(repository_.get_algorithm(), packet.get_line());
     } else {
       request.encoded += git::kDelimiterPacket;
@@ -99,8 +124,11 @@ std::optional<UploadPackBridge::Request> UploadPackBridge::read_request(
   if (request.encoded.empty() || packet.type != git::PacketType::flush) {
     return std::nullopt;
   }
-  request.encoded += git::kFlushPacket;
   sort_and_deduplicate(request.wants);
+  // A fetched commit later serves as a have, which stands for all the trees of its history.
+  if (repository_.has_all_trees() && omits_trees(request.filter)) {
+    request.filter = normalize_filter(repository_.get_filter());
+  }
   return request;
 }
 
@@ -154,14 +182,18 @@ bool UploadPackBridge::try_fetch_natively(const Request& request) {
   }
   std::vector<git::ObjectId> wants = request.wants;
   if (is_lazy_fetch(request)) {
-    wants = fetch_missed_objects(repository_, fetcher_, wants);
+    // Git 2.56 also asks for the blobs that a running merge has just written.
+    std::erase_if(wants, std::bind_front(&UploadPackBridge::has_blob_or_tree, this));
+    if (!wants.empty()) {
+      wants = fetch_missed_objects(repository_, fetcher_, wants);
+    }
     if (wants.empty()) {
       return true;
     }
   } else if (request.filter != normalize_filter(repository_.get_filter())) {
     return false;  // The local history is complete under the workspace's filter only.
   }
-  if (request.is_shallow) {
+  if (!request.boundary.empty()) {
     return false;
   }
   fetch_commits(std::move(wants), request);
@@ -173,8 +205,15 @@ bool UploadPackBridge::is_lazy_fetch(const Request& request) const {
   return request.is_done && request.haves.empty() &&
          request.filter == normalize_filter("blob:none") &&
          std::ranges::none_of(request.wants, [&](const git::ObjectId& id) {
-           return listed_ids_.contains(id) || repository_.get_objects().contains(id);
+           return listed_ids_.contains(id) ||
+                  (repository_.get_objects().contains(id) && !has_blob_or_tree(id));
          });
+}
+
+bool UploadPackBridge::has_blob_or_tree(const git::ObjectId& id) const {
+  const ObjectStore& objects = repository_.get_objects();
+  const auto header = objects.contains(id) ? objects.try_read_header(id) : std::nullopt;
+  return header && (header->type == git::ObjectType::blob || header->type == git::ObjectType::tree);
 }
 
 void UploadPackBridge::fetch_commits(std::vector<git::ObjectId> wants, const Request& request) {
@@ -201,18 +240,88 @@ void UploadPackBridge::write_empty_pack(const Request& request) {
   output_.write(git::kFlushPacket);
 }
 
-void UploadPackBridge::forward(const Request& request) {
-  if (!request.haves.empty()) {
+// A shallow workspace has no remote-tracking ref for most of the branches that it pushes.
+void UploadPackBridge::copy_pushed_haves(std::vector<git::ObjectId> haves) {
+  const ObjectStore& objects = repository_.get_objects();
+  const PromisorObjects promisor_objects(objects);
+  std::erase_if(haves, [&](const git::ObjectId& id) { return promisor_objects.contains(id); });
+  for (const git::ObjectId& id :
+       find_unreachable_objects(objects.get_algorithm(), fetcher_.get_remote(), haves)) {
+    std::erase(haves, id);
+  }
+  copy_pushed_objects(objects, haves);
+}
+
+std::optional<Bytes> UploadPackBridge::encode_forwarded_request(const Request& request) {
+  std::vector<git::ObjectId> haves = request.haves;
+  if (!haves.empty()) {
     copy_pushed_objects(repository_.get_objects(), list_remote_tips(repository_));
+  }
+  // Git may store the response as a promisor pack, so the rule of fetch/haves.h applies. A round
+  // without a have would make the server send its pack, which Git expects only after "done".
+  if (!haves.empty() && !request.only_negotiates) {
+    copy_pushed_haves(haves);
+    const PromisorObjects promisor_objects(repository_.get_objects());
+    std::erase_if(haves, [&](const git::ObjectId& id) { return !promisor_objects.contains(id); });
+    if (haves.empty() && !request.is_done) {
+      return std::nullopt;
+    }
+  }
+  Bytes body = request.encoded;
+  if (!request.filter.empty()) {
+    git::append_packet(body, fmt::format("filter {}\n", request.filter));
+  }
+  for (const git::ObjectId& id : haves) {
+    git::append_packet(body, fmt::format("have {}\n", id));
+  }
+  if (request.is_done) {
+    git::append_packet(body, "done\n");
+  }
+  return body.append(git::kFlushPacket);
+}
+
+void UploadPackBridge::forward(const Request& request) {
+  const std::optional<Bytes> encoded = encode_forwarded_request(request);
+  if (!encoded) {
+    git::write_packet_line(output_, "acknowledgments");
+    git::write_packet_line(output_, "NAK");
+    output_.write(git::kFlushPacket);
+    return;
+  }
+  if (request.changes_depth) {
+    std::ranges::copy(request.boundary, std::back_inserter(deepened_boundary_));
+    sort_and_deduplicate(deepened_boundary_);
   }
   std::optional<File> response;
   fetcher_.get_remote().stream(
-      {.endpoint = "git-upload-pack", .body = request.encoded, .is_git_service = true},
-      [&](Source& body) {
+      {.endpoint = "git-upload-pack", .body = *encoded, .is_git_service = true}, [&](Source& body) {
         copy_stream(body,
                     response.emplace(File::create_anonymous(repository_.get_directory().git_dir)));
       });
   output_.write(MappedFile(*response).get_data());
+}
+
+// Without a filter, Git stores the older history as local objects, below promisor commits. It takes
+// a commit off the boundary only when that history is complete.
+void UploadPackBridge::copy_deepened_history() {
+  if (deepened_boundary_.empty()) {
+    return;
+  }
+  // Git ends its requests before it stores the pack. Afterwards it closes the pipe, and waits for
+  // this process.
+  std::vector<git::ObjectId> boundary;
+  poll_until(
+      [&] {
+        const bool is_finished = is_output_closed();
+        boundary = read_shallow_boundary(repository_.get_directory());
+        return is_finished || !std::ranges::includes(boundary, deepened_boundary_);
+      },
+      kPackStoreTimeout, kPackStorePollInterval);
+  const ObjectStore& objects = repository_.get_objects();
+  objects.refresh();
+  std::erase_if(deepened_boundary_,
+                [&](const git::ObjectId& id) { return std::ranges::binary_search(boundary, id); });
+  copy_referenced_objects(objects, deepened_boundary_);
 }
 
 }  // namespace weir::client

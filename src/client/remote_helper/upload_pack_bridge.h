@@ -32,15 +32,21 @@ class UploadPackBridge {
   // Returns false if the request needs git-upload-pack.
   bool try_fetch_natively(const Request& request);
   bool is_lazy_fetch(const Request& request) const;
+  bool has_blob_or_tree(const git::ObjectId& id) const;
   void fetch_commits(std::vector<git::ObjectId> wants, const Request& request);
   void write_empty_pack(const Request& request);
+  void copy_pushed_haves(std::vector<git::ObjectId> haves);
+  // Returns nullopt if the server cannot be asked, since no have is left for a negotiation.
+  std::optional<Bytes> encode_forwarded_request(const Request& request);
   void forward(const Request& request);
+  void copy_deepened_history();
 
   LocalRepository& repository_;
   ObjectFetcher& fetcher_;
   ProgressLine& progress_;
   Sink& output_;
   absl::flat_hash_set<git::ObjectId> listed_ids_;
+  std::vector<git::ObjectId> deepened_boundary_;   // The shallow commits of forwarded requests.
   std::optional<std::chrono::seconds> retention_;  // Set once Git has listed refs.
 };
 

@@ -25,6 +25,10 @@ class Pack {
   // The bytes from the entry at `offset` to the trailer. Throws corruption for a bad offset.
   ByteView get_data_from(uint64_t offset) const;
 
+  // The whole .pack and .idx files.
+  ByteView get_pack_file() const { return pack_file_.get_data(); }
+  ByteView get_index_file() const { return index_file_.get_data(); }
+
   // Whether it has a .promisor file: its objects came from a remote that can send them again.
   bool is_promisor() const { return is_promisor_; }
   // Creates that file, durably. The remote must have every object of the pack.

@@ -91,4 +91,17 @@ void copy_pushed_objects(const ObjectStore& store, std::span<const git::ObjectId
   copier.commit();
 }
 
+void copy_referenced_objects(const ObjectStore& store, std::span<const git::ObjectId> ids) {
+  const PromisorObjects promisor_objects(store);
+  std::vector<git::ObjectId> children;
+  for (const git::ObjectId& id : ids) {
+    if (const auto object = promisor_objects.contains(id) ? store.try_read(id) : std::nullopt) {
+      git::for_each_reference(
+          store.get_algorithm(), object->type, object->data,
+          [&](const git::ObjectId& child, git::ObjectType) { children.push_back(child); });
+    }
+  }
+  copy_pushed_objects(store, children);
+}
+
 }  // namespace weir::client

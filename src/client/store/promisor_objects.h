@@ -35,4 +35,8 @@ class PromisorObjects {
 // it.
 void copy_pushed_objects(const ObjectStore& store, std::span<const git::ObjectId> pushed_tips);
 
+// The same for the local objects that those of `ids` refer to which are in promisor packs. No Git
+// version traverses a promisor object, so `git prune` takes such local objects for unreachable.
+void copy_referenced_objects(const ObjectStore& store, std::span<const git::ObjectId> ids);
+
 }  // namespace weir::client

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N54.
-# Promise: W27, W30, B10, B13 (an evicted blob can be fetched again; "weir verify" reports damage).
+# Promise: an evicted blob can be fetched again; "weir verify" reports damage.
 # Trigger: "weir sync" and then "weir evict" in a full clone that stock Git made. The control runs "weir adopt" first.
 # Expected: "weir evict" refuses, or Git can still read every version.
 # Failure: it deletes blobs although no remote is a promisor. "git show", "git checkout", "git fsck" and "git gc" fail, and "weir verify" exits with 0.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N51.
-# Promise: W1, W19, W25 (stock Git works as in any shallow clone; a shallow clone may be adopted).
+# Promise: stock Git works as in any shallow clone; a shallow clone may be adopted.
 # Trigger: a shallow workspace without a filter ("weir clone --depth 1 --filter none", or with ORIGIN=adopt a "git clone --depth 1" that
 #          was adopted and synced), then "git fetch --unshallow" and "git gc --prune=now". The control deepens with "weir fetch".
 # Expected: the history stays, as in a shallow clone by stock Git.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N64.
-# Promise: W1, W24 (stock Git works in a workspace, and git-remote-weir serves its lazy fetches). It needs Git 2.56, in NEWEST_GIT_BIN.
+# Promise: stock Git works in a workspace, and git-remote-weir serves its lazy fetches. It needs Git 2.56, in NEWEST_GIT_BIN.
 # Trigger: "git pull --no-rebase" merges 100 files that both sides have changed without a conflict, and needs one absent blob.
 #          Git 2.56 then also asks for merged blobs that it has just written, as in any partial clone. The control hydrates first.
 # Expected: the merge succeeds. git-remote-weir sees that these blobs are stored.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N65.
-# Promise: W6 (after a kill, the next sync, status or verify completes the checkout offline), W37.
+# Promise: after a kill, the next sync, status or verify completes the checkout offline.
 # Trigger: a sync is killed after it has written its intent log, within 5 s of an earlier sync that started the detached maintenance.
 # Expected: with the cluster stopped, "weir status" completes the checkout.
 # Failure: the maintenance has evicted the new version of the large file, so the completion fails with "no node is reachable",

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N63.
-# Promise: W1 (stock Git works concurrently), W30, W31.
+# Promise: stock Git works concurrently.
 # Trigger: "git gc" replaces a pack while "weir verify" runs. strace delays each open of that pack by 3 s, as a large repository does.
 #          The control runs no "git gc".
 # Expected: exit code 0, since nothing is damaged.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N63.
-# Promise: W30 (`weir verify` exits with 8 on damage), W1. docs/users/remote-helper.md supports a fetch with another --filter.
+# Promise: `weir verify` exits with 8 on damage. docs/users/remote-helper.md supports a fetch with another --filter.
 # Trigger: `git fetch --filter=tree:0` in a workspace whose filter is blob:none, then `weir sync --force`.
 # Expected: `weir verify` passes, as `git fsck` does, since the absent trees are promised; or the fetch is refused.
 # Failure: `weir verify` exits with 8, "the repository is damaged", and no sync or fetch clears that.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N51.
-# Promise: W24 (pushed commits survive `git gc`). Needs Git 2.39 as `git`; Git 2.56 repairs this itself.
+# Promise: pushed commits survive `git gc`. Needs Git 2.39 as `git`; Git 2.56 repairs this itself.
 # Trigger: in a `weir clone --depth 1` workspace, push a feature branch, pull main after the merge, and run `git gc` three weeks later.
 # Expected: the objects of the local branch `feature` stay, and `git fsck` and `weir verify` pass.
 # Failure: `git gc` deletes trees and blobs of the pushed commits. `git fsck` reports broken links, and `weir verify` exits with 8.

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N45, KC5.
-# Promise: L8 (`weir unlock` exits with 3 if a local branch "has a version that is not on the server", judged by the last fetch).
+# Promise: `weir unlock` exits with 3 if a local branch "has a version that is not on the server", judged by the last fetch.
 # Trigger: ada submits an edit and keeps the lock. An administrator rewinds main to remove bob's earlier commit, which drops her edit too. She fetches.
 # Expected: `weir unlock` exits with 3, since only her local main has the edit.
 # Failure: it releases the lock. bob can lock and change the file, after which her edit cannot be merged.

@@ -1,0 +1,34 @@
+# `git gc` deleted the only copy of committed or stashed files
+
+Found by a model that had not written the code, testing workspaces of real files.
+
+## How it showed
+Local work had a directory identical to one of a fetched branch, such as the same imported library. The branch was deleted and expired. Two weeks
+later a plain `git gc` pruned the user's blobs, and `weir verify` exited with 0.
+
+## Cause
+Git does not traverse an object of a promisor pack, and does not write a tree that it already has. So the user's blobs hung below a tree that `git gc`
+never opened. Git assumes that the remote keeps such blobs forever, and Weir's server does not.
+
+## Fix
+No hook runs before `git gc`, so a setting has to protect the work, and a repair makes the protection independent of it.
+
+1. A workspace has `gc.pruneExpire=never`. `weir clone` and `weir adopt` write it. An older workspace gets it from the next command that takes the
+   workspace's lock, or from `git fetch` before its automatic `git gc`. A value in the workspace's own file stays; a global one is overridden.
+2. `gc.cruftPacks=true` goes with it. Otherwise Git 2.39 keeps the unreachable objects loose, and at 6,700 of them advises `git prune`, which deletes them.
+3. Each renewal of pins by a command copies the local objects below such trees into a promisor pack. That copy survives `git gc --prune=now`.
+4. `weir verify` takes an absent blob of local work for promised only if a remote-tracking ref reaches a tree that names it. Otherwise it asks the server.
+
+## Rejected
+Pins: the server's copy may have expired before the user made the work. Copying all local work into promisor packs: it would double every local
+commit, and nothing could ever prune it. `extensions.preciousObjects` also stops repacking and eviction.
+
+## What remains
+An explicit `git prune`, `git gc --prune=DATE` or `git repack -ad` between the commit and the next renewal still deletes such blobs. `weir pin` renews at once.
+A stock partial clone that was not adopted has neither protection.
+
+## Cost
+Unreachable local objects stay until the user prunes them.
+
+## Tests
+The first three tests of `tests/integration/test_local_work_survival.py`. They replace two scripts that waited for a real expiry; both passed before their removal.
