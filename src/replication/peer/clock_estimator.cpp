@@ -50,7 +50,9 @@ void ClockEstimator::record_sample(Clock::time_point now, ClockSample sample) {
                       (have_all_answered && is_near(wall_median, later_wall_median)) ||
                       is_confirmed(wall_median, sample.wall_offsets);
     agreement_time_ = now;
-  } else if (!is_near(offset, median) && is_confirmed(median, sample.cluster_offsets)) {
+  } else if (has_estimates && !is_near(offset, median) &&
+             (is_confirmed(median, sample.cluster_offsets) ||
+              (median > offset && is_confirmed(median, sample.wall_offsets)))) {
     offset = median;  // This node's monotonic clock stood still, as in a suspended machine.
   }
   if (now - agreement_time_ > kMaxDisagreementTime) {

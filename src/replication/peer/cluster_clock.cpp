@@ -12,6 +12,12 @@ namespace {
 constexpr std::chrono::seconds kSampleInterval{1};
 constexpr std::chrono::seconds kEstablishedSampleInterval{5};
 constexpr std::chrono::seconds kSampleTimeout{2};
+constexpr std::chrono::seconds kMinWallClockJump{1};
+
+Milliseconds get_own_wall_offset() {
+  return std::chrono::floor<Milliseconds>(std::chrono::system_clock::now().time_since_epoch()) -
+         get_boot_time();
+}
 
 int64_t to_unix_time(Milliseconds offset) {
   return std::chrono::floor<std::chrono::seconds>(get_boot_time() + offset).count();
@@ -34,7 +40,8 @@ ClusterClock::ClusterClock(VoterClient& peers)
 
 ClockEstimator ClusterClock::get_estimator() {
   std::unique_lock lock(mutex_);
-  if (!estimator_.get_offset()) {
+  // A hypervisor can stop every monotonic clock of a machine, and then sets only the wall clock.
+  if (!estimator_.get_offset() || get_own_wall_offset() > own_wall_offset_ + kMinWallClockJump) {
     lock.unlock();
     sample_voters({});
     lock.lock();
@@ -61,6 +68,7 @@ void ClusterClock::sample_voters(const std::stop_token& stop_token) {
   const std::vector<Member> voters = peers_.get_membership().list_active_voters();
   const Deadline deadline = get_deadline_after(kSampleTimeout);
   const Milliseconds max_boot_time = get_boot_time() + kSampleTimeout;
+  const Milliseconds own_wall_offset = get_own_wall_offset();
   std::mutex sample_mutex;
   ClockSample sample{.voter_count = voters.size()};
   run_on_threads(voters.size(), voters.size(), [&](size_t index) {
@@ -83,6 +91,7 @@ void ClusterClock::sample_voters(const std::stop_token& stop_token) {
   }
   const std::scoped_lock lock(mutex_);
   estimator_.record_sample(Clock::now(), std::move(sample));
+  own_wall_offset_ = own_wall_offset;
 }
 
 }  // namespace weir::replication

@@ -22,14 +22,15 @@ class ClusterClock {
   std::optional<Milliseconds> find_established_time() const;
 
  private:
-  // Returns a copy that has had a sample.
+  // Returns a copy that has had a sample since this node's wall clock last jumped forward.
   ClockEstimator get_estimator();
   // Throws unavailable unless a majority of the active voters answers.
   void sample_voters(const std::stop_token& stop_token);
 
   VoterClient& peers_;
-  mutable std::mutex mutex_;  // Guards `estimator_`.
+  mutable std::mutex mutex_;  // Guards the next two fields.
   ClockEstimator estimator_;
+  Milliseconds own_wall_offset_{0};  // Of this node's wall clock, at the start of the last sample.
   PeriodicTask sample_task_;
 };
 

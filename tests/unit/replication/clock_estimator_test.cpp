@@ -64,6 +64,11 @@ TEST_F(ClockEstimatorTest, RestartedNodeIgnoresAnEstimateThatStoodStill) {
   EXPECT_EQ(record({-1h, 0s, 0s}, {-1h, 0s}), 0s);
 }
 
+TEST_F(ClockEstimatorTest, SuspendedNodeCatchesUpWhileAVoterIsDown) {
+  EXPECT_EQ(record({-1h, -1h, -1h}), -1h);
+  EXPECT_EQ(record({0s, 0s}, {-1h, 0s}), 0s);
+}
+
 TEST_F(ClockEstimatorTest, SuspendedNodeCatchesUp) {
   EXPECT_EQ(record({-1h, -1h, -1h}), -1h);
   EXPECT_EQ(record({-1h, 0s, 0s}, {-1h, 0s, 0s}), 0s);
