@@ -32,7 +32,7 @@ constexpr std::array kDamageMessages = {
     // A block of either is unreadable, or a write to it was lost.
     "input/output error",
     // Raft has found that the log lacks entries that this member acknowledged.
-    "is out of range [", "missing log entry"};
+    "is out of range [", "missing log entry", "conflict with committed entry"};
 
 }  // namespace
 
