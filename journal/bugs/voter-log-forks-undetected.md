@@ -15,6 +15,7 @@ apply puts that the alarm had refused. Neither leaves a gap, and voters never co
 1. The follower only *stages* entries. They are published once a majority of the active voters has staged the same checksums at the same sequence numbers. Every reader, the acknowledgement of a submit,
    edges, garbage collection and the stored state use the published state, so one check covers them all.
 2. A barrier takes the latest of a majority's heads. Rule 1 alone misses a member that skipped the last entries: its log is a true prefix.
+   A member with extra entries reports a head that never comes, so a barrier that has waited for a second reads the head again.
 3. A voter that a majority contradicts has its member replaced. Its state was never wrong, so it is kept.
 
 With a minority diverged, every majority has a right member. The whole unpublished range is compared, since a member that skips one entry and repeats another has the right head.
@@ -48,4 +49,5 @@ medians of 150 sequential requests, with the [proposed barrier](stale-read-after
 | Idle CPU of the cluster, in % of a core | 14.4, 15.6, 14.6 | 22.8, 22.8, 22.2 |
 
 Tests: `DivergedVoterTest` (four shapes of fork), `MajorityLogTest`, `Replica.ServesASnapshotWhileTheHeadAwaitsTheCallersConfirmation`, and the case `flipped-bit-in-etcd-database-loses-push`.
-The script for the alarm was removed: it depended on a race, and on a count of Raft entries that barriers now change.
+The script for the alarm was removed: it depended on a race, and on a count of Raft entries that barriers now change. An adapted copy passed its four complete runs, but no fork occurred in them,
+so they show nothing. Extra entries were provoked on real members by lowering `consistent_index`: the voter was contradicted and replaced, and gave no wrong answer (one run).

@@ -1,6 +1,11 @@
 #include "replication/log/read_barrier.h"
 
 namespace weir::replication {
+namespace {
+
+constexpr std::chrono::seconds kHeadRereadInterval{1};
+
+}  // namespace
 
 ReadBarrier::ReadBarrier(Log& log, const AppliedState& applied_state, Milliseconds attempt_timeout)
     : log_(log),
@@ -9,8 +14,19 @@ ReadBarrier::ReadBarrier(Log& log, const AppliedState& applied_state, Millisecon
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 StatePtr ReadBarrier::read_current_state(Deadline deadline) {
-  const Sequence head_sequence = wait_for_head(deadline);
-  StatePtr state = applied_state_.wait_for(head_sequence, deadline);
+  Sequence head_sequence = wait_for_head(deadline);
+  const auto get_step_deadline = [&] {
+    return std::min(deadline, get_deadline_after(kHeadRereadInterval));
+  };
+  StatePtr state = applied_state_.wait_for(head_sequence, get_step_deadline());
+  // A diverged member can report a head that the log never reaches. Any later round is as valid.
+  while (state->get_position().sequence < head_sequence && Clock::now() < deadline &&
+         !applied_state_.is_closed()) {
+    const Deadline step_deadline = get_step_deadline();
+    head_sequence =
+        std::min(head_sequence, try_wait_for_head(step_deadline).value_or(head_sequence));
+    state = applied_state_.wait_for(head_sequence, step_deadline);
+  }
   const Sequence applied_sequence = state->get_position().sequence;
   if (applied_sequence < head_sequence) {
     throw Error(ErrorCode::unavailable,
@@ -22,6 +38,15 @@ StatePtr ReadBarrier::read_current_state(Deadline deadline) {
 }
 
 Sequence ReadBarrier::wait_for_head(Deadline deadline) {
+  if (const std::optional<Sequence> head_sequence = try_wait_for_head(deadline)) {
+    return *head_sequence;
+  }
+  const std::scoped_lock lock(mutex_);
+  throw Error(ErrorCode::unavailable, "this node cannot confirm its state with a quorum: {}",
+              last_error_.empty() ? "no answer in time" : last_error_);
+}
+
+std::optional<Sequence> ReadBarrier::try_wait_for_head(Deadline deadline) {
   std::unique_lock lock(mutex_);
   const uint64_t round = started_round_ + 1;
   requested_round_ = round;
@@ -30,11 +55,7 @@ Sequence ReadBarrier::wait_for_head(Deadline deadline) {
   const bool is_completed = round_completed_.wait_until(lock, thread_.get_stop_token(), deadline,
                                                         [&] { return completed_round_ >= round; });
   --waiter_count_;
-  if (!is_completed) {
-    throw Error(ErrorCode::unavailable, "this node cannot confirm its state with a quorum: {}",
-                last_error_.empty() ? "no answer in time" : last_error_);
-  }
-  return head_sequence_;
+  return is_completed ? std::optional(head_sequence_) : std::nullopt;
 }
 
 void ReadBarrier::run(const std::stop_token& stop_token) {

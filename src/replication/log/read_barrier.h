@@ -26,6 +26,7 @@ class ReadBarrier {
   void stop() { thread_.request_stop(); }
 
  private:
+  std::optional<Sequence> try_wait_for_head(Deadline deadline);
   void run(const std::stop_token& stop_token);
   // Returns false after a failure.
   bool run_round(uint64_t round, const std::stop_token& stop_token);

@@ -27,7 +27,8 @@ class MemoryLog final : public Log {
   LogPosition read_head(Deadline /*deadline*/, const std::stop_token& /*stop_token*/) override {
     throw_injected_failure(read_failure_count);
     const std::scoped_lock lock(mutex_);
-    return {entries_.size(), entries_.empty() ? 0 : compute_checksum(entries_.back())};
+    return {entries_.size() + next_head_excess.exchange(0),
+            entries_.empty() ? 0 : compute_checksum(entries_.back())};
   }
 
   void follow(const LogPosition& position, EntryVisitor visitor,
@@ -55,6 +56,7 @@ class MemoryLog final : public Log {
     ++generation_;
   }
 
+  std::atomic<Sequence> next_head_excess = 0;  // Added to the sequence of the next head only.
   // How many further calls throw std::bad_alloc.
   std::atomic<int> append_failure_count = 0;
   std::atomic<int> read_failure_count = 0;
@@ -208,6 +210,15 @@ TEST(LogThreads, ContinueAfterAFailedAllocation) {
   state.wait_for(1, get_deadline_after(kTestTimeout));
   EXPECT_TRUE(
       find_repository(*barrier.read_current_state(get_deadline_after(kTestTimeout)), "game"));
+}
+
+TEST(LogThreads, BarrierGivesUpAHeadThatTheLogNeverReaches) {
+  MemoryLog log;
+  log.next_head_excess = 5;
+  const AppliedState state(State(), 0);
+  ReadBarrier barrier(log, state, kAttemptTimeout);
+  EXPECT_EQ(barrier.read_current_state(get_deadline_after(kTestTimeout))->get_position().sequence,
+            0);
 }
 
 // The log stays damaged, as it does when a new member copies the leader's damaged database.
