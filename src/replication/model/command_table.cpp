@@ -80,6 +80,7 @@ const CommandTable& get_command_table() {
       make_row<RecordSecondWriter>(),
       make_row<RecordUpload>(),
       make_row<ReleaseLocks>(),
+      make_row<ReleasePins>(),
       make_row<ReleaseUploads>(),
       make_row<RemoveMember>(),
       make_row<RemovePins>(),

@@ -8,10 +8,34 @@ namespace {
 
 // By owner, then object id. The owner is serialized, so its length prefix delimits it.
 constexpr RepositoryTable<Pin> kPins{TableId::pins};
+// Follows the object id in the key of a released pin. An owner has at most one pin of an object.
+constexpr ByteView kReleasedKeySuffix = "released";
 
 Key<Pin> make_pin_key(RepositoryId repository_id, const std::string& owner,
                       const git::ObjectId& object_id) {
   return kPins.make_key(repository_id, serialize(owner), object_id.get_bytes());
+}
+
+Key<Pin> make_released_pin_key(RepositoryId repository_id, const std::string& owner,
+                               const git::ObjectId& object_id) {
+  return {make_pin_key(repository_id, owner, object_id).bytes + Bytes(kReleasedKeySuffix)};
+}
+
+// Erases the pin, whether it is released or not.
+void erase_pin(State& state, RepositoryId repository_id, const std::string& owner,
+               const git::ObjectId& object_id) {
+  state.erase(make_pin_key(repository_id, owner, object_id));
+  state.erase(make_released_pin_key(repository_id, owner, object_id));
+}
+
+size_t count_pins(const State& state, RepositoryId repository_id, const std::string& owner,
+                  bool is_released) {
+  size_t count = 0;
+  state.scan(kPins.make_key(repository_id, serialize(owner)),
+             [&](ByteView key_suffix, const Pin& pin) {
+               count += (key_suffix != pin.object_id.get_bytes()) == is_released ? 1 : 0;
+             });
+  return count;
 }
 
 }  // namespace
@@ -27,7 +51,7 @@ std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::
 void erase_expired_pins(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms) {
   for (const Pin& pin : list_pins(state, repository_id)) {
     if (pin.renewal_clock_ms < cutoff_clock_ms) {
-      state.erase(make_pin_key(repository_id, pin.owner, pin.object_id));
+      erase_pin(state, repository_id, pin.owner, pin.object_id);
     }
   }
 }
@@ -36,9 +60,10 @@ Empty RenewPins::apply(State& state) const {
   get_repository(state, repository_id).check_epoch(epoch);
   const uint64_t clock_ms = get_retention_clock_ms(state);
   for (const git::ObjectId& object_id : object_ids) {
+    state.erase(make_released_pin_key(repository_id, owner, object_id));
     state.put(make_pin_key(repository_id, owner, object_id), Pin{owner, object_id, clock_ms});
   }
-  const size_t pin_count = list_pins(state, repository_id, owner).size();
+  const size_t pin_count = count_pins(state, repository_id, owner, /*is_released=*/false);
   if (pin_count > kMaxPinsPerOwner) {
     throw Error(ErrorCode::limit_exceeded, "{} would hold {} pins, and the limit is {}",
                 quote_text(owner), pin_count, kMaxPinsPerOwner);
@@ -46,9 +71,28 @@ Empty RenewPins::apply(State& state) const {
   return {};
 }
 
+Empty ReleasePins::apply(State& state) const {
+  const RepositoryId repository_id = arguments.repository_id();
+  const std::string& owner = arguments.owner();
+  for (const Bytes& id_bytes : arguments.object_ids()) {
+    const auto object_id = git::ObjectId::from_bytes(id_bytes);
+    if (const std::optional<Pin> pin = state.find(make_pin_key(repository_id, owner, object_id))) {
+      state.erase(make_pin_key(repository_id, owner, object_id));
+      state.put(make_released_pin_key(repository_id, owner, object_id), *pin);
+    }
+  }
+  const size_t pin_count = count_pins(state, repository_id, owner, /*is_released=*/true);
+  if (pin_count > kMaxReleasedPinsPerOwner) {
+    throw Error(ErrorCode::limit_exceeded,
+                "{} would have {} removed pins that have yet to expire, and the limit is {}",
+                quote_text(owner), pin_count, kMaxReleasedPinsPerOwner);
+  }
+  return {};
+}
+
 Empty RemovePins::apply(State& state) const {
   for (const git::ObjectId& object_id : object_ids) {
-    state.erase(make_pin_key(repository_id, owner, object_id));
+    erase_pin(state, repository_id, owner, object_id);
   }
   return {};
 }

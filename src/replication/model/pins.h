@@ -2,12 +2,15 @@
 
 #pragma once
 
+#include "replication/model/pins.pb.h"
 #include "replication/model/repositories.h"
 
 namespace weir::replication {
 
 // The quota of one identity in one repository.
 inline constexpr size_t kMaxPinsPerOwner = 1000;
+// A *released* pin no longer counts against the quota, and lasts until it would have expired.
+inline constexpr size_t kMaxReleasedPinsPerOwner = 10 * kMaxPinsPerOwner;
 
 struct Pin {
   std::string owner;
@@ -19,6 +22,7 @@ struct Pin {
   }
 };
 
+// Both include the released pins.
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id);
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::string_view owner);
 
@@ -42,7 +46,20 @@ struct RenewPins {
   }
 };
 
-// Ids that `owner` has not pinned are ignored.
+// Frees quota, and keeps each object for as long as its pin promised: all workspaces of an identity
+// share one pin, so another may rely on it. Ids that `owner` has not pinned are ignored. Throws
+// limit_exceeded past kMaxReleasedPinsPerOwner.
+struct ReleasePins {
+  static constexpr std::string_view kName = "release_pins";
+  static constexpr FormatLevel kFormatLevel = 4;
+
+  proto::PinRelease arguments;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.arguments); }
+};
+
+// Ends pins at once, released ones too. Ids that `owner` has not pinned are ignored.
 struct RemovePins {
   static constexpr std::string_view kName = "remove_pins";
 

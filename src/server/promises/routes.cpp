@@ -121,7 +121,13 @@ Bytes serve_pins(const PromiseRouteParts& parts, Repository& repository, net::Re
   const auto ticket = parts.admission.admit(CostClass::push);
   // A client that has left may have repeated the removal elsewhere, and pinned again since.
   response.check_client_connected();
-  parts.replica.submit(replication::RemovePins{repository.get_id(), request.identity, query.ids});
+  replication::ReleasePins command;
+  command.arguments.set_repository_id(repository.get_id());
+  command.arguments.set_owner(request.identity);
+  for (const git::ObjectId& id : query.ids) {
+    command.arguments.add_object_ids(Bytes(id.get_bytes()));
+  }
+  parts.replica.submit(command);
   return wire::PinResponse{query.algorithm}.encode();
 }
 

@@ -57,7 +57,8 @@ void add_pin_command(CLI::App& app, Console& console) {
       app.add_subcommand("pin", "Make the server keep commits that no branch reaches");
   CLI::Option* revisions =
       command->add_option("revisions", arguments->revisions, "Default: what local work rests on");
-  command->add_flag("--remove", arguments->removes_pins, "Remove the pins, to free quota")
+  command
+      ->add_flag("--remove", arguments->removes_pins, "Free their quota, and let the pins expire")
       ->needs(revisions);
   command->footer(kExamples);
   command->callback([arguments, &console] { run_pin(*arguments, console); });
