@@ -159,6 +159,13 @@ Defect find_header_defect(ByteView content) {
 
 Defect find_commit_defect(HashAlgorithm algorithm, ByteView content) {
   const Commit commit = parse_commit(algorithm, content);
+  const size_t hex_size = 2 * get_hash_size(algorithm);
+  const size_t links_size =
+      std::string_view("tree \n").size() + hex_size +
+      (commit.parents.size() * (std::string_view("parent \n").size() + hex_size));
+  if (content.size() == links_size) {
+    throw Error(ErrorCode::invalid_input, "Git cannot parse a commit that ends after its links");
+  }
   if (Defect defect = find_header_defect(content)) {
     return defect;
   }
@@ -182,6 +189,12 @@ Defect find_content_defect(HashAlgorithm algorithm, ObjectType type, ByteView co
   }
   if (type == ObjectType::tag) {
     parse_tag(algorithm, content);
+    constexpr size_t kMinTagBytesWithoutId = 24;
+    if (const size_t min_size = kMinTagBytesWithoutId + (2 * get_hash_size(algorithm));
+        content.size() < min_size) {
+      throw Error(ErrorCode::invalid_input, "it has {} bytes; Git cannot parse a tag below {}",
+                  content.size(), min_size);
+    }
     return find_header_defect(content);
   }
   return std::nullopt;

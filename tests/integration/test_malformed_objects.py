@@ -82,6 +82,14 @@ def test_an_administrator_cannot_push_what_no_client_can_parse(cluster, reposito
     assert "empty name" in report[0]
 
 
+def test_an_administrator_cannot_push_a_commit_that_ends_after_its_links(cluster, repository):
+    objects = make_history(headers="")
+    report = send_push(
+        cluster.get_url(repository), [(ZERO_ID, objects[0].id, MAIN)], encode_pack(objects)
+    )
+    assert "ends after its links" in report[0]
+
+
 def test_history_with_unsorted_trees_is_served_whole(cluster, git, repository, tmp_path):
     url = cluster.get_url(repository)
     follower = git.init(tmp_path / "follower", bare=True)

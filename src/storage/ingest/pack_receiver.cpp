@@ -22,6 +22,8 @@ constexpr uint64_t kBatchContentFactor = 4;
 // A delta whose base is in an earlier batch is stored whole. Git sends the commits first, and may
 // send the versions of a file far apart, so a pack with more history than this is not batched.
 constexpr uint32_t kMaxBatchedCommitCount = 32;
+// Git refuses a shorter delta, and stored deltas are copied into the packs that it receives.
+constexpr uint64_t kMinDeltaBytes = 4;
 
 // `prefix` is the start of the inflated data of the entry. A whole object has no base.
 git::DeltaSizes get_object_sizes(const git::EntryHeader& header, ByteView prefix) {
@@ -148,6 +150,10 @@ class PackReceiver {
   void count_object(ReceivedPack& destination, const git::EntryHeader& header,
                     const git::DeltaSizes& sizes) {
     if (header.is_delta()) {
+      if (header.inflated_size < kMinDeltaBytes) {
+        throw Error(ErrorCode::invalid_input, "a delta has {} bytes; Git requires at least {}",
+                    header.inflated_size, kMinDeltaBytes);
+      }
       destination.max_delta_object_bytes =
           std::max({destination.max_delta_object_bytes, sizes.base_size, sizes.result_size});
       check_limit(destination.max_delta_object_bytes, git::kMaxDeltaObjectBytes,

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N20.
-# Promises: C5, B5 and G1. What the server has acknowledged can be cloned by stock Git.
+# What the server has acknowledged can be cloned by stock Git.
 # Trigger: a pack stores the repository's first empty file as a delta with no instructions, which has 2 bytes. Git refuses any
 #   delta below 4 bytes, so its own receive-pack rejects this pack. Git does not write such packs; the script does.
 # Expected: the push is refused, or the server stores the object in a form that Git can read.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N20.
-# Promises: G9 and C5. An unparsable object is refused for everyone, and a mirror clone passes `git fsck`.
+# An unparsable object is refused for everyone, and a mirror clone passes `git fsck`.
 # Trigger: a push has a tag object with an empty name and no tagger, which has 63 bytes. Git cannot parse a tag below 64 bytes,
 #   so its own receive-pack rejects it. Git does not write such packs; the script does.
 # Expected: the push is refused.
