@@ -32,6 +32,8 @@ void ContentCollector::add_changes(std::span<const Change> changes) {
       is_kept = keeps_depth(paths_.get_entry(change.path).depth);
     } else if (rule_.sparse && !change.is_tree) {
       is_kept = rule_.sparse->is_selected(change.path);
+    } else if (filter_.tree_depth_limit) {
+      is_kept = true;  // The pass for the depth decides, and may have omitted the old path.
     }
     if (is_kept) {
       add_object(change.object, change.is_tree);
@@ -54,6 +56,8 @@ bool ContentCollector::try_add_difference(Ordinal tree, std::span<const Ordinal>
       is_kept = keeps_depth(item.depth);
     } else if (rule_.sparse && !item.is_tree) {
       is_kept = rule_.sparse->get_patterns().selects_file(changes->get_path(item));
+    } else if (filter_.tree_depth_limit) {
+      is_kept = true;
     }
     if (is_kept) {
       add_object(item.object, item.is_tree);

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N21.
-# Promise: G4 (an object that each part of `combine:` keeps at some path is sent), G3.
+# Promise: an object that each part of `combine:` keeps at some path is sent.
 # Trigger: in a clone with combine:sparse:oid+tree:3, a fetch brings a commit that moves a directory from depth 4 to depth 1.
 # Expected: the directory's tree is sent, as it is by Git's own server and in a new clone.
 # Failure: the pass for the sparse part drops the tree as moved, so it is not sent.
