@@ -18,6 +18,10 @@ constexpr Milliseconds kPollInterval = 1s;
 // Garbage outlives the retention period by at most this fraction of it, and at most a day.
 constexpr int kCyclesPerRetentionPeriod = 8;
 constexpr Milliseconds kMaxCollectionInterval = 24h;
+// The time of the last cycle is not stored, so the first one of a process comes early: restarts may
+// be more frequent than cycles.
+constexpr int kFirstCycleDivisor = 4;
+constexpr Milliseconds kMaxFirstCycleDelay = 15min;
 constexpr Milliseconds kMaxRetryDelay = 5min;
 // A voter that does not lead takes over a rewrite that has been the next for this long, or
 // sooner if the retention period is short.
@@ -185,8 +189,9 @@ void Maintainer::collect_repositories() {
 }
 
 Maintainer::Progress& Maintainer::get_progress(Repository& repository) {
-  return progress_
-      .try_emplace(repository.get_id(), Progress{get_deadline_after(collection_interval_)})
+  const Milliseconds delay =
+      std::min(collection_interval_ / kFirstCycleDivisor, kMaxFirstCycleDelay);
+  return progress_.try_emplace(repository.get_id(), Progress{get_deadline_after(delay)})
       .first->second;
 }
 
