@@ -4,9 +4,17 @@
 
 #include <memory>
 
+#include "util/error.h"
 #include "util/stream.h"
 
 namespace weir::server {
+
+// The outage of a store that accepts each request for some bytes, and ends the response before
+// them. MinIO does that for a block that fails its own checksum.
+class CutResponseError final : public Error {
+ public:
+  explicit CutResponseError(const Error& error) : Error(error) {}
+};
 
 // The part of an object store that one cluster may use. Thread-safe. Only an absent object throws
 // not_found, and an archived one throws corruption. Every other failure, a refused credential too,
@@ -18,6 +26,9 @@ class Bucket {
   static constexpr uint64_t kMaxObjectBytes = 5 * kGibibyte * 1024;
 
   virtual ~Bucket() = default;
+
+  // Probes the store now, and returns whether it has answered.
+  virtual bool update_health() { return false; }
 
   // Returns an object's content from `offset` on. Each part and each retry calls it anew.
   using ContentOpener = absl::FunctionRef<std::unique_ptr<Source>(uint64_t offset)>;

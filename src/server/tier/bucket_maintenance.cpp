@@ -7,6 +7,7 @@
 #include "replication/model/retention.h"
 #include "server/tier/segment_objects.h"
 #include "server/tier/writer_fence.h"
+#include "util/outage.h"
 
 namespace weir::server {
 namespace {
@@ -38,6 +39,46 @@ void list_cluster_objects(Bucket& bucket, const replication::State& state,
   }
 }
 
+// Whether the store answers now, and serves the first or the last byte of the object.
+bool is_partly_readable(Bucket& bucket, const std::string& key, uint64_t size_bytes) {
+  return std::ranges::any_of(std::array{uint64_t{0}, size_bytes - 1}, [&](uint64_t offset) {
+    std::array<char, 1> byte{};
+    return bucket.update_health() &&
+           run_unless_unreadable([&] { read_fully(*bucket.open_object(key, offset, 1), byte); });
+  });
+}
+
+// A store that checks its own checksums fails the read of a damaged block, as in an outage. That is
+// damage if each of several reads fails at one offset, while other bytes of the object are served.
+bool has_persistent_damage(Bucket& bucket, const std::string& key, const storage::EntryTable& table,
+                           absl::FunctionRef<void(uint64_t)> on_progress) {
+  constexpr int kMinWrongReadCount = 2;  // One may have been damaged on its way.
+  constexpr int kMinFailedReadCount = 3;
+  int wrong_count = 0;
+  int failed_count = 0;
+  std::optional<uint64_t> failed_offset;
+  while (wrong_count < kMinWrongReadCount && failed_count < kMinFailedReadCount) {
+    uint64_t offset = 0;
+    const auto count_progress = [&](uint64_t size_bytes) {
+      offset += size_bytes;
+      on_progress(size_bytes);
+    };
+    try {
+      if (is_object_intact(bucket, key, table, count_progress)) {
+        return false;
+      }
+      ++wrong_count;
+    } catch (const Error& error) {
+      if (!is_outage(error) || std::exchange(failed_offset, offset).value_or(offset) != offset ||
+          !is_partly_readable(bucket, key, table.get_info().size)) {
+        throw;
+      }
+      ++failed_count;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool scrub_upload(Bucket& bucket, Repository& repository, const proto::Upload& upload,
@@ -50,19 +91,39 @@ bool scrub_upload(Bucket& bucket, Repository& repository, const proto::Upload& u
     return true;
   }
   const std::string key = make_object_key(*state, record->upload());
-  const auto is_intact = [&] {
-    return is_object_intact(bucket, key, segment->get_table(), on_progress);
-  };
-  if (is_intact()) {
-    return true;
-  }
-  // The first read may have been damaged on its way.
-  if (is_intact()) {
+  if (!has_persistent_damage(bucket, key, segment->get_table(), on_progress)) {
     return true;
   }
   spdlog::error("object {} of the object store is damaged or absent", key);
   repository.get_replica().submit(replication::RecordDamagedUpload{{record->upload()}});
   return false;
+}
+
+bool release_erased_uploads(replication::ReplicatedLog& log) {
+  const replication::StatePtr state = log.get_state();
+  replication::ReleaseUploads command;
+  command.arguments.set_round(replication::get_tier(*state).round());
+  // The scan skips the records of each repository that exists.
+  for (std::optional<proto::Upload> start(std::in_place); start;) {
+    const proto::Upload after = *start;
+    start.reset();
+    visit_offloaded_segments(*state, after, [&](const OffloadedSegment& record) {
+      const replication::RepositoryId id = record.upload().repository_id();
+      if (find_repository(*state, id)) {
+        start.emplace().set_repository_id(id + 1);
+        return false;
+      }
+      if (record.status() != OffloadedSegment::RELEASED) {
+        *command.arguments.add_uploads() = record.upload();
+      }
+      return command.arguments.uploads_size() < kMaxUploadsPerCommand;
+    });
+  }
+  if (command.arguments.uploads().empty()) {
+    return false;
+  }
+  log.submit(command);
+  return true;
 }
 
 bool release_uploads(const SegmentReplicator& replicator, Repository& repository) {

@@ -9,10 +9,15 @@
 
 namespace weir::server {
 
-// Reads one recorded object in full. If it is wrong twice, it records the damage, so that the
-// voters take the segment back and upload it again, and returns false.
+// Reads one recorded object in full. If it is wrong twice, or the store keeps failing one of its
+// blocks, it records the damage, so that the voters take the segment back and upload it again, and
+// returns false.
 bool scrub_upload(Bucket& bucket, Repository& repository, const proto::Upload& upload,
                   absl::FunctionRef<void(uint64_t)> on_progress);
+
+// Releases some of the records whose repository has been erased, which schedules the deletion of
+// their objects. Returns whether there were any.
+bool release_erased_uploads(replication::ReplicatedLog& log);
 
 // While the tier is off: releases some of the repository's records whose segments a majority of the
 // voters has whole, after it has read and checked this voter's copies. Returns whether there were

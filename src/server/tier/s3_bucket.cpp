@@ -136,7 +136,8 @@ class S3Bucket::ObjectSource final : public Source {
       }
       if (!schedule.wait_for_next_attempt()) {
         bucket_.health_.record_unreadable(key_, cause);
-        throw bucket_.health_.make_outage_error("the object store cut a response: " + cause);
+        throw CutResponseError(
+            bucket_.health_.make_outage_error("the object store cut a response: " + cause));
       }
       response_ = bucket_.open_range(key_, offset_, end_ - offset_);
     }

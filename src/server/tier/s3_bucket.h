@@ -22,8 +22,7 @@ class S3Bucket final : public Bucket {
   // Cancels the calls in progress and makes later ones throw unavailable.
   void stop() { stop_source_.request_stop(); }
   const StoreHealth& get_health() const { return health_; }
-  // Probes the store now, and returns whether it has answered.
-  bool update_health();
+  bool update_health() override;
 
   void put_object(const std::string& key, ContentOpener open_content, uint64_t size_bytes) override;
   std::unique_ptr<Source> open_object(const std::string& key, uint64_t offset,

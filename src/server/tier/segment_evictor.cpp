@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kMinHeadroomBytes = 512 * kMebibyte;
 constexpr uint64_t kMaxHeadroomBytes = 2 * kGibibyte;
 constexpr uint64_t kHeadroomCapacityDivisor = 8;
+constexpr Milliseconds kArchivedObjectRetryDelay = std::chrono::minutes(1);
 
 Repository* find_repository(std::span<const RepositoryPointer> repositories,
                             replication::RepositoryId id) {
@@ -32,11 +33,13 @@ SegmentEvictor::SegmentEvictor(Bucket& bucket, const DiskSpace& disk, uint64_t c
       evicted_bytes_(metrics.add_counter("weir_object_store_evicted_bytes_total",
                                          "Segment bytes that this voter left to the store")) {}
 
-void SegmentEvictor::evict_segments(std::span<const RepositoryPointer> repositories) {
+void SegmentEvictor::evict_segments(std::span<const RepositoryPointer> repositories,
+                                    bool is_leader) {
   if (repositories.empty()) {
     return;
   }
   update_copies(*repositories.front()->get_replica().get_state(), repositories);
+  std::optional<Error> failure;
   for (auto next = copies_.begin(); next != copies_.end();) {
     const bool needs_space = !has_headroom();
     std::vector<LocalCopy*> batch;
@@ -44,20 +47,35 @@ void SegmentEvictor::evict_segments(std::span<const RepositoryPointer> repositor
     for (; next != copies_.end() && batch.size() < thread_count_ &&
            (needs_space || kept_bytes > cache_bytes_);
          ++next) {
-      if (next->is_evictable) {
+      if (next->archive_error && Clock::now() < next->retry_time) {
+        failure = next->archive_error;
+      } else if (next->is_evictable) {
         batch.push_back(&*next);
         kept_bytes -= next->size_bytes;
       }
     }
     if (batch.empty()) {
-      return;
+      break;
     }
+    std::mutex failure_mutex;
     run_on_threads(batch.size(), thread_count_, [&](size_t index) {
       LocalCopy& copy = *batch[index];
-      evict_copy(*find_repository(repositories, copy.repository_id), copy);
-      copy.is_evictable = false;
-      cached_bytes_ -= copy.size_bytes;
+      try {
+        evict_copy(*find_repository(repositories, copy.repository_id), copy, is_leader);
+        copy.is_evictable = false;
+        cached_bytes_ -= copy.size_bytes;
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::corruption) {
+          copy.archive_error = error;
+          copy.retry_time = get_deadline_after(kArchivedObjectRetryDelay);
+        }
+        const std::scoped_lock lock(failure_mutex);
+        failure = error;
+      }
     });
+  }
+  if (failure) {
+    throw Error(*failure);
   }
 }
 
@@ -106,7 +124,7 @@ void SegmentEvictor::update_copies(const replication::State& state,
   cached_bytes_ = cached_bytes;
 }
 
-void SegmentEvictor::evict_copy(Repository& repository, const LocalCopy& copy) {
+void SegmentEvictor::evict_copy(Repository& repository, const LocalCopy& copy, bool is_leader) {
   replication::ReplicatedLog& log = repository.get_replica();
   const replication::StatePtr state = log.get_state();
   const auto record = find_offloaded_segment(*state, copy.repository_id, copy.id.get_bytes());
@@ -114,22 +132,23 @@ void SegmentEvictor::evict_copy(Repository& repository, const LocalCopy& copy) {
   if (!record || !segment) {
     return;
   }
-  // An absent object is not reported as damaged: this voter may be configured with another bucket.
   const std::string key = make_object_key(*state, record->upload());
+  bool is_intact = false;
   try {
     std::array<char, 1> last_byte{};
     if (read_fully(*bucket_.open_object(key, copy.size_bytes - 1, 1), last_byte) == 0) {
       throw Error(ErrorCode::not_found, "object {} has fewer than {} bytes", key, copy.size_bytes);
     }
+    is_intact = is_object_intact(bucket_, key, segment->get_table());
+  } catch (const CutResponseError&) {
+    spdlog::debug("the object store cut its response for object {}", key);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) {
-      throw;
+    if (error.get_code() != ErrorCode::not_found || !is_leader) {
+      throw Error(error.get_code(), "segment {} is not evicted: {}", copy.id, error.what());
     }
-    spdlog::warn("segment {} is not evicted: {}", copy.id, error.what());
-    return;
   }
-  if (!is_object_intact(bucket_, key, segment->get_table())) {
-    spdlog::warn("segment {} is not evicted: object {} has other bytes", copy.id, key);
+  if (!is_intact) {
+    spdlog::warn("segment {} is not evicted: object {} is absent or damaged", copy.id, key);
     scrub_upload(bucket_, repository, record->upload(), [](uint64_t /*size_bytes*/) {});
     return;
   }

@@ -29,9 +29,10 @@ class SegmentEvictor {
                  size_t thread_count = kDefaultThreadCount);
 
   // Evicts until the evictable copies fit in the cache, and while the disk is full. Its work
-  // follows the number of whole copies here, unless a new round has begun. Throws unavailable or
-  // io_failure.
-  void evict_segments(std::span<const RepositoryPointer> repositories);
+  // follows the number of whole copies here, unless a new round has begun. It skips a copy whose
+  // eviction fails, and throws such an error at the end. Only the leader records an absent object
+  // as damaged: another voter may be configured with a bucket that the uploads did not go to.
+  void evict_segments(std::span<const RepositoryPointer> repositories, bool is_leader = false);
 
   // The size of the whole copies that could be evicted.
   uint64_t get_cached_bytes() const { return cached_bytes_; }
@@ -44,11 +45,14 @@ class SegmentEvictor {
     storage::SegmentId id;
     uint64_t size_bytes = 0;
     bool is_evictable = false;  // And whole here. It stays so until a new round or its removal.
+    // Set while the object is archived, which only an operator can change.
+    std::optional<Error> archive_error;
+    Deadline retry_time;
   };
 
   void update_copies(const replication::State& state,
                      std::span<const RepositoryPointer> repositories);
-  void evict_copy(Repository& repository, const LocalCopy& copy);
+  void evict_copy(Repository& repository, const LocalCopy& copy, bool is_leader);
 
   Bucket& bucket_;
   const DiskSpace& disk_;

@@ -20,7 +20,7 @@ constexpr Milliseconds kPollInterval = 1s;
 constexpr size_t kUploadThreadCount = 4;
 // Applies only while the disk is nearly full and nothing on it can be evicted.
 constexpr Milliseconds kUnmergedSearchInterval = 10s;
-// A listing finds only the objects of failed uploads and of erased repositories.
+// A listing finds only the objects of failed uploads and of abandoned restores.
 constexpr Milliseconds kMinListingInterval = 10s;
 constexpr Milliseconds kMaxListingInterval = 24h;
 constexpr size_t kMaxLoggedKeyCount = 1000;
@@ -182,6 +182,11 @@ void TierWorker::remove_objects(const std::stop_token& stop_token) {
   if (!is_leader() || tier.round() == 0) {
     return;
   }
+  while (release_erased_uploads(replica_)) {
+    if (stop_token.stop_requested()) {
+      return;
+    }
+  }
   const Milliseconds retention = replica_.get_retention();
   const Milliseconds grace_period = get_deletion_grace_period(retention);
   while (const size_t count = delete_scheduled_objects(
@@ -222,8 +227,9 @@ void TierWorker::evict_segments() {
     return;
   }
   update_shortage_cause();
-  run_activity("eviction",
-               [this] { access_.evictor.evict_segments(repositories_.list_repositories()); });
+  run_activity("eviction", [this] {
+    access_.evictor.evict_segments(repositories_.list_repositories(), is_leader());
+  });
   for (const proto::Upload& upload : access_.supplier.take_suspect_uploads()) {
     scrub_object(upload, [](uint64_t /*size_bytes*/) {});
   }

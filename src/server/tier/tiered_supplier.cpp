@@ -201,11 +201,16 @@ bool TieredSupplier::try_read_store(const replication::State& state, RepositoryI
     read_store(make_object_key(state, record->upload()), *record);
     return true;
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::corruption && error.get_code() != ErrorCode::not_found) {
+    const bool is_cut = dynamic_cast<const CutResponseError*>(&error) != nullptr;
+    if (!is_cut && error.get_code() != ErrorCode::corruption &&
+        error.get_code() != ErrorCode::not_found) {
       throw;
     }
     const std::scoped_lock lock(mutex_);
     suspect_uploads_.insert(record->upload().SerializeAsString());
+    if (is_cut && record->status() != proto::OffloadedSegment::DAMAGED) {
+      throw;  // It is an outage until a scrub has shown that waiting does not help.
+    }
     throw Error(ErrorCode::corruption, "segment {} is damaged in the object store: {}", id,
                 error.what());
   }

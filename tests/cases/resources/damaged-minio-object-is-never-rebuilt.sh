@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N9.
-# Promise: O15, C14; object-store.md: "Loses or damages an object later: the status shows DAMAGED. Voters rebuild the segment from
+# object-store.md: "Loses or damages an object later: the status shows DAMAGED. Voters rebuild the segment from
 #   what is intact in the object and in their caches, and upload it again".
 # Trigger: one bit of an object flips on MinIO's disk, while all three voters still have the whole segment. MinIO checks its own
 #   checksums, so it ends each response at the damaged block and sends no wrong byte. Needs minio on PATH.

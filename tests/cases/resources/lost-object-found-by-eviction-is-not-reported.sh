@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N9.
-# Promise: O15 ("a damaged or lost object shows as DAMAGED and is rebuilt from intact copies"), O22.
+# Promise: "a damaged or lost object shows as DAMAGED and is rebuilt from intact copies".
 # Trigger: the store loses the object of a segment that all voters still cache, after the scrub has read it. Further pushes make the voters
 #   try to evict that segment. Needs minio on PATH.
 # Expected: once every voter has found the object absent, it is uploaded again, or the status reports it.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N30.
-# Promise: O14, O15; object-store.md: `cache_size`, and "Only requests that need evicted bytes are affected".
+# object-store.md: `cache_size`, and "Only requests that need evicted bytes are affected".
 # Trigger: the objects of the 4 oldest cached segments become unreadable (here by one flipped bit each on MinIO's disk; an
 #   archive class takes the same path). The store is otherwise healthy, and 12 more segments are pushed. Needs minio on PATH.
 # Expected: the voter keeps those 4 segments, and evicts the later ones, whose objects are intact.
