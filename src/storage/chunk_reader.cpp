@@ -20,16 +20,26 @@ std::vector<git::ObjectId> list_chunk_ids(std::span<const git::ChunkReference> c
   return ids;
 }
 
+std::vector<Ordinal> get_chunk_ordinals(const ObjectReader& reader,
+                                        std::span<const git::ObjectId> chunk_ids) {
+  std::vector<Ordinal> ordinals;
+  ordinals.reserve(chunk_ids.size());
+  for (const std::optional<Ordinal>& ordinal : reader.find_chunks(chunk_ids)) {
+    if (!ordinal) {
+      throw Error(ErrorCode::not_found, "chunk {} is not in the repository",
+                  chunk_ids[ordinals.size()]);
+    }
+    ordinals.push_back(*ordinal);
+  }
+  return ordinals;
+}
+
 std::vector<EntryLocation> locate_chunks(const ObjectReader& reader,
                                          std::span<const git::ObjectId> chunk_ids) {
   std::vector<EntryLocation> locations;
   locations.reserve(chunk_ids.size());
-  for (const std::optional<Ordinal>& ordinal : reader.find_chunks(chunk_ids)) {
-    if (!ordinal) {
-      throw Error(ErrorCode::not_found, "chunk {} is not in the repository",
-                  chunk_ids[locations.size()]);
-    }
-    locations.push_back(reader.locate(*ordinal));
+  for (const Ordinal ordinal : get_chunk_ordinals(reader, chunk_ids)) {
+    locations.push_back(reader.locate(ordinal));
   }
   return locations;
 }

@@ -12,6 +12,8 @@ git::Manifest read_manifest(const ObjectReader& reader, Ordinal ordinal);
 std::vector<git::ObjectId> list_chunk_ids(std::span<const git::ChunkReference> chunks);
 
 // These throw not_found.
+std::vector<Ordinal> get_chunk_ordinals(const ObjectReader& reader,
+                                        std::span<const git::ObjectId> chunk_ids);
 std::vector<EntryLocation> locate_chunks(const ObjectReader& reader,
                                          std::span<const git::ObjectId> chunk_ids);
 std::vector<EntryLocation> locate_chunks(const ObjectReader& reader, const git::Manifest& manifest);

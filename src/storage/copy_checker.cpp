@@ -12,22 +12,36 @@ namespace {
 // transfer of a few megabytes.
 constexpr uint64_t kReadAheadBytes = 8 * kMebibyte;
 
+// Returns whether `predicate` accepts any copy of any chunk of `manifest`. Throws not_found.
+bool has_chunk_copy(const ObjectReader& reader, const git::Manifest& manifest,
+                    absl::FunctionRef<bool(const EntryLocation&)> predicate) {
+  const std::vector<git::ObjectId> ids = list_chunk_ids(manifest.chunks);
+  return std::ranges::any_of(get_chunk_ordinals(reader, ids), [&](Ordinal chunk) {
+    return std::ranges::any_of(reader.list_copies(chunk), predicate);
+  });
+}
+
 }  // namespace
 
 bool CopyChecker::is_entry_readable(const EntryLocation& location) {
   return check_entry(location) == ReadResult::intact;
 }
 
-bool CopyChecker::is_readable(const ObjectReader& reader, Ordinal ordinal) {
-  const EntryLocation location = reader.locate(ordinal);
+bool CopyChecker::is_copy_readable(const ObjectReader& reader, const EntryLocation& location) {
   if (!is_entry_readable(location)) {
     return false;
   }
   git::Manifest manifest;
+  const auto read = [&] { manifest = read_entry_manifest(*location.segment, location.index); };
+  const auto is_unreadable = [&](const EntryLocation& chunk) { return !is_entry_readable(chunk); };
   return location.get_kind() != EntryKind::manifest ||
-         (try_read(location, [&] { manifest = read_manifest(reader, ordinal); }) &&
-          std::ranges::all_of(locate_chunks(reader, manifest),
-                              std::bind_front(&CopyChecker::is_entry_readable, this)));
+         (try_read(location, read) && !has_chunk_copy(reader, manifest, is_unreadable));
+}
+
+bool CopyChecker::is_readable(const ObjectReader& reader, Ordinal ordinal) {
+  return std::ranges::all_of(reader.list_copies(ordinal), [&](const EntryLocation& copy) {
+    return is_copy_readable(reader, copy);
+  });
 }
 
 bool CopyChecker::is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline) {
@@ -39,18 +53,18 @@ bool CopyChecker::is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline 
     return (Clock::now() < read_deadline || is_segment_damaged_(entry.segment->get_id())) &&
            is_loss(entry, check_entry(entry));
   };
-  const EntryLocation location = reader.locate(ordinal);
-  if (is_entry_lost(location)) {
-    return true;
-  }
-  if (location.get_kind() != EntryKind::manifest) {
-    return false;
-  }
-  git::Manifest manifest;
-  const ReadResult result =
-      classify_read(location, [&] { manifest = read_manifest(reader, ordinal); });
-  return is_loss(location, result) ||
-         std::ranges::any_of(locate_chunks(reader, manifest), is_entry_lost);
+  return std::ranges::any_of(reader.list_copies(ordinal), [&](const EntryLocation& copy) {
+    if (is_entry_lost(copy)) {
+      return true;
+    }
+    if (copy.get_kind() != EntryKind::manifest) {
+      return false;
+    }
+    git::Manifest manifest;
+    const ReadResult result =
+        classify_read(copy, [&] { manifest = read_entry_manifest(*copy.segment, copy.index); });
+    return is_loss(copy, result) || has_chunk_copy(reader, manifest, is_entry_lost);
+  });
 }
 
 CopyChecker::ReadResult CopyChecker::classify_read(const EntryLocation& location,

@@ -26,11 +26,14 @@ class CopyChecker {
   // disk, or else the object store's and never a cache's. Once a remote read has been unavailable,
   // each further remote entry counts as unreadable, with no read.
   bool is_entry_readable(const EntryLocation& location);
-  // The same for an object or a chunk, and for each chunk of a chunked blob.
+  // The same, and for a manifest also for every copy of each of its chunks.
+  bool is_copy_readable(const ObjectReader& reader, const EntryLocation& location);
+  // The same for every copy of an object or a chunk, since a later read may use any of them.
   bool is_readable(const ObjectReader& reader, Ordinal ordinal);
 
-  // Whether the object has an unreadable entry in a damaged segment or, until `read_deadline`, a
-  // damaged entry in any segment. After that it reads only a manifest of the other entries.
+  // Whether any copy of the object, or of one of its chunks, has an unreadable entry in a damaged
+  // segment or, until `read_deadline`, a damaged entry in any segment. After that it reads only a
+  // manifest of the other entries.
   bool is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline);
 
   // Calls `read`, which reads the entry, unless is_entry_readable() would fail without a read.

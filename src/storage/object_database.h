@@ -24,6 +24,9 @@ class ObjectDatabase {
   // Takes locks and reference counts: call it once for a request, not once for an object.
   ObjectReader open_reader() const;
 
+  // Returns the DuplicateFinder for the segments of this database. It may outlive the database.
+  DuplicateFinder make_duplicate_finder() const;
+
   // Makes the added objects visible, all at once and after their chunks. An object that is in a
   // removed and an added segment is visible throughout, and keeps its ordinal. Readers that are
   // already open keep what is removed or deleted. Large changes use all cores. If it throws, as
@@ -47,6 +50,8 @@ class ObjectDatabase {
   bool index_more_segments();
   size_t count_unindexed_segments() const;
 
+  // Whether any reader is open.
+  bool has_readers() const;
   // Whether an open reader may need the removed segment `id`, which this node has never opened.
   bool is_needed_from_peers(const SegmentId& id) const;
 

@@ -4,6 +4,7 @@
 #include "storage/index/chunk_index.h"
 #include "storage/index/object_index.h"
 #include "util/error.h"
+#include "util/outage.h"
 
 namespace weir::storage {
 
@@ -29,6 +30,26 @@ ObjectSet list_entries(const ObjectIndex& objects, const IndexedSegment& indexed
     }
   }
   return entries.finish();
+}
+
+// `location` is the full or delta entry that `reader` prefers for `ordinal`.
+ContentPointer read_any_copy(const ObjectReader& reader, Ordinal ordinal,
+                             const EntryLocation& location) {
+  try {
+    return read_entry_content(*location.segment, location.index);
+  } catch (const Error& error) {
+    if (!is_unreadable(error)) {
+      throw;
+    }
+    for (const EntryLocation& copy : reader.list_copies(ordinal)) {
+      ContentPointer content;
+      if (copy.segment != location.segment && copy.get_kind() != EntryKind::manifest &&
+          run_unless_unreadable([&] { content = read_entry_content(*copy.segment, copy.index); })) {
+        return content;
+      }
+    }
+    throw;
+  }
 }
 
 }  // namespace
@@ -113,6 +134,10 @@ Ordinal ObjectReader::get_ordinal_limit() const {
   return index_->get_ordinal_limit();
 }
 
+uint64_t ObjectReader::get_revival_count() const {
+  return index_->get_revival_count();
+}
+
 bool ObjectReader::is_present(Ordinal ordinal) const {
   if (is_chunk(ordinal)) {
     return chunks_->is_visible(ordinal, *chunk_generation_);
@@ -165,11 +190,32 @@ EntryLocation ObjectReader::locate(Ordinal ordinal) const {
   return {&index_->get_segment(location), location.index};
 }
 
+std::vector<EntryLocation> ObjectReader::list_copies(Ordinal ordinal) const {
+  std::vector<EntryLocation> copies{locate(ordinal)};
+  if (is_chunk(ordinal)) {
+    for (const Ordinal copy : list_chunk_copies(get_id(ordinal))) {
+      if (copy != ordinal) {
+        copies.push_back(locate(copy));
+      }
+    }
+    return copies;
+  }
+  copies.clear();  // An update may have moved the object since.
+  for (const Location location : index_->list_locations(ordinal, *generation_)) {
+    copies.push_back({&index_->get_segment(location), location.index});
+  }
+  return copies;
+}
+
+std::vector<Ordinal> ObjectReader::list_chunk_copies(const git::ObjectId& chunk_id) const {
+  return chunks_->list_copies(chunk_id, *chunk_generation_);
+}
+
 ContentPointer ObjectReader::read_content(Ordinal ordinal) const {
   const EntryLocation location = locate(ordinal);
   const Entry& entry = location.get_entry();
   if (entry.kind != EntryKind::manifest) {
-    return read_entry_content(*location.segment, location.index);
+    return read_any_copy(*this, ordinal, location);
   }
   check_buffered_size(ordinal);
   auto content = std::make_shared<Bytes>();
@@ -191,7 +237,7 @@ void ObjectReader::write_content(Ordinal ordinal, Sink& output) const {
   if (location.get_entry().kind == EntryKind::manifest) {
     write_decoded_chunks(locate_chunks(*this, read_manifest(*this, ordinal)), output);
   } else {
-    output.write(*read_entry_content(*location.segment, location.index));
+    output.write(*read_any_copy(*this, ordinal, location));
   }
 }
 

@@ -72,6 +72,8 @@ class ObjectReader {
 
   // Every object's ordinal so far is below the limit. Not every number below it is a present one.
   Ordinal get_ordinal_limit() const;
+  // It grows just after an expired object has become present again, under its earlier ordinal.
+  uint64_t get_revival_count() const;
   // Whether `ordinal` is a present object or chunk.
   bool is_present(Ordinal ordinal) const;
   // Returns the present objects of `type` whose ordinals are at least `first_ordinal`.
@@ -83,6 +85,11 @@ class ObjectReader {
   uint64_t get_size(Ordinal ordinal) const { return locate(ordinal).get_entry().content_size; }
   ObjectInfo get_info(Ordinal ordinal) const;
   EntryLocation locate(Ordinal ordinal) const;
+  // Returns locate(), and then the other entries with the same id. Which of them a lookup returns
+  // differs between nodes and, for a chunk, between calls.
+  std::vector<EntryLocation> list_copies(Ordinal ordinal) const;
+  // Returns the ordinals of all entries of a chunk, except those of unindexed segments.
+  std::vector<Ordinal> list_chunk_copies(const git::ObjectId& chunk_id) const;
 
   // Returns the content, through the object cache. Throws limit_exceeded past
   // kMaxBufferedObjectBytes, and what Segment::read_entries() throws.

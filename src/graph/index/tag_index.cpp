@@ -8,11 +8,21 @@ namespace weir::graph {
 using storage::Ordinal;
 
 void TagIndex::update(const storage::ObjectReader& reader) {
+  const uint64_t revival_count = reader.get_revival_count();
   const Ordinal limit = reader.get_ordinal_limit();
-  for (const Ordinal tag : reader.list_objects(git::ObjectType::tag, scanned_limit_)) {
-    run_unless_unreadable([&] { get_target(reader, tag); });
+  std::unique_lock lock(mutex_);
+  const Ordinal first_ordinal = revival_count == scanned_revival_count_ ? scanned_limit_ : 0;
+  lock.unlock();
+  storage::ObjectSet unreadable_tags;
+  for (const Ordinal tag : reader.list_objects(git::ObjectType::tag, first_ordinal)) {
+    if (!run_unless_unreadable([&] { get_target(reader, tag); })) {
+      unreadable_tags.add(tag);
+    }
   }
+  lock.lock();
+  unreadable_tags_ |= unreadable_tags;
   scanned_limit_ = limit;
+  scanned_revival_count_ = revival_count;
 }
 
 Ordinal TagIndex::peel(const storage::ObjectReader& reader, Ordinal object,
@@ -29,7 +39,7 @@ Ordinal TagIndex::peel(const storage::ObjectReader& reader, Ordinal object,
 
 bool TagIndex::is_any_tagged(const storage::ObjectSet& objects) const {
   const std::shared_lock lock(mutex_);
-  return tagged_objects_.intersect(objects);
+  return !unreadable_tags_.isEmpty() || tagged_objects_.intersect(objects);
 }
 
 Ordinal TagIndex::get_target(const storage::ObjectReader& reader, Ordinal tag) {
@@ -45,6 +55,7 @@ Ordinal TagIndex::get_target(const storage::ObjectReader& reader, Ordinal tag) {
   const std::unique_lock lock(mutex_);
   targets_.emplace(tag, target);
   tagged_objects_.add(target);
+  unreadable_tags_.remove(tag);
   return target;
 }
 

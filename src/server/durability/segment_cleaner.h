@@ -18,12 +18,10 @@
 #include "server/durability/incarnation.h"
 #include "server/durability/segment_transport.h"
 #include "server/metrics/metrics.h"
+#include "server/repository/reader_grace_period.h"
 #include "server/repository/repository.h"
 
 namespace weir::server {
-
-// How long a node that does not answer is assumed to have readers, and a plan to be in use.
-Milliseconds get_reader_grace_period(Milliseconds retention);
 
 // Only get_unreferenced_bytes() is thread-safe.
 class SegmentCleaner {

@@ -16,7 +16,9 @@ storage::SegmentPointer SegmentFetcher::fetch_segment(replication::RepositoryId 
     storage::SegmentPointer segment;
     const auto download = [&](const Peer& peer, const PeerTimeouts& timeouts) {
       const net::ClientRequest request = peers_.make_request(peer, "GET", target, timeouts);
-      segment = store.install(id, part, *peers_.open(peer, request));
+      // A peer sends zeros only for an entry that it cannot get from any other source either.
+      segment = store.install(id, part, *peers_.open(peer, request),
+                              /*allows_damaged_entries=*/part == storage::SegmentPart::tail);
     };
     peers_.try_peers(peers_.list_sources(compute_checksum(target)), fmt::format("segment {}", id),
                      download);

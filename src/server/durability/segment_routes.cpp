@@ -49,10 +49,9 @@ void confirm_segments(SegmentReceiver& receiver, Repository& repository, net::Re
       receiver.confirm_segments(repository, read_segment_ids(request)).SerializeAsString());
 }
 
-void send_part(const storage::Segment& segment, SegmentPart part, net::Response& response) {
+Sink& start_part(const storage::Segment& segment, SegmentPart part, net::Response& response) {
   const storage::SegmentInfo& info = segment.get_info();
-  const uint64_t length = info.size - info.get_start_offset(part);
-  segment.write_part(part, response.start_stream(net::kBinaryContentType, length));
+  return response.start_stream(net::kBinaryContentType, info.size - info.get_start_offset(part));
 }
 
 void send_whole(Repository& repository, net::Request& request, net::Response& response) {
@@ -61,7 +60,7 @@ void send_whole(Repository& repository, net::Request& request, net::Response& re
     throw Error(ErrorCode::not_found, "only the tail of segment {} is on this node",
                 segment->get_id());
   }
-  send_part(*segment, SegmentPart::whole, response);
+  segment->write_part(SegmentPart::whole, start_part(*segment, SegmentPart::whole, response));
 }
 
 void send_tail(Repository& repository, net::Request& request, net::Response& response) {
@@ -72,7 +71,9 @@ void send_tail(Repository& repository, net::Request& request, net::Response& res
       is_edge(repository) && !repository.get_segment_store().find_segment(id)
           ? repository.fetch_segment(id, SegmentPart::tail)
           : get_local_segment(repository, id);
-  send_part(*segment, SegmentPart::tail, response);
+  // The receiver checks each entry, and needs the table even if one is lost.
+  segment->write_intact_entries(SegmentPart::tail,
+                                start_part(*segment, SegmentPart::tail, response));
 }
 
 void send_range(Repository& repository, net::Request& request, net::Response& response) {

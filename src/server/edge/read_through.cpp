@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "server/edge/fetch_relay.h"
 #include "server/http/native_pattern.h"
 #include "wire/large_files.h"
 #include "wire/prefetch.h"
@@ -15,10 +16,11 @@ namespace {
 // Once for each repository, not for each request.
 constexpr Milliseconds kMaxLoadWait{1000};
 constexpr Milliseconds kPollInterval{5};
+constexpr std::string_view kUploadPackPattern = "/{repository}.git/git-upload-pack";
 
 // Refs, locks and nodes come from the replicated state, which an edge has from its start.
 bool reads_objects(const Route& route) {
-  static const std::array kPatterns = {std::string("/{repository}.git/git-upload-pack"),
+  static const std::array kPatterns = {std::string(kUploadPackPattern),
                                        std::string("/{repository}.git/info/refs"),
                                        make_native_pattern(wire::kCheckoutPlanEndpoint),
                                        make_native_pattern(wire::kCheckoutSliceEndpoint),
@@ -47,9 +49,13 @@ ReadThrough::ReadThrough(RepositoryRegistry& repositories, Metrics& metrics)
           metrics.add_counter("weir_edge_read_through_requests_total",
                               "Reads that a voter answered while this edge was loading")) {}
 
-void ReadThrough::wrap_routes(std::span<Route> routes, const net::Handler& forward) {
+void ReadThrough::wrap_routes(std::span<Route> routes, WriteForwarder& forwarder) {
   for (Route& route : routes) {
     if (reads_objects(route)) {
+      const net::Handler forward =
+          route.pattern == kUploadPackPattern
+              ? net::Handler(std::bind_front(relay_fetch, std::ref(forwarder)))
+              : std::bind_front(&WriteForwarder::forward_to_voter, &forwarder);
       route.handler = [this, forward, local = std::move(route.handler)](net::Request& request,
                                                                         net::Response& response) {
         (is_needed(request) ? forward : local)(request, response);
@@ -60,7 +66,7 @@ void ReadThrough::wrap_routes(std::span<Route> routes, const net::Handler& forwa
 
 bool ReadThrough::is_needed(const net::Request& request) {
   const RepositoryPointer repository = repositories_.get_repository(request);
-  while (repository->is_cold()) {
+  while (repository->is_cold() || repository->is_catalog_outdated()) {
     if (Clock::now() >= get_wait_deadline(repository->get_id())) {
       request_count_.Increment();
       return true;

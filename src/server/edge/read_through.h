@@ -4,21 +4,22 @@
 
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
+#include "server/peer/write_forwarder.h"
 #include "server/repository/registry.h"
 
 namespace weir::server {
 
 // A new edge must download and index a repository's history before it can answer from it, which
-// takes minutes at 2 million commits. Meanwhile it passes the reads of objects to a voter.
-// Thread-safe.
+// takes minutes at 2 million commits. Meanwhile, and while its catalog is outdated, it passes the
+// reads of objects to a voter. Thread-safe.
 class ReadThrough {
  public:
   // `repositories` must outlive it.
   ReadThrough(RepositoryRegistry& repositories, Metrics& metrics);
 
-  // Makes those of `routes` that read objects call `forward` while their repository is loading. A
+  // Makes those of `routes` that read objects use `forwarder` while their repository is loading. A
   // request waits briefly for one that has only begun to load, since most are small.
-  void wrap_routes(std::span<Route> routes, const net::Handler& forward);
+  void wrap_routes(std::span<Route> routes, WriteForwarder& forwarder);
 
  private:
   bool is_needed(const net::Request& request);

@@ -39,7 +39,7 @@ void serve_chunks(const LargeFileRouteParts& parts, net::Request& request,
     throw Error(ErrorCode::limit_exceeded, "the request names {} chunks, above the limit of {}",
                 ids.size(), wire::kMaxChunksPerRequest);
   }
-  storage::ObjectReader reader = repository->get_objects().open_reader();
+  storage::ObjectReader reader = repository->open_reader({});
   if (!std::ranges::all_of(reader.find_chunks(ids), &std::optional<storage::Ordinal>::has_value)) {
     reader = repository->read_snapshot().objects;
   }

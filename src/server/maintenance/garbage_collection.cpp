@@ -249,15 +249,21 @@ class Collector {
     checkpoint_.may_have_dead_chunks = false;
   }
 
-  // Returns those of the unmarked `chunks` that duplicate a live chunk whose marked copy is
-  // unreadable.
+  // Returns those of the unmarked `chunks` that duplicate a live chunk of which no marked copy is
+  // readable.
   ObjectSet list_last_readable_copies(const storage::ObjectReader& reader, const ObjectSet& chunks,
                                       storage::CopyChecker& checker) const {
+    const auto is_readable = [&](storage::Ordinal copy) {
+      return checker.is_entry_readable(reader.locate(copy));
+    };
     ObjectSet copies;
     for (const storage::Ordinal chunk : chunks) {
-      const std::optional<storage::Ordinal> preferred = reader.find_chunk(reader.get_id(chunk));
-      if (preferred && live_.get_chunks().contains(*preferred) &&
-          !checker.is_readable(reader, *preferred)) {
+      std::vector<storage::Ordinal> marked = reader.list_chunk_copies(reader.get_id(chunk));
+      // Without the chunk itself, the index has just been discarded, and the list proves nothing.
+      const bool is_complete = std::ranges::count(marked, chunk) > 0;
+      std::erase_if(marked,
+                    [&](storage::Ordinal copy) { return !live_.get_chunks().contains(copy); });
+      if (!is_complete || (!marked.empty() && std::ranges::none_of(marked, is_readable))) {
         copies.add(chunk);
       }
     }

@@ -1,7 +1,7 @@
 #include "server/native/planned_segments.h"
 
-#include "server/durability/segment_cleaner.h"
 #include "server/native/history_plan.h"
+#include "server/repository/reader_grace_period.h"
 
 namespace weir::server {
 

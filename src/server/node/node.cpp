@@ -238,9 +238,7 @@ void Node::register_routes() {
   register_promise_routes(router_, {replica_, repositories_, admission_});
   register_prefetch_routes(router_, {repositories_, admission_});
   if (peers_.is_edge()) {
-    read_through_.emplace(repositories_, metrics_)
-        .wrap_routes(router_.get_routes(),
-                     std::bind_front(&WriteForwarder::forward_to_voter, &forwarder_));
+    read_through_.emplace(repositories_, metrics_).wrap_routes(router_.get_routes(), forwarder_);
   }
   register_backup_routes(
       router_, {replica_, repositories_, admission_, disk_, replicator_, tier_.get(), forwarder_});

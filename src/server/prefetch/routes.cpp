@@ -2,6 +2,7 @@
 
 #include "graph/blob_prediction.h"
 #include "server/http/native_pattern.h"
+#include "util/outage.h"
 #include "wire/prefetch.h"
 #include "wire/protocol.h"
 
@@ -25,11 +26,14 @@ wire::PrefetchPlan plan_prefetch(const PrefetchRouteParts& parts, Repository& re
   }
   if (const auto previous = query.previous_id ? reader.find(*query.previous_id) : std::nullopt) {
     prediction.previous_blob = *previous;
-    for (const storage::Ordinal blob :
-         graph::predict_blobs(reader, repository.get_history(), prediction)) {
-      plan.predicted_blobs.push_back(
-          {reader.get_id(blob), graph::get_prediction_cost(reader.get_info(blob))});
-    }
+    // A prediction reads trees of any branch, which the wanted objects do not need.
+    skip_if_unreadable([&] {
+      for (const storage::Ordinal blob :
+           graph::predict_blobs(reader, repository.get_history(), prediction)) {
+        plan.predicted_blobs.push_back(
+            {reader.get_id(blob), graph::get_prediction_cost(reader.get_info(blob))});
+      }
+    });
   }
   return plan;
 }

@@ -134,7 +134,7 @@ class Push {
     }
   }
 
-  // The unreadable entries that lookups would prefer to the copies of this push.
+  // The unreadable entries that a lookup on some node might prefer to the copies of this push.
   std::vector<proto::EntryDeletion> list_replaced_entries(const Snapshot& snapshot) {
     const storage::Replacements& replacements = pack_->get_replacements();
     if (replacements.is_empty()) {
@@ -146,11 +146,15 @@ class Push {
     std::ranges::copy(reader.find_all(replacements.object_ids), std::back_inserter(ordinals));
     std::map<storage::SegmentId, std::pair<storage::EntryLocation, Roaring>> entries_by_segment;
     for (const std::optional<storage::Ordinal>& ordinal : ordinals) {
-      if (ordinal && !copy_checker_.is_readable(reader, *ordinal)) {
-        const storage::EntryLocation location = reader.locate(*ordinal);
-        auto& [any_location, indexes] = entries_by_segment[location.segment->get_id()];
-        any_location = location;
-        indexes.add(location.index);
+      if (!ordinal) {
+        continue;
+      }
+      for (const storage::EntryLocation& copy : reader.list_copies(*ordinal)) {
+        if (!copy_checker_.is_copy_readable(reader, copy)) {
+          auto& [any_location, indexes] = entries_by_segment[copy.segment->get_id()];
+          any_location = copy;
+          indexes.add(copy.index);
+        }
       }
     }
     std::vector<proto::EntryDeletion> deletions;

@@ -5,6 +5,7 @@
 
 #include "replication/model/entry_deletions.h"
 #include "server/repository/repository.h"
+#include "util/outage.h"
 #include "util/threads.h"
 
 namespace weir::server {
@@ -53,7 +54,12 @@ void Repository::apply_latest_catalog() {
     const std::scoped_lock cleanup_lock(mutex_);
     pending_state_.reset();
   };
-  apply_catalog(*state);
+  try {
+    apply_catalog(*state);
+  } catch (const Error&) {
+    require_removals(replication::get_repository(*state, id_));
+    throw;
+  }
 }
 
 void Repository::apply_catalog(const replication::State& state) {
@@ -138,8 +144,14 @@ std::vector<SegmentPointer> Repository::open_segments(
   }
   run_on_threads(missing_indexes.size(), kMaxParallelDownloads, [&](size_t task_index) {
     const size_t index = missing_indexes[task_index];
-    const bool is_whole = is_voter() && records[index].size_bytes <= kMaxEagerSegmentBytes;
-    segments[index] = fetch_segment(ids[index], is_whole ? SegmentPart::whole : SegmentPart::tail);
+    const auto fetch_whole = [&] {
+      segments[index] = fetch_segment(ids[index], SegmentPart::whole);
+    };
+    // One lost entry fails the download of a whole segment, but not that of its tail.
+    if (!is_voter() || records[index].size_bytes > kMaxEagerSegmentBytes ||
+        !run_unless_unreadable(fetch_whole)) {
+      segments[index] = fetch_segment(ids[index], SegmentPart::tail);
+    }
   });
   return segments;
 }

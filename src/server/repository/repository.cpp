@@ -5,9 +5,14 @@
 #include "graph/history_index.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/repository/branch_index.h"
+#include "server/repository/reader_grace_period.h"
+#include "util/outage.h"
 
 namespace weir::server {
 namespace {
+
+// Without a quorum, a read of present objects waits this long once, and then goes on.
+constexpr Milliseconds kCatalogCheckTimeout{3000};
 
 bool has_all_objects(const storage::ObjectReader& reader, std::span<const git::ObjectId> ids) {
   return std::ranges::all_of(reader.find_all(ids), &std::optional<storage::Ordinal>::has_value);
@@ -22,10 +27,10 @@ Repository::Repository(const replication::RepositoryRecord& record, const Path& 
       name_(record.name),
       replica_(replica),
       supplier_(supplier),
-      store_(directory / "segments", record.hash_algorithm, caches,
-             supplier.make_range_reader(record.id)),
-      missing_segments_(store_, std::bind_front(&Repository::is_evictable, this)),
       objects_(record.hash_algorithm, {directory / "chunk-index", caches->chunk_keys}),
+      store_(directory / "segments", record.hash_algorithm, caches,
+             supplier.make_range_reader(record.id), objects_.make_duplicate_finder()),
+      missing_segments_(store_, std::bind_front(&Repository::is_evictable, this)),
       history_(std::make_unique<graph::HistoryIndex>(directory / "history-index")),
       branches_(std::make_unique<BranchIndex>(*history_)) {}
 
@@ -38,13 +43,19 @@ void Repository::check_algorithm(git::HashAlgorithm algorithm) const {
   }
 }
 
-RefSnapshot Repository::read_refs() {
-  replication::StatePtr state = replica_.read_current_state();
+RefSnapshot Repository::read_refs(Milliseconds timeout) {
+  const Clock::time_point start_time = Clock::now();
+  replication::StatePtr state = replica_.read_current_state(timeout);
   replication::RepositoryRecord record = replication::get_repository(*state, name_);
   if (record.id != id_) {
     throw Error(ErrorCode::unavailable, "repository {} has just been deleted and created again",
                 name_);
   }
+  if (is_barrier_overdue()) {
+    require_removals(record);
+  }
+  const std::scoped_lock lock(mutex_);
+  barrier_time_ = std::max(barrier_time_.value_or(start_time), start_time);
   return {std::move(state), std::move(record)};
 }
 
@@ -65,12 +76,68 @@ Snapshot Repository::catch_up(RefSnapshot refs) {
 }
 
 storage::ObjectReader Repository::open_reader(std::span<const git::ObjectId> ids) {
-  storage::ObjectReader reader = objects_.open_reader();
-  if (reader.is_empty()) {
+  const auto apply_known_catalog = [this] {
+    catch_up({replica_.get_state(), get_latest_record()});
+  };
+  if (objects_.open_reader().is_empty()) {
     // The process has just started. Its own disk may have the objects, so no quorum is needed yet.
-    reader = catch_up({replica_.get_state(), get_latest_record()}).objects;
+    apply_known_catalog();
+  }
+  // Opened before the check, so that is_borrowing_segment() counts it if the check passes.
+  storage::ObjectReader reader = objects_.open_reader();
+  // If no voter answers, the old catalog still serves what this node has cached.
+  if (is_catalog_outdated() && run_unless_unreadable(apply_known_catalog)) {
+    reader = objects_.open_reader();
   }
   return has_all_objects(reader, ids) ? reader : read_snapshot().objects;
+}
+
+bool Repository::is_catalog_outdated() {
+  const replication::StatePtr state = replica_.get_state();
+  if (is_voter() && replication::get_tier(*state).round() == 0 &&
+      !missing_segments_.is_missing_at_least(1)) {
+    return false;  // It reads only its own files.
+  }
+  const replication::Sequence sequence = state->get_position().sequence;
+  std::unique_lock lock(mutex_);
+  const bool is_cut_off = failed_barrier_sequence_ == sequence;
+  lock.unlock();
+  if (!is_cut_off && is_barrier_overdue() &&
+      !run_unless_unreadable([this] { read_refs(kCatalogCheckTimeout); })) {
+    require_removals(get_latest_record());
+    lock.lock();
+    failed_barrier_sequence_ = sequence;
+    lock.unlock();
+  }
+  return lacks_required_removals();
+}
+
+void Repository::apply_segment_removal(const storage::SegmentId& id) {
+  // A voter reads entries while it applies a catalog, and would wait for itself.
+  if (is_voter() || !objects_.open_reader().has_segment(id)) {
+    return;
+  }
+  is_catalog_outdated();
+  const replication::StatePtr state = replica_.get_state();
+  if (!find_segment(*state, id_, id.get_bytes())) {
+    catch_up({state, replication::get_repository(*state, id_)});
+  }
+}
+
+bool Repository::is_barrier_overdue() const {
+  const Milliseconds interval = get_reader_grace_period(replica_.get_options().retention) / 2;
+  const std::scoped_lock lock(mutex_);
+  return !barrier_time_ || Clock::now() >= *barrier_time_ + interval;
+}
+
+void Repository::require_removals(const replication::RepositoryRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  required_removal_count_ = std::max(required_removal_count_, record.removed_segment_count);
+}
+
+bool Repository::lacks_required_removals() const {
+  const std::scoped_lock lock(mutex_);
+  return applied_version_.removed_segment_count < required_removal_count_;
 }
 
 bool Repository::has_catalog(const replication::RepositoryRecord& record) const {
@@ -198,7 +265,9 @@ bool Repository::is_borrowing_segment(const storage::SegmentId& id) {
   const bool is_in_catalog =
       is_listed_in(replica_.get_state()) || is_listed_in(get_pending_state());
   if (objects_.open_reader().has_segment(id)) {
-    return !store_.has_whole_file(id);
+    // No new reader uses an outdated catalog, so a node that cannot leave it holds nothing back.
+    return !store_.has_whole_file(id) &&
+           (is_in_catalog || !lacks_required_removals() || objects_.has_readers());
   }
   if (is_in_catalog || objects_.is_needed_from_peers(id)) {
     return true;

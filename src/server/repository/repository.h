@@ -3,6 +3,10 @@
 //
 // The object database follows the catalog with a delay. Objects are immutable, so a hit is right at
 // any time. A miss proves nothing until the node has passed a read barrier and caught up.
+//
+// The bytes of a hit may be on other nodes, which keep a replaced segment only while this node
+// answers that it borrows it. A catalog is *outdated* if they may have removed one of its segments:
+// it lacks a removal that the node learnt of after a start or a silence, or failed to apply.
 
 #pragma once
 
@@ -56,7 +60,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   void check_algorithm(git::HashAlgorithm algorithm) const;
 
   // Takes a read barrier. The refs' objects may not be here yet: open_reader() waits for them.
-  RefSnapshot read_refs();
+  RefSnapshot read_refs(Milliseconds timeout = replication::kDefaultTimeout);
 
   // Takes a read barrier and catches up. For the result, `expired` and `unknown` are final answers.
   Snapshot read_snapshot() { return catch_up(read_refs()); }
@@ -64,9 +68,12 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   // Waits until the object database has the catalog of `refs`, or a later one.
   Snapshot catch_up(RefSnapshot refs);
 
-  // Returns a reader whose get_status() is final for each of `ids`. If all are present, it neither
-  // waits nor needs a quorum.
+  // Returns a reader whose get_status() is final for each of `ids`. If all are present, it needs no
+  // quorum, and waits only if the catalog is outdated.
   storage::ObjectReader open_reader(std::span<const git::ObjectId> ids);
+
+  // After a start or a long time without one, it first tries a read barrier.
+  bool is_catalog_outdated();
 
   // These may lag behind the catalog by any amount.
   storage::ObjectDatabase& get_objects() { return objects_; }
@@ -115,6 +122,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   storage::SegmentPointer load_segment(const storage::SegmentId& id) override;
   std::vector<storage::SegmentId> find_chunk_segments(
       std::span<const git::ObjectId> chunk_ids) override;
+  void apply_segment_removal(const storage::SegmentId& id) override;
 
   // The bytes that load_segment() has downloaded since the last call.
   uint64_t take_loaded_tail_bytes() { return loaded_tail_bytes_.exchange(0); }
@@ -161,6 +169,13 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   std::vector<storage::SegmentPointer> retire_segments(std::span<const storage::SegmentId> ids);
   replication::CatalogCursor get_applied_catalog() const;
 
+  // Whether so long has passed since the last read barrier that other nodes may have stopped
+  // waiting for this one.
+  bool is_barrier_overdue() const;
+  // Makes each catalog outdated that lacks a removal of `record`.
+  void require_removals(const replication::RepositoryRecord& record);
+  bool lacks_required_removals() const;
+
   bool is_evictable(const storage::SegmentId& id) const;
   // A new round of the tier may have made this voter responsible for segments again.
   void check_tier_round(const replication::State& state);
@@ -171,6 +186,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   const std::string name_;
   replication::ReplicatedLog& replica_;
   SegmentSupplier& supplier_;
+  storage::ObjectDatabase objects_;
   storage::SegmentStore store_;
   SegmentLedger ledger_;
   MissingSegments missing_segments_;
@@ -178,7 +194,6 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   uint64_t checked_round_ = 0;  // Of the object-store tier, as `missing_segments_` reflects it.
   // Orders try_remove_segment() and the opening of newly committed segments.
   std::mutex removal_mutex_;
-  storage::ObjectDatabase objects_;
   storage::PendingSegments pending_segments_{objects_};
   const std::unique_ptr<graph::HistoryIndex> history_;
   const std::unique_ptr<BranchIndex> branches_;
@@ -188,6 +203,10 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
 
   mutable std::mutex mutex_;  // Guards the fields below. It is never held during I/O.
   CatalogVersion applied_version_;
+  uint64_t required_removal_count_ = 0;            // A catalog with fewer removals is outdated.
+  std::optional<Clock::time_point> barrier_time_;  // The start of the last successful read_refs().
+  // The log position at which is_catalog_outdated() last found no quorum.
+  std::optional<replication::Sequence> failed_barrier_sequence_;
   replication::CatalogCursor applied_catalog_{id_};
   replication::StatePtr pending_state_;  // Whose catalog is being applied, or null.
   // Retired segments of which only the tail is here, while readers hold them.

@@ -38,6 +38,11 @@ ScrubPlan make_scrub_plan(RepositoryRegistry& repositories) {
     }
   }
   std::ranges::shuffle(plan.items, std::mt19937(std::random_device()()));
+  // An operator may have restored such a file before this start.
+  std::ranges::stable_partition(plan.items, [](const ScrubItem& item) {
+    const RepositoryPointer repository = item.repository.lock();
+    return repository && repository->get_segment_store().get_damaged_segments().contains(item.id);
+  });
   return plan;
 }
 
@@ -108,6 +113,7 @@ void Scrubber::scrub_segment(Repository& repository, const storage::SegmentId& i
         repository.get_segment_store().save_table_copy(*segment);
       }
       segment->scrub(on_progress);
+      repository.get_segment_store().recheck_damage(*segment);
     }
   } catch (const Error& error) {
     failure_count_.Increment();

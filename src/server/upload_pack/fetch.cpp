@@ -146,28 +146,37 @@ bool Fetch::is_clone() const {
          });
 }
 
-// The refs may be stale: the client takes tag names only from a ref listing, and asks again for any
-// tag object that it then lacks.
+// A single-branch clone does not ask again for a listed tag that its pack lacks. So the refs are
+// current, and the fetch waits for a tag that this node has yet to load.
 void Fetch::add_tags(storage::ObjectSet& objects) const {
-  graph::TagIndex& tags = history_.get_tags();
-  tags.update(reader_);
-  if (!tags.is_any_tagged(objects)) {
-    return;
-  }
   Repository& repository = exchange_.get_repository();
-  std::vector<Ordinal> included_tags;
-  replication::visit_refs(*repository.get_replica().get_state(), repository.get_id(), "refs/tags/",
+  const RefSnapshot refs = repository.read_refs();
+  graph::TagIndex& tags = history_.get_tags();
+  if (repository.has_catalog(refs.record)) {
+    tags.update(reader_);
+    if (!tags.is_any_tagged(objects)) {
+      return;
+    }
+  }
+  std::vector<git::ObjectId> tag_ids;
+  replication::visit_refs(*refs.state, repository.get_id(), "refs/tags/",
                           [&](std::string_view /*name*/, const replication::RefRecord& ref) {
-                            if (!ref.peeled_value) {
-                              return;
-                            }
-                            const std::optional<Ordinal> target = reader_.find(*ref.peeled_value);
+                            const std::optional<Ordinal> target =
+                                ref.peeled_value ? reader_.find(*ref.peeled_value) : std::nullopt;
                             if (target && objects.contains(*target)) {
-                              if (const std::optional<Ordinal> tag = reader_.find(ref.value)) {
-                                tags.peel(reader_, *tag, &included_tags);
-                              }
+                              tag_ids.push_back(ref.value);
                             }
                           });
+  std::vector<Ordinal> included_tags;
+  for (const git::ObjectId& id : tag_ids) {
+    if (!reader_.find(id)) {
+      repository.catch_up(refs);  // `reader_` sees the segments that this adds.
+    }
+    // Only a tag that has been deleted and has expired meanwhile is still absent.
+    if (const std::optional<Ordinal> tag = reader_.find(id)) {
+      tags.peel(reader_, *tag, &included_tags);
+    }
+  }
   objects.addMany(included_tags.size(), included_tags.data());
 }
 

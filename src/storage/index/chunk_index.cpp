@@ -46,9 +46,13 @@ void ChunkIndex::set_loader(std::weak_ptr<SegmentLoader> loader) {
   loader_ = std::move(loader);
 }
 
-std::shared_ptr<SegmentLoader> ChunkIndex::get_loader() const {
+std::shared_ptr<SegmentLoader> ChunkIndex::find_loader() const {
   const std::shared_lock lock(mutex_);
-  if (std::shared_ptr<SegmentLoader> loader = loader_.lock()) {
+  return loader_.lock();
+}
+
+std::shared_ptr<SegmentLoader> ChunkIndex::get_loader() const {
+  if (std::shared_ptr<SegmentLoader> loader = find_loader()) {
     return loader;
   }
   throw Error(ErrorCode::unavailable, "the repository has been closed");

@@ -26,11 +26,15 @@ class ChunkIndex {
 
   // Without a loader, every segment stays open.
   void set_loader(std::weak_ptr<SegmentLoader> loader);
+  // Returns null if there is none.
+  std::shared_ptr<SegmentLoader> find_loader() const;
 
   std::shared_ptr<const ChunkGeneration> get_generation() const;
 
   // Throws unavailable if a miss is not final and no other node answers.
   Ordinals find_chunks(std::span<const git::ObjectId> ids, const ChunkGeneration& generation);
+  // Returns every visible entry of chunk `id` in the indexed segments.
+  std::vector<Ordinal> list_copies(const git::ObjectId& id, const ChunkGeneration& generation);
   // Returns a segment for each of `ids` that is live. It asks no other node.
   std::vector<SegmentId> list_holding_segments(std::span<const git::ObjectId> ids);
 
@@ -82,6 +86,8 @@ class ChunkIndex {
   LocalResult find_locally(std::span<const git::ObjectId> ids, const ChunkGeneration& generation,
                            Ordinals& ordinals);
   std::optional<Hit> find_hit(const git::ObjectId& id, const ChunkGeneration& generation);
+  // Returns the visible entries whose keys match `id`, unconfirmed and with no `file`.
+  std::vector<Hit> list_candidates(const git::ObjectId& id, const ChunkGeneration& generation);
   void discard_keys(uint64_t discard_count, const Error& cause);
   std::vector<SegmentId> list_unindexed_ids(size_t max_count) const;
   void index_segments(std::span<const SegmentId> ids);

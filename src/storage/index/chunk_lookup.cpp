@@ -103,9 +103,32 @@ ChunkIndex::LocalResult ChunkIndex::find_locally(std::span<const git::ObjectId> 
   return result;
 }
 
-// A live entry comes before one that only this reader still sees, and then the oldest.
 std::optional<ChunkIndex::Hit> ChunkIndex::find_hit(const git::ObjectId& id,
                                                     const ChunkGeneration& generation) {
+  for (Hit& candidate : list_candidates(id, generation)) {
+    candidate.file = open_file(candidate.segment, generation);
+    if (holds_chunk(*candidate.file, candidate.index, id)) {
+      return std::move(candidate);
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Ordinal> ChunkIndex::list_copies(const git::ObjectId& id,
+                                             const ChunkGeneration& generation) {
+  load_once();
+  std::vector<Ordinal> copies;
+  for (const Hit& candidate : list_candidates(id, generation)) {
+    if (holds_chunk(*open_file(candidate.segment, generation), candidate.index, id)) {
+      copies.push_back(candidate.segment->first_ordinal + candidate.index);
+    }
+  }
+  return copies;
+}
+
+// A live entry comes before one that only this reader still sees, and then the oldest.
+std::vector<ChunkIndex::Hit> ChunkIndex::list_candidates(const git::ObjectId& id,
+                                                         const ChunkGeneration& generation) {
   std::shared_lock lock(mutex_);
   const uint64_t discard_count = discard_count_;
   lock.unlock();
@@ -128,14 +151,7 @@ std::optional<ChunkIndex::Hit> ChunkIndex::find_hit(const git::ObjectId& id,
     return std::tuple(!ChunkCatalog::is_live(*hit.segment, hit.index), hit.segment->number,
                       hit.index);
   });
-  lock.unlock();
-  for (Hit& candidate : candidates) {
-    candidate.file = open_file(candidate.segment, generation);
-    if (holds_chunk(*candidate.file, candidate.index, id)) {
-      return std::move(candidate);
-    }
-  }
-  return std::nullopt;
+  return candidates;
 }
 
 bool ChunkIndex::is_visible(Ordinal ordinal, const ChunkGeneration& generation) const {

@@ -55,12 +55,14 @@ class ObjectIndex::Update {
     create_batches(change.added);
     record_deleted_entries(change.deleted);
     assign_ordinals();
+    const std::scoped_lock lock(index_.duplicates_mutex_);
     std::ranges::for_each(batches_, [&](Batch& batch) { prepare_revivals(batch); });
     publish_additions();
     for (const Ordinal ordinal : revivals_) {
       const Location location = index_.load_location(ordinal);
       store_location(ordinal, Location{location.index, location.slot, LocationState::object});
     }
+    index_.revival_count_ += revivals_.size();
     for (const Batch& batch : batches_) {
       for (const EntryIndex entry_index : batch.known_entries) {
         add_location(batch.indexed->get_ordinal(entry_index),

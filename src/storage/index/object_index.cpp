@@ -69,6 +69,16 @@ void ObjectIndex::prefetch_known(std::span<const git::ObjectId> ids) const {
   }
 }
 
+std::vector<Location> ObjectIndex::list_locations(Ordinal ordinal,
+                                                  const IndexGeneration& generation) const {
+  const std::shared_lock lock(duplicates_mutex_);
+  std::vector<Location> locations{get_location(ordinal, generation)};
+  if (const auto duplicates = duplicates_.find(ordinal); duplicates != duplicates_.end()) {
+    std::ranges::copy_if(duplicates->second, std::back_inserter(locations), &Location::is_live);
+  }
+  return locations;
+}
+
 const IndexedSegment* ObjectIndex::find_segment(const SegmentId& id) const {
   const std::scoped_lock lock(catalog_mutex_);
   const auto position = segments_.find(id);

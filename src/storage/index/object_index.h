@@ -16,6 +16,7 @@
 #include <absl/container/inlined_vector.h>
 #include <tbb/concurrent_vector.h>
 
+#include <shared_mutex>
 #include <span>
 
 #include "storage/index/catalog_change.h"
@@ -61,6 +62,8 @@ class ObjectIndex {
     return visible_.load(std::memory_order_acquire).ordinal_limit;
   }
 
+  uint64_t get_revival_count() const { return revival_count_; }
+
   // The caller of these holds `generation`, or an older one.
   std::optional<Ordinal> find(const git::ObjectId& id, LocationState state,
                               const IndexGeneration& generation) const;
@@ -74,6 +77,9 @@ class ObjectIndex {
     const Location location = load_location(ordinal);
     return location.is_live() ? location : resolve_location(ordinal, location, generation);
   }
+  // Returns get_location(), and then the other live entries of `ordinal`. It waits for the part of
+  // an update that does no I/O.
+  std::vector<Location> list_locations(Ordinal ordinal, const IndexGeneration& generation) const;
   const Segment& get_segment(Location location) const { return *slots_[location.slot]; }
   const IndexedSegment* find_segment(const SegmentId& id) const;
 
@@ -113,11 +119,15 @@ class ObjectIndex {
   // Read without a lock.
   std::atomic<Limits> visible_;
   std::atomic<const OrdinalTable*> visible_table_;
+  std::atomic<uint64_t> revival_count_ = 0;
   LocationTable locations_;
   tbb::concurrent_vector<const Segment*> slots_;
 
-  std::mutex update_mutex_;  // Guards the next two fields. Taken before `catalog_mutex_`.
+  std::mutex update_mutex_;  // Guards `table_`. Taken before the other mutexes.
   std::unique_ptr<OrdinalTable> table_;
+
+  // Guards `duplicates_`, and keeps it consistent with `locations_`. Taken before `catalog_mutex_`.
+  mutable std::shared_mutex duplicates_mutex_;
   // The entries of an id other than the one in `locations_`, which has the highest precedence.
   absl::flat_hash_map<Ordinal, absl::InlinedVector<Location, 2>> duplicates_;
 

@@ -21,6 +21,10 @@ class SegmentLoader {
   // Asks another node for segments that hold those of `chunk_ids` that exist. On return the
   // database has a catalog that is at least as recent as the answer. Throws unavailable.
   virtual std::vector<SegmentId> find_chunk_segments(std::span<const git::ObjectId> chunk_ids) = 0;
+
+  // Called after a failed read of segment `id`. If a merge has replaced it, this gives the database
+  // the replacement. Throws unavailable.
+  virtual void apply_segment_removal(const SegmentId& /*id*/) {}
 };
 
 }  // namespace weir::storage

@@ -46,10 +46,11 @@ bool PushOutput::try_reuse_object(Ordinal ordinal, absl::FunctionRef<bool()> has
   const auto compare = [&] { is_same = has_same_content(); };
   if (copy_checker_ == nullptr) {
     compare();
-  } else if (const EntryLocation location = existing_objects_.locate(ordinal);
+  } else if (const std::vector<EntryLocation> copies = existing_objects_.list_copies(ordinal);
              // The comparison may read the object cache, which hides damage on the disk.
-             !copy_checker_->is_entry_readable(location) ||
-             !copy_checker_->try_read(location, compare)) {
+             !std::ranges::all_of(
+                 copies, std::bind_front(&CopyChecker::is_entry_readable, copy_checker_)) ||
+             !copy_checker_->try_read(copies.front(), compare)) {
     const git::ObjectId id = existing_objects_.get_id(ordinal);
     const std::scoped_lock lock(mutex_);
     replacements_.object_ids.push_back(id);

@@ -94,6 +94,9 @@ EntryEncoder::Step EntryEncoder::choose_step(const EntrySelection& selection, En
     return {index, Action::join_chunks};
   }
   const bool is_delta = entry.kind == EntryKind::delta;
+  if (is_delta && entry.content_size == 0) {
+    return {index, Action::reencode};  // Earlier releases stored such deltas, which Git refuses.
+  }
   if (is_delta && (entry.base_index >= first_consecutive_index ||
                    selection.indexes.contains(entry.base_index))) {
     return {index, Action::copy};
@@ -133,7 +136,11 @@ void EntryEncoder::write_window(const Segment& segment) {
     size_t step_count = 1;
     if (step.action == Action::copy) {
       step_count = count_block_steps(segment, steps);
-      copy_block(segment, steps.first(step_count));
+      if (try_read_block(segment, steps.first(step_count))) {
+        copy_block(segment, steps.first(step_count));
+      } else {
+        write_other_copies(segment, steps.first(step_count));
+      }
     } else if (step.action == Action::reencode) {
       start_entry(segment, step.index);
       write_reencoded_entry(step, **next_reencoded++);
@@ -146,6 +153,32 @@ void EntryEncoder::write_window(const Segment& segment) {
     steps = steps.subspan(step_count);
   }
   window_.clear();
+}
+
+std::optional<EntryLocation> EntryEncoder::find_other_copy(const Segment& segment,
+                                                           EntryIndex index) const {
+  if (const std::optional<Ordinal> ordinal = reader_.find(segment.get_table().get_id(index))) {
+    for (const EntryLocation& copy : reader_.list_copies(*ordinal)) {
+      if (copy.segment != &segment && copy.get_kind() != EntryKind::manifest) {
+        return copy;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+ContentPointer EntryEncoder::reencode_any_copy(const Reencoding& reencoding) const {
+  try {
+    return reencode_entry(reencoding);
+  } catch (const Error& error) {
+    const std::optional<EntryLocation> copy =
+        is_unreadable(error) ? find_other_copy(*reencoding.object.segment, reencoding.object.index)
+                             : std::nullopt;
+    if (!copy) {
+      throw;
+    }
+    return reencode_entry({*copy});
+  }
 }
 
 std::vector<ContentPointer> EntryEncoder::reencode_entries(const Segment& segment) const {
@@ -164,7 +197,7 @@ std::vector<ContentPointer> EntryEncoder::reencode_entries(const Segment& segmen
     const auto reencode_misses = [&] {
       tbb::parallel_for(size_t{0}, misses.size(), [&](size_t miss) {
         if (ContentPointer& entry = entries[misses[miss].first]; !entry) {
-          entry = reencode_entry(misses[miss].second);
+          entry = reencode_any_copy(misses[miss].second);
         }
       });
     };
@@ -203,19 +236,41 @@ size_t EntryEncoder::count_block_steps(const Segment& segment, std::span<const S
   return count;
 }
 
+bool EntryEncoder::try_read_block(const Segment& segment, std::span<const Step> steps) {
+  const EntryRange block{steps.front().index, steps.back().index + 1};
+  const uint64_t block_size = segment.get_table().get_stored_size(block);
+  block_buffer_.resize(std::max(block_buffer_.size(), block_size));
+  EntryIndex failed_index = block.begin;
+  try {
+    segment.salvage_entries(block, {block_buffer_.data(), block_size},
+                            [&](EntryIndex lost_index, const Error& error) {
+                              if (std::ranges::count(steps, lost_index, &Step::index) > 0) {
+                                failed_index = lost_index;
+                                throw error;
+                              }
+                            });
+    return true;
+  } catch (const Error& error) {
+    if (!is_unreadable(error) || !find_other_copy(segment, failed_index)) {
+      throw;
+    }
+    return false;
+  }
+}
+
+void EntryEncoder::write_other_copies(const Segment& segment, std::span<const Step> steps) {
+  for (const Step& step : steps) {
+    const ContentPointer entry = reencode_any_copy(
+        {find_other_copy(segment, step.index).value_or(EntryLocation{&segment, step.index})});
+    start_entry(segment, step.index);
+    write(*entry);
+  }
+}
+
 // Neighbouring entries that need no new header are written with one call.
 void EntryEncoder::copy_block(const Segment& segment, std::span<const Step> steps) {
   const EntryTable& table = segment.get_table();
   const EntryRange block{steps.front().index, steps.back().index + 1};
-  const uint64_t block_size = table.get_stored_size(block);
-  block_buffer_.resize(std::max(block_buffer_.size(), block_size));
-  segment.salvage_entries(block, {block_buffer_.data(), block_size},
-                          [&](EntryIndex lost_index, const Error& error) {
-                            if (std::ranges::count(steps, lost_index, &Step::index) > 0) {
-                              throw error;
-                            }
-                          });
-
   ByteView pending;  // Already counted in `output_offset_`.
   for (const Step& step : steps) {
     const Entry& entry = table.get_entry(step.index);

@@ -60,8 +60,11 @@ ContentPointer read_through_replaced_base(const ObjectReader& reader, EntryLocat
 
 ContentPointer read_planned_content(const ObjectReader& reader, const PlannedEntry& entry) {
   try {
-    return reader.read_content(entry.ordinal);
+    return read_entry_content(*entry.source.segment, entry.source.index);
   } catch (const Error&) {
+    if (reader.locate(entry.ordinal).segment != entry.source.segment) {
+      return reader.read_content(entry.ordinal);
+    }
     if (ContentPointer content = read_through_replaced_base(reader, entry.source)) {
       return content;
     }

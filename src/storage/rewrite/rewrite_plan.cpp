@@ -13,12 +13,17 @@ constexpr uint64_t kMaxGroupStoredBytes = 16 * kMebibyte;
 
 class RewritePlanner {
  public:
-  explicit RewritePlanner(const ObjectReader& reader) : reader_(reader) {}
+  RewritePlanner(const ObjectReader& reader, std::span<const SegmentPointer> sources)
+      : reader_(reader) {
+    for (const SegmentPointer& source : sources) {
+      sources_.insert(source.get());
+    }
+  }
 
   void add_commits(std::span<const Ordinal> commits) {
     for (const Ordinal commit : commits) {
       if (planned_.addChecked(commit)) {
-        plan_.history.push_back({reader_.locate(commit), commit});
+        plan_.history.push_back({locate_in_sources(commit), commit});
       }
     }
   }
@@ -27,7 +32,7 @@ class RewritePlanner {
     size_t group_size = 0;
     uint64_t group_bytes = 0;
     for (const Ordinal version : versions) {
-      const EntryLocation source = reader_.locate(version);
+      const EntryLocation source = locate_in_sources(version);
       if (source.get_entry().kind == EntryKind::manifest || !planned_.addChecked(version)) {
         continue;
       }
@@ -75,6 +80,19 @@ class RewritePlanner {
   RewritePlan take_plan() { return std::move(plan_); }
 
  private:
+  // A duplicate in another segment may be damaged.
+  EntryLocation locate_in_sources(Ordinal ordinal) const {
+    EntryLocation preferred = reader_.locate(ordinal);
+    if (!sources_.contains(preferred.segment)) {
+      for (const EntryLocation& copy : reader_.list_copies(ordinal)) {
+        if (sources_.contains(copy.segment)) {
+          return copy;
+        }
+      }
+    }
+    return preferred;
+  }
+
   std::vector<PlannedEntry>& get_list(const Entry& entry) {
     return entry.type == git::ObjectType::blob ? plan_.blobs : plan_.history;
   }
@@ -88,6 +106,7 @@ class RewritePlanner {
   }
 
   const ObjectReader& reader_;
+  absl::flat_hash_set<const Segment*> sources_;
   RewritePlan plan_;
   ObjectSet planned_;
   absl::flat_hash_set<git::ObjectId> planned_chunk_ids_;  // Copies of a chunk differ in ordinal.
@@ -98,7 +117,7 @@ class RewritePlanner {
 RewritePlan plan_merge(const ObjectReader& reader, std::span<const SegmentPointer> sources,
                        std::span<const VersionList> version_lists,
                        std::span<const Ordinal> commit_order) {
-  RewritePlanner planner(reader);
+  RewritePlanner planner(reader, sources);
   planner.add_commits(commit_order);
   for (const VersionList& versions : version_lists) {
     planner.add_versions(versions);
@@ -110,7 +129,7 @@ RewritePlan plan_merge(const ObjectReader& reader, std::span<const SegmentPointe
 }
 
 RewritePlan plan_copy(const ObjectReader& reader, std::span<const SegmentPointer> sources) {
-  RewritePlanner planner(reader);
+  RewritePlanner planner(reader, sources);
   for (const SegmentPointer& source : sources) {
     planner.add_remaining_entries(*source);
   }

@@ -1,16 +1,24 @@
 #include "storage/segment/damaged_segments.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "util/error.h"
 
 namespace weir::storage {
 
 void DamagedSegments::add(const SegmentId& id) {
-  const std::scoped_lock lock(mutex_);
-  ids_.insert(id);
+  try {
+    if (insert_id(id)) {
+      add_durably(id);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("the damage of segment {} is not recorded on the disk: {}", id, error.what());
+  }
 }
 
 void DamagedSegments::add_durably(const SegmentId& id) {
-  add(id);
+  insert_id(id);
   File::open(get_marker_path(id), O_WRONLY | O_CREAT).sync();
   sync_directory(directory_);
 }
@@ -18,7 +26,7 @@ void DamagedSegments::add_durably(const SegmentId& id) {
 void DamagedSegments::load_marker(const Path& path) {
   const std::optional<SegmentId> id = SegmentId::try_parse_hex(path.stem().native());
   if (id && path == get_marker_path(*id)) {
-    add(*id);
+    insert_id(*id);
   }
 }
 
@@ -38,6 +46,11 @@ bool DamagedSegments::contains(const SegmentId& id) const {
 std::vector<SegmentId> DamagedSegments::list_ids() const {
   const std::scoped_lock lock(mutex_);
   return {ids_.begin(), ids_.end()};
+}
+
+bool DamagedSegments::insert_id(const SegmentId& id) {
+  const std::scoped_lock lock(mutex_);
+  return ids_.insert(id).second;
 }
 
 Path DamagedSegments::get_marker_path(const SegmentId& id) const {

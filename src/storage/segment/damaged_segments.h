@@ -12,11 +12,12 @@ namespace weir::storage {
 // The segments whose local files have damage that could not be repaired in place. Thread-safe.
 class DamagedSegments {
  public:
-  // `directory` holds the segment files, and the marker files of add_durably().
+  // `directory` holds the segment files, and the marker files.
   explicit DamagedSegments(Path directory) : directory_(std::move(directory)) {}
 
+  // Both create a marker file, so that the segment counts as damaged after a restart. If that
+  // fails, the first logs it and the second throws io_failure.
   void add(const SegmentId& id);
-  // Also creates a marker file, so that the segment counts as damaged after a restart.
   void add_durably(const SegmentId& id);
   // Adds the segment of `path` if that is a marker file.
   void load_marker(const Path& path);
@@ -26,6 +27,8 @@ class DamagedSegments {
   std::vector<SegmentId> list_ids() const;
 
  private:
+  // Returns whether `id` is new.
+  bool insert_id(const SegmentId& id);
   Path get_marker_path(const SegmentId& id) const;
 
   const Path directory_;

@@ -64,17 +64,60 @@ Segment::~Segment() {
 }
 
 void Segment::read_entries(EntryRange range, MutableByteView buffer) const {
+  read_checked(range, buffer,
+               environment_->find_duplicates ? DuplicateUse::allowed : DuplicateUse::forbidden);
+}
+
+void Segment::read_checked(EntryRange range, MutableByteView buffer,
+                           DuplicateUse duplicate_use) const {
   if (buffer.empty()) {
     return;
   }
+  const auto read_other_copy = [&] {
+    try {
+      read_remote(range, buffer, duplicate_use);
+    } catch (const Error& error) {
+      if (duplicate_use == DuplicateUse::forbidden || !try_read_duplicates(range, buffer)) {
+        throw;
+      }
+    }
+  };
   if (!is_local(range.begin)) {
-    read_remote(range, buffer);
+    read_other_copy();
     return;
   }
   read_with_repair(
       table_.get_offset(range.begin), buffer,
-      [&] { return is_intact(range, {buffer.data(), buffer.size()}); },
-      [&] { read_remote(range, buffer); });
+      [&] { return is_intact(range, {buffer.data(), buffer.size()}); }, read_other_copy);
+}
+
+bool Segment::try_read_duplicates(EntryRange range, MutableByteView buffer) const {
+  if (is_local(range.begin)) {
+    try_read_local(table_.get_offset(range.begin), buffer);
+  }
+  for (EntryIndex index = range.begin; index < range.end; ++index) {
+    const MutableByteView entry =
+        buffer.subspan(table_.get_stored_size({range.begin, index}), table_.get_stored_size(index));
+    if (!is_intact({index, index + 1}, {entry.data(), entry.size()}) &&
+        !try_read_duplicate(index, entry)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Segment::try_read_duplicate(EntryIndex index, MutableByteView buffer) const {
+  const auto try_read = [&](const Segment& other, EntryIndex other_index) {
+    const auto read = [&] {
+      other.read_checked({other_index, other_index + 1}, buffer, DuplicateUse::forbidden);
+    };
+    return &other != this && other.table_.get_stored_size(other_index) == buffer.size() &&
+           other.table_.get_entry(other_index).checksum == table_.get_entry(index).checksum &&
+           run_unless_unreadable(read);
+  };
+  bool is_read = false;
+  skip_if_unreadable([&] { is_read = environment_->find_duplicates(*this, index, try_read); });
+  return is_read;
 }
 
 void Segment::read_table_range(uint64_t offset, MutableByteView buffer,
@@ -161,7 +204,7 @@ void Segment::salvage_entries(EntryRange range, MutableByteView buffer,
 void Segment::check_durable_copy(EntryRange range) const {
   Bytes bytes(table_.get_stored_size(range), '\0');
   if (is_local(range.begin)) {
-    read_entries(range, bytes);
+    read_checked(range, bytes, DuplicateUse::forbidden);
     return;
   }
   const uint64_t offset = table_.get_offset(range.begin);
@@ -185,6 +228,20 @@ void Segment::read_local_range(uint64_t offset, MutableByteView buffer) const {
 void Segment::write_part(SegmentPart part, Sink& output) const {
   read_blocks(get_entry_range(part), [&](EntryRange, ByteView bytes) { output.write(bytes); });
   table_.write(output);
+}
+
+bool Segment::write_intact_entries(SegmentPart part, Sink& output) const {
+  bool is_complete = true;
+  Bytes buffer;
+  for (EntryRange rest = get_entry_range(part); rest.get_count() > 0;) {
+    const EntryRange block = table_.take_block(rest);
+    buffer.resize(table_.get_stored_size(block));
+    salvage_entries(block, buffer, [&](EntryIndex, const Error&) { is_complete = false; });
+    output.write(buffer);
+    rest.begin = block.end;
+  }
+  table_.write(output);
+  return is_complete;
 }
 
 void Segment::make_durable() {
@@ -341,7 +398,8 @@ RemoteRangeReader& Segment::get_remote_reader(uint64_t offset, uint64_t size) co
   return *environment_->remote_reader;
 }
 
-void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
+void Segment::read_remote(EntryRange range, MutableByteView buffer,
+                          DuplicateUse duplicate_use) const {
   const uint64_t offset = table_.get_offset(range.begin);
   RemoteRangeReader& reader = get_remote_reader(offset, buffer.size());
   bool has_damaged_copy = false;
@@ -362,8 +420,8 @@ void Segment::read_remote(EntryRange range, MutableByteView buffer) const {
     // Every copy may be damaged in a different entry.
     const EntryIndex middle = range.begin + (range.get_count() / 2);
     const uint64_t first_size = table_.get_stored_size({range.begin, middle});
-    read_entries({range.begin, middle}, buffer.first(first_size));
-    read_entries({middle, range.end}, buffer.subspan(first_size));
+    read_checked({range.begin, middle}, buffer.first(first_size), duplicate_use);
+    read_checked({middle, range.end}, buffer.subspan(first_size), duplicate_use);
   }
 }
 

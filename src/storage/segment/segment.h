@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -10,11 +11,20 @@
 
 namespace weir::storage {
 
+class Segment;
+
+using DuplicateVisitor = absl::FunctionRef<bool(const Segment&, EntryIndex)>;
+// Passes each live entry that has the id of entry `index` of `segment` to `visit`, until that
+// returns true, and returns whether it did. Thread-safe.
+using DuplicateFinder =
+    std::function<bool(const Segment& segment, EntryIndex index, DuplicateVisitor visit)>;
+
 // What the segments of one repository share.
 struct SegmentEnvironment {
   Path directory;
   std::shared_ptr<StorageCaches> caches;
   std::shared_ptr<RemoteRangeReader> remote_reader;  // Null if there are no peers.
+  DuplicateFinder find_duplicates;                   // May be empty.
   std::unique_ptr<DamagedSegments> damaged = std::make_unique<DamagedSegments>(directory);
 
   Path get_path(const SegmentId& id, SegmentPart part) const;
@@ -42,7 +52,8 @@ class Segment {
   }
 
   // Fills `buffer`, of get_stored_size(range) bytes, with the checked bytes of the entries. Bytes
-  // that are absent or damaged come from the RemoteRangeReader, and damage is repaired in the file.
+  // that are absent or damaged come from the RemoteRangeReader, or else from an entry of another
+  // segment that has the same bytes. Damage is repaired in the file.
   // Throws corruption or unavailable if no intact copy can be read.
   void read_entries(EntryRange range, MutableByteView buffer) const;
   Bytes read_entry(EntryIndex index) const;
@@ -55,7 +66,8 @@ class Segment {
   // `on_lost`. Throws if an entry is not local and none of its sources answers.
   void salvage_entries(EntryRange range, MutableByteView buffer,
                        absl::FunctionRef<void(EntryIndex, const Error&)> on_lost) const;
-  // Throws like read_entries() unless a copy of `range` outside any cache is intact.
+  // Throws like read_entries() unless a copy of `range` outside any cache is intact. An entry of
+  // another segment does not count.
   void check_durable_copy(EntryRange range) const;
 
   // Serves a peer's RemoteRangeReader from the local file alone, unchecked: the peer checks.
@@ -65,6 +77,9 @@ class Segment {
 
   // Writes the checked bytes of `part`, as SegmentStore::install() expects them.
   void write_part(SegmentPart part, Sink& output) const;
+  // The same with zeros for each entry that has no intact copy. Returns whether there was none.
+  // Throws like salvage_entries().
+  bool write_intact_entries(SegmentPart part, Sink& output) const;
 
   // Syncs the file and gives it its final name. Idempotent.
   void make_durable();
@@ -96,6 +111,8 @@ class Segment {
     failed,   // The file could not be opened, which says nothing about its content.
   };
 
+  enum class DuplicateUse : uint8_t { allowed, forbidden };
+
   // Renames the synced `staged_path`, which holds `part`, into place as the local file.
   void replace_file(const Path& staged_path, SegmentPart part, bool is_complete = true);
   bool is_durable() const;
@@ -114,7 +131,11 @@ class Segment {
                         absl::FunctionRef<bool()> is_intact) const;
   // Throws corruption, for the given range, if there is none.
   RemoteRangeReader& get_remote_reader(uint64_t offset, uint64_t size) const;
-  void read_remote(EntryRange range, MutableByteView buffer) const;
+  void read_checked(EntryRange range, MutableByteView buffer, DuplicateUse duplicate_use) const;
+  void read_remote(EntryRange range, MutableByteView buffer, DuplicateUse duplicate_use) const;
+  // Fills `buffer` from the local file, and each entry that is not intact there from a duplicate.
+  bool try_read_duplicates(EntryRange range, MutableByteView buffer) const;
+  bool try_read_duplicate(EntryIndex index, MutableByteView buffer) const;
   void report_damage(uint64_t offset, uint64_t size) const;
   void repair_range(uint64_t offset, ByteView intact_bytes) const;
   void scrub_table() const;

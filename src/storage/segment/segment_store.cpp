@@ -67,18 +67,26 @@ Path StagedSegmentFile::release() {
 
 SegmentStore::SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
                            std::shared_ptr<StorageCaches> caches,
-                           std::shared_ptr<RemoteRangeReader> remote_reader)
+                           std::shared_ptr<RemoteRangeReader> remote_reader,
+                           DuplicateFinder find_duplicates)
     : algorithm_(algorithm),
       table_copies_(directory),
       environment_(std::make_shared<SegmentEnvironment>(SegmentEnvironment{
           directory, std::move(caches),
-          remote_reader ? table_copies_.wrap_reader(std::move(remote_reader)) : nullptr})) {
+          remote_reader ? table_copies_.wrap_reader(std::move(remote_reader)) : nullptr,
+          std::move(find_duplicates)})) {
   create_directories_durably(directory);
   for (const auto& file : std::filesystem::directory_iterator(directory)) {
     if (file.path().filename().native().starts_with(kStagedPrefix)) {
       std::filesystem::remove(file.path());
     }
     environment_->damaged->load_marker(file.path());
+  }
+  // A reader may have found damage in a staged or removed file.
+  for (const SegmentId& id : environment_->damaged->list_ids()) {
+    if (!exists(get_path(id, SegmentPart::whole)) && !exists(get_path(id, SegmentPart::tail))) {
+      environment_->damaged->remove(id);
+    }
   }
 }
 
@@ -140,9 +148,15 @@ SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Sour
   if (!allows_damaged_entries) {
     check_entries(staged.get_file(), table, part);
   }
+  const bool is_damaged_tail = allows_damaged_entries && part == SegmentPart::tail &&
+                               !find_damaged_entries(staged.get_file(), table, part).empty();
   staged.get_file().sync();
 
   const std::scoped_lock lock(get_file_mutex(id));
+  if (is_damaged_tail && get_file_size(id) > 0) {
+    throw Error(ErrorCode::corruption,
+                "segment {}: a tail with damaged entries cannot replace the local file", id);
+  }
   SegmentPointer segment;
   try {
     segment = find_segment(id);
@@ -150,32 +164,41 @@ SegmentPointer SegmentStore::install(const SegmentId& id, SegmentPart part, Sour
     spdlog::warn("repairing segment {}: {}", id, error.what());
   }
   if (!segment) {
-    return install_new_file(staged.get_file(), std::move(table), part);
+    segment = install_new_file(staged.get_file(), std::move(table), part);
+  } else {
+    set_removed(id, false);
+    if (part == SegmentPart::whole || segment->get_local_part() == SegmentPart::tail) {
+      segment->replace_file(staged.get_file().get_path(), part);
+    }
   }
-  set_removed(id, false);
-  if (part == SegmentPart::whole || segment->get_local_part() == SegmentPart::tail) {
-    segment->replace_file(staged.get_file().get_path(), part);
+  if (is_damaged_tail) {
+    environment_->damaged->add(id);
   }
   return segment;
 }
 
 void SegmentStore::install_intact_entries(Segment& segment) {
-  const EntryTable& table = segment.get_table();
   StagedSegmentFile staged(get_directory());
-  bool is_complete = true;
-  Bytes buffer;
-  for (EntryRange rest{0, table.get_info().history.end}; rest.get_count() > 0;) {
-    const EntryRange block = table.take_block(rest);
-    buffer.resize(table.get_stored_size(block));
-    segment.salvage_entries(block, buffer, [&](EntryIndex, const Error&) { is_complete = false; });
-    staged.write(buffer);
-    rest.begin = block.end;
-  }
-  table.write(staged);
+  const bool is_complete = segment.write_intact_entries(SegmentPart::whole, staged);
   staged.get_file().sync();
   const std::scoped_lock lock(get_file_mutex(segment.get_id()));
   if (!is_being_removed(segment.get_id()) && segment.get_local_part() == SegmentPart::tail) {
     segment.replace_file(staged.get_file().get_path(), SegmentPart::whole, is_complete);
+  }
+}
+
+void SegmentStore::recheck_damage(const Segment& segment) {
+  const SegmentId& id = segment.get_id();
+  if (!environment_->damaged->contains(id)) {
+    return;
+  }
+  const std::scoped_lock lock(get_file_mutex(id));
+  const SegmentPart part = segment.get_local_part();
+  if (const std::optional<File> file = File::open_if_exists(get_path(id, part), O_RDONLY)) {
+    check_entries(*file, read_table(*file, id, part), part);
+    file->sync();  // A repair in place is not synced.
+    sync_directory(get_directory());
+    environment_->damaged->remove(id);
   }
 }
 

@@ -39,7 +39,8 @@ class SegmentStore {
   // `remote_reader` is null if there are no peers.
   SegmentStore(const Path& directory, git::HashAlgorithm algorithm,
                std::shared_ptr<StorageCaches> caches,
-               std::shared_ptr<RemoteRangeReader> remote_reader);
+               std::shared_ptr<RemoteRangeReader> remote_reader,
+               DuplicateFinder find_duplicates = {});
 
   git::HashAlgorithm get_algorithm() const { return algorithm_; }
   const Path& get_directory() const { return environment_->directory; }
@@ -58,13 +59,18 @@ class SegmentStore {
   // durably. A whole segment replaces its tail, also for current readers. A tail never replaces a
   // whole file, which may have the last intact copy of an entry: if that file is unreadable, the
   // tail is written over its end. Throws corruption, and then changes nothing.
-  // With `allows_damaged_entries` it checks only the table, and reads find the damage later.
+  // With `allows_damaged_entries` it checks only the table, and reads find the damage later. A
+  // tail with damaged entries is accepted only if the segment has no file, and counts as damaged.
   SegmentPointer install(const SegmentId& id, SegmentPart part, Source& input,
                          bool allows_damaged_entries = false);
 
   // Replaces the tail of `segment` by a whole file with zeros for each entry that has no intact
   // copy. Such a file counts as damaged, also after a restart. Throws like salvage_entries().
   void install_intact_entries(Segment& segment);
+
+  // If `segment` counts as damaged, reads its file, and ends that state if every byte is intact.
+  // Throws io_failure or corruption.
+  void recheck_damage(const Segment& segment);
 
   // Keeps an intact second copy of the table until remove(), from which damage is repaired.
   void save_table_copy(const Segment& segment);

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N19.
-# Promises: C17 (a pack ends early only if its node has a fault, the quorum is lost or the store returns wrong bytes), C22, B9.
+# Promise: a pack ends early only if its node has a fault, the quorum is lost or the store returns wrong bytes.
 # Trigger: stock Git clones from a ready edge that is still downloading the history, so it reads through a voter. That one
 #   voter of three is killed.
 # Expected: the edge continues from another voter, as it does for the cache fills of a loaded edge, and the clone succeeds.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N22.
-# Promises O22 and O8 (docs/operators/backup.md: with a lost object, the status "keeps showing MISSING or DAMAGED", and a push
+# Promise (docs/operators/backup.md: with a lost object, the status "keeps showing MISSING or DAMAGED", and a push
 #   that renames a file known to be lost is refused).
 # Trigger: a file is damaged on all voters, a read finds that, and the voters then all restart, as after a power loss.
 # Expected: the status still shows MISSING. Failure: every voter is ready with nothing MISSING, and the rename is accepted, until a read

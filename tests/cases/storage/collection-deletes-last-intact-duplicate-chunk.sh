@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N5.
-# Promises: C13 and B1. Collection never drops good bytes for a damaged copy: "A second copy of a live chunk is deleted only
+# Collection never drops good bytes for a damaged copy: "A second copy of a live chunk is deleted only
 #   after the first has been read" (docs/internals/maintenance.md).
 # Trigger: two pushes overlap, and their large files share chunks, so each of those chunks is stored twice. The later copy
 #   of one chunk is damaged on every voter (VOTER_COUNT=1 makes that one flipped bit). A new version of that file is pushed

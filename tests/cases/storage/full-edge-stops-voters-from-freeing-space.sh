@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N31.
-# Promises: C12, C22 and C27. Expired objects are deleted also on a full disk, the files of replaced segments are removed
+# Expired objects are deleted also on a full disk, the files of replaced segments are removed
 #   within minutes, and an edge does not affect pushes.
 # Trigger: an idle edge's disk is full, so it cannot apply new catalogs. The voter is at storage.reserved_space, and a deleted
 #   branch of 60 MB expires. Needs root, for two tmpfs mounts.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N13.
-# Promises: C6, B4, B11 and G2. An acknowledged push is visible at once on each node that answers, and `include-tag` works.
+# An acknowledged push is visible at once on each node that answers, and `include-tag` works.
 # Trigger: an edge at a remote site (40 ms round trip, 20 Mbit/s) still downloads a large push to another branch. An annotated
 #   tag of main's tip is pushed and acknowledged. 6 s later a build agent runs `git clone --depth 1` from the edge.
 # Expected: the clone has the tag, at once or after a wait, as it has from a voter.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N30.
-# Promise: C15. A lost object fails only the requests that need it, and not compaction.
+# A lost object fails only the requests that need it, and not compaction.
 # Trigger: one push restores an old version of a file and then shortens it, so Git sends the old blob again as a delta
 #   base, and the new segment has a second, intact copy. Then one bit of the first copy flips on the only voter.
 # Expected: the small segments of later pushes are merged. The blob may be served from its intact copy, or be reported as damaged.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N30.
-# Promises: C15, C25 and B5. A lost object fails only the requests that need it. A voter with an empty disk rejoins by itself,
+# A lost object fails only the requests that need it. A voter with an empty disk rejoins by itself,
 #   and "a voter that cannot get every entry of a segment stores the others" (docs/internals/storage.md).
 # Trigger: one bit of a tree that only a side branch reaches is flipped on voter1 and voter2. voter3 starts with an empty disk.
 # Expected: voter3 serves main, whose objects are all intact, as the other voters do.

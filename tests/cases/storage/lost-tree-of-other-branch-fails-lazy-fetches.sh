@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N30.
-# Promises: C15, B5 and B10. A lost object fails only the requests that need it, and not fetches of other objects.
+# A lost object fails only the requests that need it, and not fetches of other objects.
 # Trigger: one bit flips in a tree that only a side branch reaches, on the only voter, which later restarts. A developer runs
 #   `git log -p` on main in an existing workspace.
 # Expected: the log succeeds, since the workspace has every tree and all blobs of main are intact.

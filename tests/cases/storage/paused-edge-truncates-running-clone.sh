@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N12, KS57.
-# Promises: B9 and B11. A fetch is never truncated, and compaction does not break it. This is known bug KS57.
+# A fetch is never truncated, and compaction does not break it.
 # Trigger: an edge is paused during a slow clone, for longer than the voters wait for it (10 minutes by default; retention = 20s
 #   shortens that to 2 s). Meanwhile two pushes make the voter merge the segments that the clone reads.
 # Expected: the clone completes after the pause.

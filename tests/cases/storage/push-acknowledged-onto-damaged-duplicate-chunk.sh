@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N5.
-# Promises: B1, C2, C5 and C13. An acknowledged push can be fetched, and deduplication never drops good bytes for a damaged copy.
+# An acknowledged push can be fetched, and deduplication never drops good bytes for a damaged copy.
 # Trigger: two pushes overlap, and their large files share chunks, so each of those chunks is stored twice. The later copy
 #   of one chunk is damaged on every voter (VOTER_COUNT=1 makes that one flipped bit). Then an artist pushes a new version of
 #   the file, with all of its bytes.

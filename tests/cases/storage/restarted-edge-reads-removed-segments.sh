@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N12, KS57.
-# Promises: B5, B6, B11, C8 and C23. Any node serves a retained object; one that is behind waits or reads through a voter.
+# Any node serves a retained object; one that is behind waits or reads through a voter.
 # Trigger: an edge at a remote site (40 ms round trip, 20 Mbit/s) is stopped with SIGTERM. Meanwhile ordinary pushes make
 #   the voters merge a segment and remove its file (after 10 minutes by default; retention = 60s shortens that to 6 s).
 #   The edge starts again and reports that it is ready, while it still downloads the 30 MB of history that it missed.

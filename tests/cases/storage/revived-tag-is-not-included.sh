@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N13.
-# Promises: C9 and G2. A deleted object that is pushed again is present again, and `include-tag` works.
+# A deleted object that is pushed again is present again, and `include-tag` works.
 # Trigger: an annotated tag is deleted and expires. A node restarts. Then the same tag is pushed again, and a build agent runs
 #   `git clone --depth 1` from that node.
 # Expected: the clone has the tag.

@@ -81,6 +81,22 @@ TEST_F(SegmentDamage, ATruncatedFileKeepsItsEntriesAndAwaitsRepair) {
   EXPECT_EQ(read_file(path), intact);
 }
 
+TEST_F(SegmentDamage, UnrepairedDamageIsKnownAfterARestartUntilTheFileIsIntact) {
+  install(SegmentPart::whole);
+  write_file(path, "damage" + intact.substr(6));
+  EXPECT_THROW(replica.store.find_segment(id)->read_entry(0), Error);
+
+  SegmentStore restarted(replica.directory.get_path(), git::HashAlgorithm::sha1, replica.caches,
+                         nullptr);
+  const SegmentPointer segment = restarted.find_segment(id);
+  EXPECT_THROW(restarted.recheck_damage(*segment), Error);
+  EXPECT_FALSE(restarted.has_whole_file(id));
+  write_file(path, intact);
+  restarted.recheck_damage(*segment);
+  EXPECT_TRUE(restarted.has_whole_file(id));
+  EXPECT_EQ(replica.count_files(), 1);
+}
+
 TEST_F(SegmentDamage, ALackOfDescriptorsIsNotDamage) {
   const SegmentPointer segment = install(SegmentPart::whole);
   rlimit limit{};
