@@ -12,6 +12,7 @@ namespace weir::replication {
 namespace {
 
 constexpr FormatLevel kErasureRecordFormatLevel = 3;
+constexpr FormatLevel kCheckedErasureFormatLevel = 4;
 
 // The rows stay for good, since a node may return with the files at any time.
 constexpr Table<Empty> kErasedRepositories{TableId::erased_repositories};
@@ -130,7 +131,13 @@ bool is_repository_erased(const State& state, RepositoryId id) {
 }
 
 Empty EraseRepository::apply(State& state) const {
-  erase_repository_name(state, get_repository(state, repository_id));
+  const RepositoryRecord repository = get_repository(state, repository_id);
+  if (get_format_level(state) >= kCheckedErasureFormatLevel &&
+      !is_repository_deleted(state, repository_id)) {
+    throw Error(ErrorCode::conflict, "repository {} is not deleted, so it was not erased",
+                quote_text(repository.name));
+  }
+  erase_repository_name(state, repository);
   state.erase(kRepositories.make_key(repository_id));
   state.erase_prefix(make_repository_prefix(repository_id));
   if (get_format_level(state) >= kErasureRecordFormatLevel) {

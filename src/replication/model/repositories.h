@@ -84,6 +84,7 @@ struct CreateRepository {
 bool is_repository_erased(const State& state, RepositoryId id);
 
 // Erases the repository and every record of its RepositoryTables, with no retention period.
+// From format level 4 on, it throws conflict unless the repository is deleted.
 struct EraseRepository {
   static constexpr std::string_view kName = "delete_repository";
 

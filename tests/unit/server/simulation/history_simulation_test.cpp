@@ -7,6 +7,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "replication/model/deleted_repositories.h"
 #include "replication/model/retention.h"
 #include "server/simulation/workload.h"
 #include "server/tier/bucket_maintenance.h"
@@ -28,12 +29,19 @@ void advance_clock(SharedLog& log) {
                                                 kRetention.count()});
 }
 
+void erase_repository(SharedLog& log, replication::RepositoryId repository_id) {
+  replication::DeleteRepository command;
+  command.deletion.set_repository_id(repository_id);
+  log.append(command);
+  log.append(replication::EraseRepository{repository_id});
+}
+
 struct Clone {
   Clone(SimulatedCluster& original, bool is_declared) : shared_log(original.log) {
     if (is_declared) {
       shared_log.recover(shared_log.get_head()->get_position().sequence);
     }
-    shared_log.append(replication::EraseRepository{original.repository_id});
+    erase_repository(shared_log, original.repository_id);
     log.emplace(original.scheduler, shared_log, replication::ReplicaOptions(),
                 shared_log.get_head()->get_position().sequence);
   }
@@ -235,7 +243,7 @@ class HistorySimulation {
 
   void check_objects_are_deleted() {
     run_alone([this](Process& process) { workload_.check_objects(process); });
-    cluster_.log.append(replication::EraseRepository{cluster_.repository_id});
+    erase_repository(cluster_.log, cluster_.repository_id);
     run_alone([this](Process& process) {
       discard_unused_objects(cluster_.bucket, process.log);
       advance_clock(cluster_.log);
