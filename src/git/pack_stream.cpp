@@ -107,7 +107,7 @@ void PackStreamReader::verify_trailer() {
     throw Error(ErrorCode::invalid_input, "the pack checksum is {}, but its bytes hash to {}",
                 trailer, hasher_.finish());
   }
-  if (input_.get_available().size() > hash_size) {
+  if (input_.fill_to(hash_size + 1)) {
     throw Error(ErrorCode::invalid_input, "data follows the pack trailer at offset {}", offset_);
   }
   is_trailer_verified_ = true;

@@ -62,6 +62,8 @@ CurlTransfer::CurlTransfer(CurlSessionPool& pool, const HttpClientOptions& optio
   curl_easy_setopt(easy, CURLOPT_READDATA, this);
   curl_easy_setopt(easy, CURLOPT_SOCKOPTFUNCTION, handle_new_socket);
   curl_easy_setopt(easy, CURLOPT_SOCKOPTDATA, this);
+  curl_easy_setopt(easy, CURLOPT_PREREQFUNCTION, handle_send);
+  curl_easy_setopt(easy, CURLOPT_PREREQDATA, this);
   curl_multi_add_handle(session_.multi.get(), easy);
   receive_header();
 }
@@ -158,6 +160,9 @@ void CurlTransfer::run_until(absl::FunctionRef<bool()> is_satisfied) {
   if (!is_satisfied() && result_ != CURLE_OK) {
     if (result_ == CURLE_COULDNT_CONNECT && has_silent_address_) {
       fail_to_connect();
+    }
+    if (result_ == CURLE_ABORTED_BY_CALLBACK) {
+      fail("the connection closed before the response");
     }
     const char* message =
         error_text_[0] == '\0' ? curl_easy_strerror(*result_) : error_text_.data();
@@ -267,8 +272,21 @@ int CurlTransfer::handle_new_socket(void* self, curl_socket_t socket, curlsockty
   return CURL_SOCKOPT_OK;
 }
 
+// libcurl calls it for each copy of the request, also for the one after a proxy's challenge.
+int CurlTransfer::handle_send(void* self, char*, char*, int, int) {
+  auto& transfer = *static_cast<CurlTransfer*>(self);
+  if (std::exchange(transfer.is_response_pending_, true) && !transfer.request_.is_idempotent) {
+    return CURL_PREREQFUNC_ABORT;
+  }
+  if (transfer.request_.on_send) {
+    transfer.request_.on_send();
+  }
+  return CURL_PREREQFUNC_OK;
+}
+
 size_t CurlTransfer::handle_header_line(char* data, size_t, size_t size, void* self) {
   auto& transfer = *static_cast<CurlTransfer*>(self);
+  transfer.is_response_pending_ = false;
   long status = 0;
   curl_easy_getinfo(transfer.session_.easy.get(), CURLINFO_RESPONSE_CODE, &status);
   const bool is_end_of_header = data[0] == '\r' || data[0] == '\n';

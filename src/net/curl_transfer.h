@@ -52,6 +52,7 @@ class CurlTransfer final : public ResponseStream {
   [[noreturn]] void fail(std::string_view cause, ErrorCode code = ErrorCode::unavailable) const;
 
   static int handle_new_socket(void* self, curl_socket_t socket, curlsocktype purpose);
+  static int handle_send(void* self, char*, char*, int, int);
   static size_t handle_header_line(char* data, size_t, size_t size, void* self);
   static size_t handle_body_data(char* data, size_t, size_t size, void* self);
   static size_t supply_body_data(char* data, size_t, size_t size, void* self);
@@ -69,7 +70,8 @@ class CurlTransfer final : public ResponseStream {
   std::array<char, CURL_ERROR_SIZE> error_text_ = {};
   std::exception_ptr upload_error_;
 
-  int status_ = 0;  // Zero until the final response header is complete.
+  bool is_response_pending_ = false;  // The request has been sent, and no header line has arrived.
+  int status_ = 0;                    // Zero until the final response header is complete.
   Headers headers_;
   std::optional<CURLcode> result_;  // Set when the transfer has ended.
   uint64_t transferred_bytes_ = 0;

@@ -32,4 +32,17 @@ void Response::check_client_connected() const {
   }
 }
 
+void set_error_headers(const Error& error, Headers& headers) {
+  constexpr std::chrono::seconds kDefaultRetryDelay{1};
+  headers.set(kErrorCodeHeader, to_string(error.get_code()));
+  // After `unavailable` another node may answer at once, so that hint may be zero.
+  std::chrono::seconds delay = error.get_retry_after();
+  if (error.get_code() == ErrorCode::overloaded) {
+    delay = std::max(delay, kDefaultRetryDelay);
+  }
+  if (delay.count() > 0 || error.get_code() == ErrorCode::unavailable) {
+    headers.set("Retry-After", std::to_string(delay.count()));
+  }
+}
+
 }  // namespace weir::net

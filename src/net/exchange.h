@@ -59,6 +59,9 @@ class Response {
   // Set while the handler waits for bytes from another node or the object store. A body without
   // keepalive messages then gets keepalives too, if the client has sent kAcceptDelayHeader.
   mutable std::atomic<bool> is_waiting_for_source = false;
+  // Set once a write can no longer be refused. An exception then reaches the client as an unknown
+  // outcome (net/write_outcome.h), whatever its code.
+  bool may_have_effect = false;
 
   virtual void send(std::string_view content_type, ByteView body) = 0;
 
@@ -70,7 +73,11 @@ class Response {
   // Until the next write to the sink, `filler` is sent whenever the response has been silent for a
   // second and the request has been received. It follows everything written so far. Call it after
   // start_stream(), and leave `status` and `headers` alone afterwards.
-  virtual void set_keepalive(ByteView filler) = 0;
+  // If `is_stalled` is set, another thread calls it before each one, and sends none if it holds.
+  virtual void set_keepalive(ByteView filler, std::function<bool()> is_stalled = {}) = 0;
+
+  // Makes this response the connection's last. Call it before the response has started.
+  virtual void disable_reuse() = 0;
 
   // Whether an exception would still reach the client as a status.
   virtual bool can_send_error() const = 0;
@@ -84,6 +91,9 @@ class Response {
   // Throws unavailable unless is_client_connected().
   void check_client_connected() const;
 };
+
+// Sets the code of `error` and its retry hint, for a handler that sends an error body of its own.
+void set_error_headers(const Error& error, Headers& headers);
 
 using Handler = std::function<void(Request&, Response&)>;
 

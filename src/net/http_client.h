@@ -79,6 +79,12 @@ struct ClientRequest {
   Milliseconds liveness_check_interval{250};
   // Optional. Called, on the waiting thread, when bytes have moved, keepalives included.
   std::function<void()> on_progress;
+  // libcurl sends a request again by itself if a reused connection closes with no response,
+  // although the server may have executed it. If this is false, the call throws unavailable
+  // instead.
+  bool is_idempotent = true;
+  // Optional. Called before the first byte is sent. Until then, the server cannot have the request.
+  std::function<void()> on_send;
   Deadline deadline = Deadline::max();
   std::stop_token stop_token;  // A stop request cancels the call at once.
 

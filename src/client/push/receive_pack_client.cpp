@@ -35,7 +35,9 @@ void print_messages(ByteView messages, const PushOptions& options) {
   }
 }
 
-void read_report(Source& body, std::span<RefPush* const> updates, const PushOptions& options) {
+// Returns the cause if the server has refused the whole push.
+std::optional<std::string> read_report(Source& body, std::span<RefPush* const> updates,
+                                       const PushOptions& options) {
   git::PacketReader bands(body);
   Bytes messages;
   MemorySink progress_band(messages);
@@ -55,8 +57,7 @@ void read_report(Source& body, std::span<RefPush* const> updates, const PushOpti
     fail(unpack_line);
   }
   if (unpack_line != "unpack ok") {
-    throw Error(ErrorCode::conflict, "the server did not accept the objects: {}",
-                escape_text(unpack_line.substr(kUnpackPrefix.size())));
+    return escape_text(unpack_line.substr(kUnpackPrefix.size()));
   }
   for (RefPush* update : updates) {
     const std::string line = read_line();
@@ -69,6 +70,7 @@ void read_report(Source& body, std::span<RefPush* const> updates, const PushOpti
       fail(line);
     }
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -87,13 +89,17 @@ void send_ref_updates(LocalRepository& repository, ObjectFetcher& fetcher,
   output.flush();
 
   const MappedFile body(file);
-  fetcher.get_remote().stream(
+  std::optional<std::string> refusal;
+  fetcher.get_remote().stream_write(
       {.endpoint = "git-receive-pack",
        .body = body.get_data(),
        .is_git_service = true,
        .headers = {{wire::kPushNonceHeader, std::to_string(generate_nonce())},
                    {wire::kRefsVersionHeader, std::to_string(updates.front()->refs_version)}}},
-      [&](Source& response) { read_report(response, updates, options); });
+      "the push", [&](Source& response) { refusal = read_report(response, updates, options); });
+  if (refusal) {
+    throw Error(ErrorCode::conflict, "the server did not accept the objects: {}", *refusal);
+  }
   fetcher.get_progress().add_received(TransferPhase::upload, objects.size(),
                                       body.get_data().size());
 }

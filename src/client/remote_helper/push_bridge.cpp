@@ -56,7 +56,10 @@ std::string PushBridge::list_refs() {
   }
   const wire::RefsRequest request{reporter_ ? reporter_->take_ref_prefixes()
                                             : std::vector<std::string>()};
-  run_reported([&] { listing_ = fetcher_.list_remote_refs(request); });
+  run_reported([&] {
+    fetcher_.get_remote().verify_entry_history();
+    listing_ = fetcher_.list_remote_refs(request);
+  });
   std::string reply;
   if (lists_object_format_) {
     reply = fmt::format(":object-format {}\n", git::to_string(listing_.algorithm));

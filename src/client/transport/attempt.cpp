@@ -5,6 +5,7 @@
 #include "net/address.h"
 #include "net/delayed_response.h"
 #include "net/queue_progress.h"
+#include "net/write_outcome.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -61,6 +62,8 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     };
   }
   request_.on_progress = [this] { last_activity_time_ = Clock::now(); };
+  request_.is_idempotent = !request.is_write;
+  request_.on_send = [this] { may_have_effect_ = true; };
   request_.headers.set(net::kAcceptDelayHeader, "1");
   if (request.body) {
     request_.headers.set("Content-Type",
@@ -90,6 +93,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
     throw;
   }
   is_reachable_ = true;
+  may_have_effect_ = !net::is_refusal_status(response_->get_status());
   last_progress_time_ = Clock::now();
   remote_.last_response_time = Clock::now();
   if (const std::optional<Clock::duration> time = response_->find_round_trip_time()) {
@@ -124,6 +128,10 @@ void Remote::Attempt::check_history(const RemoteRequest& request) {
                 "{} serves another history than the one that this client has used at {}; if "
                 "that is intended, make it the remote's URL",
                 remote_.nodes.get_url(node_), net::strip_credentials(remote_.url));
+  }
+  if (history && get_response_kind(request) != ResponseKind::other &&
+      node_ == remote_.directory.get_entry_node()) {
+    remote_.has_entry_history = true;
   }
 }
 

@@ -44,6 +44,8 @@ class Remote::Attempt final : public Source {
   bool is_node_busy() const { return is_node_busy_; }
   // Whether the node refused the request. Otherwise an error arose on the way or in the client.
   bool is_refused() const { return is_refused_; }
+  // Whether the node may have received the request, and no status proves that it has no effect.
+  bool may_have_effect() const { return may_have_effect_; }
   // Whether the refusal says that the node's queue serves other requests.
   bool is_queue_advancing() const { return is_queue_advancing_; }
   // The repository's new URL, if the node refused with a redirect.
@@ -75,6 +77,7 @@ class Remote::Attempt final : public Source {
   std::atomic<bool> is_node_busy_ = remote_.nodes.is_busy(node_);
   bool is_reachable_ = false;
   bool is_refused_ = false;
+  bool may_have_effect_ = false;
   bool is_queue_advancing_ = false;
   bool has_other_history_ = false;
   std::optional<std::string> redirect_url_;

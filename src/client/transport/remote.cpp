@@ -1,11 +1,14 @@
 #include "client/transport/remote.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/transport/hedge.h"
 #include "client/transport/piece_source.h"
 #include "client/transport/retry_policy.h"
 #include "client/transport/transfer_turn.h"
+#include "net/write_outcome.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -26,6 +29,9 @@ constexpr Milliseconds kMaxNearRoundTripTime{15};
 constexpr Milliseconds kMaxBusyNearRoundTripTime{60};
 constexpr size_t kRoundTripSampleCount = 256;
 constexpr int kMaxRedirectCount = 20;
+// For the connection, and again for the response. Each write waits this long for a silent entry
+// node.
+constexpr Milliseconds kEntryNodeTimeout = std::chrono::seconds(2);
 
 std::vector<NodeIndex> list_excluded_nodes(const NodeSet& nodes, const RemoteRequest& request) {
   std::vector<NodeIndex> excluded;
@@ -118,6 +124,32 @@ void Remote::discover_nodes() {
       [&] { return download_message<wire::NodeList>({std::string(wire::kNodesEndpoint)}).urls; });
 }
 
+void Remote::verify_entry_history() {
+  if (state_->nodes.get_count() == 1 || state_->has_entry_history) {
+    return;
+  }
+  const std::stop_token redirect_token = state_->get_redirect_token();
+  const RemoteRequest request{
+      .endpoint = std::string(wire::kNodesEndpoint),
+      .node_urls = {{state_->nodes.get_url(state_->directory.get_entry_node())}}};
+  const NodeIndex node = acquire_node(request, create_retry_policy(), /*is_serial=*/true).value();
+  Attempt attempt(*state_, node, redirect_token, kEntryNodeTimeout);
+  const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
+  try {
+    attempt.open(request, kEntryNodeTimeout);
+    Bytes body;
+    attempt.read_body(body);
+  } catch (const Error& error) {
+    if (attempt.get_redirect_url() && state_->options.follows_redirects) {
+      state_->follow_redirect(attempt);
+    } else if (attempt.classify_failure(error)) {
+      state_->mark_failed(node, error.get_code());
+    } else {
+      throw;
+    }
+  }
+}
+
 void Remote::download(const RemoteRequest& request, Bytes& buffer,
                       absl::FunctionRef<void(ByteView)> accept) {
   PieceSource* pieces = request.is_shared ? state_->options.pieces.get() : nullptr;
@@ -188,6 +220,25 @@ void Remote::stream(const RemoteRequest& request, absl::FunctionRef<void(Source&
                  request.stall_timeout.value_or(kStreamStallTimeout));
     read(attempt);
   });
+}
+
+void Remote::stream_write(RemoteRequest request, std::string_view subject,
+                          absl::FunctionRef<void(Source&)> read) {
+  request.is_write = true;
+  bool may_have_effect = false;
+  try {
+    run_with_retries(request, [&](Attempt& attempt) {
+      const absl::Cleanup record_copy = [&] { may_have_effect |= attempt.may_have_effect(); };
+      // Also after a refusal: an edge of release 0.3.0 passes one on while its first copy is
+      // pending.
+      const RemoteRequest copy = request;
+      request.headers.set(wire::kRepeatedHeader, "1");
+      attempt.open(copy, request.stall_timeout.value_or(kStreamStallTimeout));
+      read(attempt);
+    });
+  } catch (const Error& error) {
+    throw may_have_effect ? net::make_unknown_outcome_error(subject, error) : error;
+  }
 }
 
 void Remote::stream(const RemoteRequest& request, absl::FunctionRef<Bytes()> make_body,

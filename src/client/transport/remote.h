@@ -53,6 +53,8 @@ struct RemoteRequest {
   bool prefers_current_node = false;
   // For download(): many hosts make exactly this request, and its response never changes.
   bool is_shared = false;
+  // If set, no copy is sent but by a retry or a hedge, which the statistics count.
+  bool is_write = false;
   bool is_for_tracker = false;  // If set, `affinity` holds whatever this client's load.
 };
 
@@ -102,6 +104,11 @@ class Remote {
   // Learns the cluster's nodes and which of them are near. It does so every few minutes at most.
   void discover_nodes();
 
+  // Call it before the first request of a write. It asks the node in the URL for its history, so
+  // that the write follows a name that has moved to another cluster. It returns if that node does
+  // not answer in time, and throws its error if it refuses the repository or the credentials.
+  void verify_entry_history();
+
   // Reads the response into `buffer`, hedged if the node is slow, and calls `accept` with it. If
   // `accept` throws corruption, the request is repeated on another node.
   void download(const RemoteRequest& request, Bytes& buffer,
@@ -127,6 +134,10 @@ class Remote {
   // Calls `read` with a response of any size. If `read` throws corruption or unavailable, it is
   // called again with another node's response.
   void stream(const RemoteRequest& request, absl::FunctionRef<void(Source&)> read);
+  // The same, for a write whose copies have one outcome, which `read` takes from the response. If
+  // it throws while a copy may take effect, the error is an unknown outcome that names `subject`.
+  void stream_write(RemoteRequest request, std::string_view subject,
+                    absl::FunctionRef<void(Source&)> read);
   // The same, for a request that depends on what earlier attempts have read. `make_body` gives the
   // body of each attempt.
   void stream(const RemoteRequest& request, absl::FunctionRef<Bytes()> make_body,

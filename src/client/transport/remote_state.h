@@ -32,6 +32,7 @@ struct Remote::State {
   NodeSet& nodes = directory.get_nodes();
   HedgePolicy hedge_policy;
   std::atomic<Clock::time_point> last_response_time = Clock::time_point::min();
+  std::atomic<bool> has_entry_history = false;  // The entry node has shown which history it serves.
   std::mutex redirect_mutex;
   std::stop_source redirect_source;
   std::mutex round_trip_mutex;

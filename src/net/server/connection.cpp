@@ -6,6 +6,7 @@
 #include "net/delayed_response.h"
 #include "net/server/gzip_source.h"
 #include "net/server/response_writer.h"
+#include "net/write_outcome.h"
 #include "util/text.h"
 
 namespace weir::net {
@@ -157,7 +158,8 @@ bool Connection::serve_request(const Handler& handler, bool is_reuse_allowed) {
     if (socket_.get_stall_timer().is_evicted()) {
       response->disable_reuse();
     }
-    return response->send_error(error);
+    return response->send_error(
+        response->may_have_effect ? make_unknown_outcome_error("the request", error) : error);
   }
 }
 

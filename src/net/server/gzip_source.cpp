@@ -16,6 +16,9 @@ GzipSource::~GzipSource() {
 }
 
 size_t GzipSource::read(MutableByteView buffer) {
+  if (buffer.empty()) {
+    return 0;
+  }
   const auto capacity = static_cast<uInt>(std::min<size_t>(buffer.size(), UINT_MAX));
   stream_.next_out = to_unsigned(buffer.data());
   stream_.avail_out = capacity;
@@ -30,6 +33,10 @@ size_t GzipSource::read(MutableByteView buffer) {
                   stream_.msg == nullptr ? "it is truncated" : stream_.msg);
     }
     is_finished_ = result == Z_STREAM_END;
+  }
+  // The end of the HTTP body follows, and the request counts as received only once that is parsed.
+  if (stream_.avail_out == capacity) {
+    input_.read(input_buffer_);
   }
   return capacity - stream_.avail_out;
 }

@@ -16,18 +16,10 @@ constexpr size_t kMaxKeepaliveBytes = kKibibyte;
 // A stream holds back this many of its latest bytes, and sends one as each keepalive. They last for
 // 12 minutes.
 constexpr size_t kReserveBytes = kKibibyte;
-constexpr std::chrono::seconds kDefaultRetryDelay{1};
 
 Headers make_error_headers(const Error& error, const Headers& handler_headers) {
-  Headers headers = {{kErrorCodeHeader, to_string(error.get_code())}};
-  // After `unavailable` another node may answer at once, so that hint may be zero.
-  std::chrono::seconds delay = error.get_retry_after();
-  if (error.get_code() == ErrorCode::overloaded) {
-    delay = std::max(delay, kDefaultRetryDelay);
-  }
-  if (delay.count() > 0 || error.get_code() == ErrorCode::unavailable) {
-    headers.set("Retry-After", std::to_string(delay.count()));
-  }
+  Headers headers;
+  set_error_headers(error, headers);
   if (const auto value = handler_headers.find(kQueueAdvancingHeader)) {
     headers.set(kQueueAdvancingHeader, *value);
   }
@@ -62,9 +54,10 @@ Sink& ResponseWriter::start_stream(std::string_view content_type,
   return *this;
 }
 
-void ResponseWriter::set_keepalive(ByteView filler) {
+void ResponseWriter::set_keepalive(ByteView filler, std::function<bool()> is_stalled) {
   const std::scoped_lock lock(mutex_);
   filler_ = filler;
+  is_stalled_ = std::move(is_stalled);
 }
 
 bool ResponseWriter::can_send_error() const {
@@ -176,7 +169,7 @@ void ResponseWriter::send_filler() {
   const bool is_body_open = header_state_ == HeaderState::sent || !filler_.empty();
   const size_t pending_size = count_keepalive_bytes();
   const bool has_bytes = is_body_open ? pending_size > 0 || !filler_.empty() : is_delay_allowed_;
-  if (!has_bytes || !socket_.is_writable()) {
+  if (!has_bytes || !socket_.is_writable() || (is_stalled_ && is_stalled_())) {
     return;
   }
   if (!is_body_open) {

@@ -17,15 +17,14 @@ class ResponseWriter final : public Response, private Sink {
   void send(std::string_view content_type, ByteView body) override;
   Sink& start_stream(std::string_view content_type,
                      std::optional<uint64_t> content_length) override;
-  void set_keepalive(ByteView filler) override;
+  void set_keepalive(ByteView filler, std::function<bool()> is_stalled) override;
+  void disable_reuse() override;
   bool can_send_error() const override;
   void wait_until_delivered() override;
   bool is_client_connected() const override { return !socket_.is_closed_by_client(); }
 
   // Allows the form of net/delayed_response.h.
   void allow_delay();
-  // Makes this response the connection's last.
-  void disable_reuse();
   bool is_connection_reusable() const;
 
   // Ends the response unless it has been ended.
@@ -75,6 +74,7 @@ class ResponseWriter final : public Response, private Sink {
   uint64_t body_size_ = 0;  // Written by the handler.
   Bytes pending_body_;
   Bytes filler_;
+  std::function<bool()> is_stalled_;
   Clock::time_point transmit_time_ = Clock::now();
 };
 

@@ -94,25 +94,67 @@ RefChangeRecord find_change_to_undo(const RefSnapshot& refs, const net::Request&
   return *change;
 }
 
-// A restoration is a new update like any other, so it is in the audit log and can be undone.
-void restore_ref(const RefRouteParts& parts, net::Request& request, net::Response& response) {
-  const RepositoryPointer repository = parts.repositories.get_repository(request);
-  const RefSnapshot refs = repository->read_refs();
-  const RefChangeRecord change = find_change_to_undo(refs, request);
+replication::RefUpdate make_restoring_update(const RefSnapshot& refs,
+                                             const RefChangeRecord& change) {
   const auto ref = find_ref(*refs.state, refs.record.id, change.name);
-  const replication::RefUpdate update{
-      .name = change.name,
-      .old_value = ref ? ref->value : git::ObjectId(repository->get_algorithm()),
-      .new_value = change.old_value};
-  const auto rejections = parts.pushes.execute_push(
-      *repository, {.updates = {update}, .author = request.identity, .overrides_protection = true});
+  return {.name = change.name,
+          .old_value = ref ? ref->value : git::ObjectId(refs.record.hash_algorithm),
+          .new_value = change.old_value};
+}
+
+// A restoration is a new update like any other, so it is in the audit log and can be undone.
+void execute_restoration(const RefRouteParts& parts, Repository& repository, PushRequest push,
+                         const net::Request& request, net::Response& response) {
+  push.author = request.identity;
+  push.overrides_protection = true;
+  const replication::RefUpdate& update = push.updates.front();
+  const auto rejections = parts.pushes.execute_push(repository, push);
   if (!rejections.empty()) {
-    throw Error(ErrorCode::conflict, "cannot restore {}: {}", quote_text(change.name),
+    throw Error(ErrorCode::conflict, "cannot restore {}: {}", quote_text(update.name),
                 rejections.front().reason);
   }
   send_json(response, {{"ref", update.name},
                        {"old_value", update.old_value.to_hex()},
                        {"new_value", update.new_value.to_hex()}});
+}
+
+// Each copy of this request undoes the change that is the newest by then.
+void restore_ref(const RefRouteParts& parts, net::Request& request, net::Response& response) {
+  const RepositoryPointer repository = parts.repositories.get_repository(request);
+  const RefSnapshot refs = repository->read_refs();
+  execute_restoration(
+      parts, *repository,
+      {.updates = {make_restoring_update(refs, find_change_to_undo(refs, request))}}, request,
+      response);
+}
+
+// Returns the parameters for commit_restoration().
+void plan_restoration(const RefRouteParts& parts, net::Request& request, net::Response& response) {
+  const RefSnapshot refs = parts.repositories.get_repository(request)->read_refs();
+  const RefChangeRecord change = find_change_to_undo(refs, request);
+  send_json(response, {{"change", change.id},
+                       {"old_value", make_restoring_update(refs, change).old_value.to_hex()},
+                       {"refs_version", refs.record.refs_version + 1}});
+}
+
+// The copies of this request have one outcome, as those of a push with a nonce do.
+void commit_restoration(const RefRouteParts& parts, net::Request& request,
+                        net::Response& response) {
+  const RepositoryPointer repository = parts.repositories.get_repository(request);
+  const RefSnapshot refs = repository->read_refs();
+  replication::RefUpdate update = make_restoring_update(refs, find_change_to_undo(refs, request));
+  update.old_value =
+      git::ObjectId::parse_hex(repository->get_algorithm(), request.get_parameter("old_value"));
+  const replication::PushIdentity identity{request.get_unsigned_parameter("nonce"),
+                                           request.get_unsigned_parameter("refs_version")};
+  if (identity.nonce == 0 || identity.min_change_id == 0) {
+    throw Error(ErrorCode::invalid_input, "the parameters nonce and refs_version must not be 0");
+  }
+  execute_restoration(parts, *repository,
+                      {.updates = {update},
+                       .identity = identity,
+                       .is_repeated = request.parameters.contains("repeated")},
+                      request, response);
 }
 
 }  // namespace
@@ -129,6 +171,10 @@ void register_ref_routes(Router& router, const RefRouteParts& parts) {
   router.add_route(
       parts.forwarder.wrap_route({"POST", "/admin/v1/repositories/{repository}/restore-ref",
                                   Access::admin, std::bind_front(restore_ref, parts)}));
+  add_route("GET", "/ref-restoration", std::bind_front(plan_restoration, parts));
+  router.add_route(
+      parts.forwarder.wrap_route({"POST", "/admin/v1/repositories/{repository}/ref-restoration",
+                                  Access::admin, std::bind_front(commit_restoration, parts)}));
   register_rule_routes(router, parts.replica);
   register_pin_routes(router, parts.replica);
 }

@@ -57,6 +57,7 @@ void create_repository(RepositoryRegistry& registry, net::Request& request,
       .default_branch = branch ? parse_branch_name(*branch) : ""};
   replication::check_repository_name(command.name);
   const replication::RepositoryRecord record = replica.submit(command);
+  response.may_have_effect = true;
   spdlog::info("{} created repository {}", quote_text(request.identity), record.name);
   send_json(response, describe_repository(registry, *replica.get_state(), record.id));
 }
@@ -94,6 +95,7 @@ void set_default_branch(RepositoryRegistry& registry, net::Request& request,
                 quote_text(branch));
   }
   replica.submit(replication::SetDefaultBranch{id, branch});
+  response.may_have_effect = true;
   send_json(response, describe_repository(registry, *replica.get_state(), id));
 }
 
@@ -142,6 +144,7 @@ void restore_repository(RepositoryRegistry& registry, net::Request& request,
   replication::UndeleteRepository command;
   command.restoration.set_repository_id(id);
   replica.submit(command);
+  response.may_have_effect = true;
   spdlog::info("{} restored repository {}", quote_text(request.identity),
                request.get_parameter("name"));
   send_json(response, describe_repository(registry, *replica.get_state(), id));

@@ -73,7 +73,7 @@ AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
       outage_wait_(admission.outage_budget_, response),
       requester_{request.identity, &request.body, &outage_wait_,
                  std::max(request.burst_start_time, Clock::now() - kMaxSeniority)},
-      memory_(admission.memory_, requester_) {
+      memory_(admission.memory_, requester_, [&response] { response.check_client_connected(); }) {
   {
     const std::scoped_lock lock(admission.mutex_);
     size_t& request_count = admission.request_count_by_identity_[request.identity];
@@ -161,7 +161,8 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
     }
   };
   try {
-    return {queue, queue.acquire(scope->requester_, {policy.deadline, check_client})};
+    return {queue, queue.acquire(scope->requester_,
+                                 {policy.deadline, check_client, policy.has_keepalives})};
   } catch (const Error& error) {
     if (cost_class == CostClass::bulk && error.get_code() == ErrorCode::overloaded &&
         queue.is_advancing()) {

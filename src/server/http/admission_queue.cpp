@@ -24,17 +24,19 @@ AdmissionQueue::Slot AdmissionQueue::acquire(const Requester& requester,
   if (has_free_slot() && !is_at_share(usage)) {
     return occupy_slot(requester, usage);
   }
-  Waiter waiter{requester, usage};
+  Waiter waiter{requester, usage, policy.has_keepalives};
   const auto displaced = waiters_.size() < limits_.max_queued_count
                              ? std::nullopt
                              : std::optional(find_displaced_waiter(requester, usage));
-  if (displaced == waiters_.end()) {
+  const bool is_retained = displaced && displaced != waiters_.end() &&
+                           (**displaced)->has_keepalives && (**displaced)->is_received;
+  if (displaced == waiters_.end() || (is_retained && !has_overflow_capacity())) {
     erase_if_unused(requester.identity);
     refuse();
   }
   const auto position = waiters_.insert(waiters_.end(), &waiter);
   ++usage.queued_count;
-  if (displaced) {
+  if (displaced && !is_retained) {
     dequeue(*displaced);
   }
   try {
@@ -190,6 +192,11 @@ AdmissionQueue::WaiterList::iterator AdmissionQueue::find_displaced_waiter(
   const bool gives_way = (*candidate)->usage.queued_count > usage.queued_count + 1 ||
                          (requester.is_received() && !(*candidate)->is_received);
   return gives_way ? std::prev(candidate.base()) : waiters_.end();
+}
+
+bool AdmissionQueue::has_overflow_capacity() const {
+  return waiters_.size() <
+         limits_.max_queued_count + std::max<size_t>(1, limits_.max_queued_count / 4);
 }
 
 void AdmissionQueue::dequeue(WaiterList::iterator position) {

@@ -25,6 +25,9 @@ struct QueuePolicy {
   Deadline deadline = get_deadline_after(std::chrono::seconds(5));
   // Called about once a second while queued. An exception leaves the queue.
   std::function<void()> on_waiting;
+  // Set if keepalives start the response once the request has arrived whole. No status can refuse
+  // it after that, so it keeps its entry in the queue.
+  bool has_keepalives = false;
 };
 
 struct AdmissionStatistics {
@@ -39,7 +42,8 @@ struct AdmissionStatistics {
 // A free slot goes to the identity that holds the fewest, then to a request that has arrived whole,
 // and then to the one whose sync started first. No identity holds more than its share of the
 // slots. A waiting request evicts stalled uploads. In a full queue a new request displaces one of
-// an identity that has more of them queued, or, if it has arrived whole, one that has not.
+// an identity that has more of them queued, or, if it has arrived whole, one that has not. If
+// that one has keepalives it stays, and the queue grows past its limit, by at most a quarter.
 //
 // When slots are scarce, the queue parks the holders that are stalled in a remote read
 // (util/outage.h). They go on, but hold no slot any more. At most `max_admitted_count` are parked,
@@ -75,6 +79,7 @@ class AdmissionQueue {
   struct Waiter {
     const Requester& requester;
     Usage& usage;  // Valid while the waiter is queued.
+    const bool has_keepalives;
     const bool is_received = requester.is_received();
     std::condition_variable decided;
     std::optional<Slot> slot;
@@ -94,6 +99,7 @@ class AdmissionQueue {
   void admit_waiters();
   // Returns the end if no waiter is to be displaced by `requester`.
   WaiterList::iterator find_displaced_waiter(const Requester& requester, const Usage& usage);
+  bool has_overflow_capacity() const;
   void dequeue(WaiterList::iterator position);
   void erase_if_unused(const std::string& identity);
   [[noreturn]] void refuse();

@@ -73,6 +73,9 @@ void RequestMemory::Reservation::wait_for_budget(uint64_t total_bytes,
       return;
     }
     if (Clock::now() >= eviction_time) {
+      if (on_waiting_) {
+        on_waiting_();
+      }
       evict_stalled_upload(memory_.holders_,
                            is_within_identity_share(total_bytes) ? nullptr : &requester_.identity);
       eviction_time = get_deadline_after(kPollInterval);

@@ -20,9 +20,11 @@ class RequestMemory {
   // One thread at a time uses it.
   class Reservation {
    public:
-    // Both arguments must outlive it.
-    Reservation(RequestMemory& memory, const Requester& requester)
-        : memory_(memory), requester_(requester) {}
+    // The references must outlive it. `on_waiting` is called twice a second during a wait, under
+    // the budget's mutex, and an exception ends the wait.
+    Reservation(RequestMemory& memory, const Requester& requester,
+                std::function<void()> on_waiting = {})
+        : memory_(memory), requester_(requester), on_waiting_(std::move(on_waiting)) {}
     Reservation(Reservation&&) = delete;
     ~Reservation();
 
@@ -38,6 +40,7 @@ class RequestMemory {
 
     RequestMemory& memory_;
     const Requester& requester_;
+    const std::function<void()> on_waiting_;
     uint64_t size_bytes_ = 0;  // Within the budget. Bytes above it are not counted.
     std::list<const Requester*>::iterator position_;  // Valid if `size_bytes_` is not zero.
   };

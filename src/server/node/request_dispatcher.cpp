@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replication/model/history.h"
 #include "server/http/credentials.h"
+#include "server/peer/node_history.h"
 #include "util/clock.h"
 #include "util/text.h"
 #include "wire/history_identity.h"
@@ -18,11 +18,11 @@ std::string describe_request(const net::Request& request) {
                      quote_text(request.identity));
 }
 
-std::optional<wire::HistoryIdentity> find_history(const replication::State& state) {
-  const wire::HistoryIdentity history{.id = get_history_id(state).value,
-                                      .first_id = get_first_history_id(state).value,
-                                      .recovery_count = count_recoveries(get_membership(state))};
-  return history.id != 0 ? std::optional(history) : std::nullopt;
+// The advertisement or the push itself.
+bool is_receive_pack_request(const net::Request& request) {
+  const auto service = request.parameters.find("service");
+  return request.path.ends_with("/git-receive-pack") ||
+         (service != request.parameters.end() && service->second == "git-receive-pack");
 }
 
 bool expects_other_history(const net::Request& request, const replication::ReplicatedLog& log) {
@@ -53,6 +53,12 @@ RequestDispatcher::RequestDispatcher(Authorizer authorizer, net::Handler forward
                                                  "Response body bytes of those requests")) {}
 
 void RequestDispatcher::handle_request(net::Request& request, net::Response& response) {
+  // If a reused connection closes with no response, Git's libcurl sends the push again, and nothing
+  // marks that copy. So no connection outlives a response that precedes a push, be it a challenge,
+  // the advertisement or the answer to Git's empty probe. A push with a nonce is never resent so.
+  if (is_receive_pack_request(request) && !request.headers.find(wire::kPushNonceHeader)) {
+    response.disable_reuse();
+  }
   // Before the authorization: a client erases a token that any node refuses.
   if (expects_other_history(request, log_)) {
     response.status = wire::kOtherHistoryStatus;
@@ -103,7 +109,13 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
           OutageWait::Policy::after_start);
     }
   }
-  (forward_ && route.needs_voter() ? forward_ : route.handler)(request, response);
+  try {
+    (forward_ && route.needs_voter() ? forward_ : route.handler)(request, response);
+  } catch (const std::bad_alloc&) {
+    // It would be reported as overload, but may follow the commit. Pushes set the flag themselves.
+    response.may_have_effect |= route.needs_voter() && !is_receive_pack_request(request);
+    throw;
+  }
 }
 
 void RequestDispatcher::record_error(const net::Request& request, const Error& error) {

@@ -1,5 +1,6 @@
 #include "server/peer/write_forwarder.h"
 
+#include "server/peer/node_history.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -85,6 +86,7 @@ WritableVoter WriteForwarder::choose_voter(bool needs_disk_space) {
   WritableVoter chosen_voter;
   const auto ask_voter = [&](const Peer& voter, const PeerTimeouts& timeouts) {
     net::ClientRequest request = peers_.make_request(voter, "GET", target, timeouts);
+    require_history(*replica_.get_state(), request.headers);
     chosen_voter = {voter, replication::deserialize<uint64_t>(peers_.send(voter, request).body)};
   };
   std::vector<Peer> voters = peers_.list_voters(compute_checksum(peers_.get_self().name));
@@ -120,8 +122,10 @@ std::unique_ptr<net::ResponseStream> WriteForwarder::send(const Peer& voter,
   forwarded.headers = std::move(added_headers);
   copy_headers(kRequestHeaders, request.headers, forwarded.headers);
   forwarded.headers.set(kForwardedHeader, peers_.get_self().name);
+  require_history(*replica_.get_state(), forwarded.headers);
   if (request.method != "GET") {
     forwarded.body_source = &body;
+    forwarded.is_idempotent = false;
   }
   forwarded.is_error_status_accepted = true;
   return peers_.open(voter, forwarded);

@@ -1,7 +1,9 @@
 #include "server/push/push_forwarder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "net/write_outcome.h"
 #include "server/push/push_reporter.h"
 #include "server/push/receive_pack_request.h"
 #include "server/push/replayable_source.h"
@@ -64,18 +66,20 @@ net::Headers make_identity_headers(const net::Headers& request_headers, uint64_t
   return headers;
 }
 
-}  // namespace
-
-void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const DiskSpace& disk,
-                  const Path& spool_directory, net::Request& request, net::Response& response) {
+// Sets `response.may_have_effect` while a voter may have a whole copy that it has not refused.
+void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableSource& body,
+                 ReportRelay& relay, net::Request& request, net::Response& response) {
   WritableVoter voter = forwarder.choose_voter();
   net::Headers headers = make_identity_headers(request.headers, voter.last_id);
-  ReplayableSource body(request.body, spool_directory, disk);
-  ReportRelay relay(response);
   RetrySchedule schedule({.max_attempt_count = kMaxAttemptCount});
   while (true) {
     bool is_refused = false;
+    bool is_copy_void = false;
     try {
+      // A voter commits nothing before the end of the request.
+      const absl::Cleanup record_copy = [&] {
+        response.may_have_effect |= !is_copy_void && request.body.is_received();
+      };
       // The first attempt is abandoned if its voter is much slower than another and the body can be
       // sent again.
       const auto is_still_needed = [&] {
@@ -85,6 +89,7 @@ void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const Disk
           forwarder.send(voter.peer, request, body, headers, kTimeouts, is_still_needed);
       if (input->get_status() != 200) {
         is_refused = true;
+        is_copy_void = net::is_refusal_status(input->get_status());
         throw net::make_response_error(input->get_status(), input->get_headers(),
                                        read_all(*input, kMaxReportBytes, "an error response"));
       }
@@ -106,6 +111,23 @@ void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const Disk
     }
     headers.set(wire::kRepeatedHeader, "1");
     voter = forwarder.choose_voter();
+  }
+}
+
+}  // namespace
+
+void forward_push(WriteForwarder& forwarder, const PeerClient& peers, const DiskSpace& disk,
+                  const Path& spool_directory, net::Request& request, net::Response& response) {
+  ReplayableSource body(request.body, spool_directory, disk);
+  ReportRelay relay(response);
+  try {
+    send_copies(forwarder, peers, body, relay, request, response);
+  } catch (const Error& error) {
+    if (!response.may_have_effect) {
+      throw;
+    }
+    // Git shows the message of no status. A client without a side band fails on this packet too.
+    write_push_error(relay.get_output(), net::make_unknown_outcome_error("the push", error));
   }
 }
 

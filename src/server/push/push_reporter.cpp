@@ -21,12 +21,17 @@ void append_rejection(Bytes& report, std::string_view ref_name, std::string_view
 
 }  // namespace
 
-PushReporter::PushReporter(const ReceivePackRequest& request, net::Response& response)
+void write_push_error(Sink& output, const Error& error) {
+  git::write_band(output, git::Band::error, format_reason(error.what()) + "\n");
+}
+
+PushReporter::PushReporter(const ReceivePackRequest& request, net::Response& response,
+                           std::function<bool()> is_stalled)
     : request_(request),
       response_(response),
       output_(response.start_stream(kReceivePackResultContentType)) {
   if (request.uses_sideband) {
-    response.set_keepalive(git::kKeepalivePacket);
+    response.set_keepalive(git::kKeepalivePacket, std::move(is_stalled));
   }
 }
 
@@ -66,6 +71,11 @@ void PushReporter::report_failure(const Error& error) {
       (error.get_code() == ErrorCode::overloaded && response_.can_send_error())) {
     throw error;
   }
+  // A report would pass for the refusal of an invalid pack, which no client repeats for long.
+  if (error.get_code() == ErrorCode::overloaded && request_.uses_sideband) {
+    write_push_error(output_, error);
+    return;
+  }
   Bytes report;
   git::append_packet_line(report, "unpack " + format_reason(error.what()));
   for (const replication::RefUpdate& update : request_.updates) {
@@ -78,7 +88,7 @@ void PushReporter::report_unknown_outcome(const Error& error) {
   if (!request_.uses_sideband) {
     throw error;
   }
-  git::write_band(output_, git::Band::error, format_reason(error.what()) + "\n");
+  write_push_error(output_, error);
 }
 
 void PushReporter::send_report(ByteView lines) {

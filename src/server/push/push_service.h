@@ -36,6 +36,19 @@ class UnknownPushOutcome : public Error {
               "the push may or may not have taken effect; fetch to find out ({})", cause) {}
 };
 
+// Runs a step of `request` that cannot finalize it. If it fails in a repetition, an earlier copy
+// may still take effect, so the error becomes UnknownPushOutcome.
+auto run_unfinalized_step(const PushRequest& request, auto step) {
+  try {
+    return step();
+  } catch (const Error& error) {
+    if (request.is_repeated) {
+      throw UnknownPushOutcome(error.what());
+    }
+    throw;
+  }
+}
+
 // For voters: wrap the route's handler with WriteForwarder. Thread-safe.
 class PushService {
  public:

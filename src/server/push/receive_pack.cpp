@@ -1,9 +1,12 @@
 #include "server/push/receive_pack.h"
 
+#include <spdlog/spdlog.h>
+
 #include "replication/model/refs.h"
 #include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
 #include "server/push/submit_push.h"
+#include "server/repository/disk_probe.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -34,6 +37,15 @@ void discard_rest(Source& source) {
       return;
     }
     total_bytes += length;
+  }
+}
+
+// The failure that is about to be reported matters more than one of the upload.
+void discard_rest_after_failure(Source& source) {
+  try {
+    discard_rest(source);
+  } catch (const Error& error) {
+    spdlog::debug("cannot read the rest of a failed push: {}", error.what());
   }
 }
 
@@ -81,7 +93,8 @@ PushRequest make_push_request(const ReceivePackRequest& commands, const net::Req
 }
 
 // `push` must not move afterwards.
-void attach_pack(PushRequest& push, Source& pack, bool is_administrator, PushReporter& reporter) {
+void attach_pack(PushRequest& push, Source& pack, bool is_administrator, PushReporter& reporter,
+                 net::Response& response) {
   push.ingest = [&, is_administrator](auto& store, const auto& reader,
                                       storage::IngestOptions options) {
     if (is_administrator) {
@@ -91,7 +104,17 @@ void attach_pack(PushRequest& push, Source& pack, bool is_administrator, PushRep
       };
     }
     options.reserve_memory = AdmissionController::RequestScope::reserve_work_memory;
-    return storage::ingest_pack(store, reader, pack, options);
+    try {
+      storage::IngestedPack ingested = storage::ingest_pack(store, reader, pack, options);
+      response.may_have_effect = true;
+      return ingested;
+    } catch (const Error& error) {
+      // An eviction or a lack of memory must not finalize the push, whose sender tries again.
+      if (push.is_repeated && error.get_code() == ErrorCode::overloaded) {
+        throw UnknownPushOutcome(error.what());
+      }
+      throw;
+    }
   };
 }
 
@@ -116,8 +139,11 @@ void warn_of_unset_default_branch(Repository& repository, PushReporter& reporter
   }
 }
 
+// The whole request is read before the commit, so nothing that the client does can fail a push that
+// has taken effect. Any exception but a definite Error leaves `response.may_have_effect` set.
 void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<SubmitService>& submits,
-                  net::Request& request, net::Response& response) {
+                  const std::shared_ptr<DiskProbe>& disk_probe, net::Request& request,
+                  net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
   git::PacketReader reader(request.body);
   request.body.is_kept_in_memory = true;
@@ -129,29 +155,43 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
     response.send(kReceivePackResultContentType, {});
     return;
   }
-  PushReporter reporter(commands, response);
+  // The sender of a push with a nonce repeats it on another node if the keepalives end.
+  const bool can_fail_over = read_push_identity(request.headers).nonce != 0;
+  PushReporter reporter(commands, response, [disk_probe, can_fail_over] {
+    return can_fail_over && disk_probe->is_stalled();
+  });
   std::vector<replication::RefRejection> rejections;
   try {
-    const auto ticket = parts.admission.admit(CostClass::push, make_queue_policy());
     PushRequest push = make_push_request(commands, request, reporter);
+    response.may_have_effect = push.is_repeated || !commands.has_pack();
     if (commands.has_pack()) {
-      attach_pack(push, reader, request.is_administrator, reporter);
+      attach_pack(push, reader, request.is_administrator, reporter, response);
     }
+    const auto ticket = run_unfinalized_step(push, [&] {
+      if (!commands.has_pack()) {
+        discard_rest(reader);
+      }
+      return parts.admission.admit(
+          CostClass::push, {.deadline = Deadline::max(), .has_keepalives = commands.uses_sideband});
+    });
     rejections = is_submit(push)
                      ? execute_submit(parts.pushes, *submits, *repository, push, reporter)
                      : parts.pushes.execute_push(*repository, push);
-    discard_rest(reader);
   } catch (const UnknownPushOutcome& error) {
-    discard_rest(reader);
+    response.may_have_effect = true;
+    discard_rest_after_failure(reader);
     reporter.report_unknown_outcome(error);
     return;
   } catch (const Error& error) {
+    response.may_have_effect = false;
     if (error.get_code() != ErrorCode::overloaded) {
       discard_rest(reader);
     }
     reporter.report_failure(explain_failure(commands, error));
     return;
   }
+  response.may_have_effect = rejections.size() < commands.updates.size();
+  discard_rest_after_failure(reader);  // A refusal or a repetition may not have needed the pack.
   warn_of_unset_default_branch(*repository, reporter);
   reporter.report_result(rejections);
 }
@@ -162,11 +202,12 @@ void register_receive_pack_routes(Router& router, const ReceivePackRouteParts& p
   const auto submits = std::make_shared<SubmitService>(parts.repositories, parts.peers, parts.disk,
                                                        parts.replicator, parts.metrics);
   submits->register_routes(router);
+  const auto disk_probe = std::make_shared<DiskProbe>(parts.replica.get_options().data_directory);
   router.add_route({"GET", "/{repository}.git/info/refs", Access::write,
                     std::bind_front(advertise_refs, parts), "git-receive-pack"});
   router.add_route(parts.forwarder.wrap_route(
       {"POST", "/{repository}.git/git-receive-pack", Access::write,
-       std::bind_front(receive_push, parts, submits)},
+       std::bind_front(receive_push, parts, submits, disk_probe)},
       std::bind_front(forward_push, std::ref(parts.forwarder), std::cref(parts.peers),
                       std::cref(parts.disk), parts.replica.get_options().data_directory)));
 }

@@ -32,18 +32,6 @@ bool may_submit(Repository& repository, const proto::SubmitRequest& submit) {
       .empty();
 }
 
-void store_objects(PushService& pushes, Repository& repository, const PushRequest& request) {
-  try {
-    pushes.execute_push(repository, {.author = request.author, .ingest = request.ingest});
-  } catch (const Error& error) {
-    // Another copy may have landed.
-    if (request.is_repeated) {
-      throw UnknownPushOutcome(error.what());
-    }
-    throw;
-  }
-}
-
 void report_commits(const proto::SubmitResult& result, const std::string& branch,
                     PushReporter& reporter) {
   for (const proto::SubmitResult::Commit& commit : result.commits()) {
@@ -71,10 +59,11 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
     throw Error(ErrorCode::invalid_input, "a submit must be the only ref of its push");
   }
   const proto::SubmitRequest submit = make_submit_request(repository, request);
-  const bool has_access = may_submit(repository, submit);
-  if (has_access) {
-    store_objects(pushes, repository, request);
-  }
+  run_unfinalized_step(request, [&] {
+    if (may_submit(repository, submit)) {
+      pushes.execute_push(repository, {.author = request.author, .ingest = request.ingest});
+    }
+  });
   proto::SubmitResult result;
   try {
     result = submits.land_submit(repository, submit, request.is_repeated);

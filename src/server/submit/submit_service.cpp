@@ -7,6 +7,7 @@
 #include "replication/model/submits.h"
 #include "server/checks/file_edits.h"
 #include "server/http/native_pattern.h"
+#include "server/peer/node_history.h"
 #include "util/text.h"
 #include "wire/submit.h"
 
@@ -78,6 +79,8 @@ proto::SubmitResult SubmitService::call_voter(const Peer& voter,
   const Bytes body = request.SerializeAsString();
   net::ClientRequest call = peers_.make_request(voter, "POST", kQueuePath, kTimeouts);
   call.body = body;
+  call.is_idempotent = false;
+  require_history(*repositories_.get_replica().get_state(), call.headers);
   return parse_message<proto::SubmitResult>(peers_.send(voter, call).body, ErrorCode::corruption);
 }
 

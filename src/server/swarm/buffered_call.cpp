@@ -26,7 +26,8 @@ class MemoryResponse final : public net::Response, private Sink {
                      std::optional<uint64_t> /*content_length*/) override {
     return *this;
   }
-  void set_keepalive(ByteView /*filler*/) override {}
+  void set_keepalive(ByteView /*filler*/, std::function<bool()> /*is_stalled*/) override {}
+  void disable_reuse() override {}
   bool can_send_error() const override { return true; }
   void wait_until_delivered() override {}
   bool is_client_connected() const override { return outer_.is_client_connected(); }

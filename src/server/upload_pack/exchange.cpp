@@ -12,6 +12,11 @@ bool is_server_failure(ErrorCode code) {
 
 }  // namespace
 
+void read_request_end(Source& input) {
+  std::array<char, 1> buffer{};
+  input.read(buffer);
+}
+
 Exchange::Exchange(RepositoryPointer repository, AdmissionController& admission,
                    EdgeCache* edge_cache, net::Response& response, std::string_view content_type)
     : repository_(std::move(repository)),
@@ -26,6 +31,19 @@ void Exchange::admit(CostClass cost_class) {
   if (!slot_ || slot_->cost_class != cost_class) {
     slot_.emplace(admission_, cost_class, QueuePolicy{Deadline::max()});
   }
+}
+
+bool Exchange::admit_for_pack(std::string_view section) {
+  const auto start_keepalives = [&] {
+    if (!band_data_size_) {
+      write_line(section);
+      begin_pack(git::kMaxBandDataSize);
+    }
+  };
+  if (!slot_) {
+    slot_.emplace(admission_, CostClass::small, QueuePolicy{Deadline::max(), start_keepalives});
+  }
+  return band_data_size_.has_value();
 }
 
 RefSnapshot Exchange::read_refs() {

@@ -10,6 +10,10 @@ namespace weir::server::upload_pack {
 
 inline constexpr std::string_view kAgent = "agent=weir/" WEIR_VERSION;
 
+// Reads the end of the HTTP body. Until then a chunked request counts as an unfinished upload,
+// which gets no keepalive and waits behind every other request.
+void read_request_end(Source& input);
+
 // The response to one upload-pack request, and the admission slot under which it is produced.
 // The response starts with the first write, so until then a failure can still be an HTTP status.
 class Exchange {
@@ -24,6 +28,10 @@ class Exchange {
   // Gives up the current slot and waits for one of `cost_class`, unless it has one. Stock Git
   // cannot retry, so the wait has no deadline.
   void admit(CostClass cost_class);
+
+  // Waits for a small slot for a response that can only continue with the line `section` and a pack
+  // in a side band. If it has to wait, it sends that line and keepalives, and returns true.
+  bool admit_for_pack(std::string_view section);
 
   // Takes a read barrier, then a small slot. It holds no slot meanwhile, so that a lost quorum does
   // not stop the requests that need none.

@@ -122,7 +122,9 @@ void serve_v0(Exchange& exchange, git::PacketReader& input) {
     return;
   }
   request.has_haves_section = read_section(input, algorithm, request);
+  read_request_end(input);
 
+  exchange.admit(CostClass::small);
   Fetch fetch(exchange, request.fetch);
   if (request.fetch.is_deepening()) {
     fetch.update_shallow_boundary();

@@ -54,6 +54,7 @@ class Command {
       throw Error(ErrorCode::invalid_input, "expected a flush packet after the {} arguments",
                   name_);
     }
+    read_request_end(input_);
   }
 
  private:
@@ -121,8 +122,12 @@ void serve_fetch(Exchange& exchange, const Command& command) {
     return;
   }
 
-  Fetch fetch(exchange, request);
   const bool is_negotiating = !request.is_done && (waits_for_done || !request.haves.empty());
+  // Only the last section of a response can hold keepalives.
+  const bool has_pack_section =
+      !is_negotiating && !request.is_deepening() && exchange.admit_for_pack("packfile");
+  exchange.admit(CostClass::small);
+  Fetch fetch(exchange, request);
   if (is_negotiating && !write_acknowledgments(exchange, fetch, !waits_for_done)) {
     return;
   }
@@ -131,7 +136,9 @@ void serve_fetch(Exchange& exchange, const Command& command) {
     fetch.update_shallow_boundary();
     exchange.get_output().write(git::kDelimiterPacket);
   }
-  exchange.write_line("packfile");
+  if (!has_pack_section) {
+    exchange.write_line("packfile");
+  }
   fetch.send_pack(git::kMaxBandDataSize);
 }
 
@@ -150,6 +157,7 @@ void serve_object_info(Exchange& exchange, const Command& command) {
     return line == "size" || line == "type";
   });
 
+  exchange.admit(CostClass::small);
   const storage::ObjectReader reader = repository.open_reader(ids);
   if (has_size) {
     exchange.write_line("size");

@@ -25,7 +25,11 @@ void advertise(Exchange& exchange, const net::Request& request) {
 
 void serve_request(Exchange& exchange, net::Request& request) {
   try {
-    exchange.admit(CostClass::small);
+    // A request that has arrived whole cannot stall. It is parsed first, so that it can get
+    // keepalives in the queue.
+    if (!request.body.is_received()) {
+      exchange.admit(CostClass::small);
+    }
     request.body.is_kept_in_memory = true;
     git::PacketReader input(request.body);
     if (is_protocol_v2(request)) {

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N32.
-# Promise: C18 (every overload refusal has status 429 or 503, Retry-After and Weir-Error), B9.
+# Promise: every overload refusal has status 429 or 503, Retry-After and Weir-Error.
 # Trigger: a Git LFS client lists the locks while the slots and the queue of the class `small` are full.
 # Expected: 429 with Retry-After and Weir-Error. Failure: 429 with neither header.
 # CONTROL=1 omits the overload.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N43.
-# Promise: L12 (`git lfs unlock` shares the locks with no setup), L10 (a scope's locks cover only that branch), L1.
+# Promise: `git lfs unlock` shares the locks with no setup; a scope's locks cover only that branch.
 # Needs Git LFS 3.3 or earlier, as in Debian 12, whose search by path has no `refspec`. Its unlock request does name the branch.
 # Trigger: alice locks art.bin on main and on release/1, which has a lock-scope, and runs `git lfs unlock art.bin` on release/1.
 # Expected: the lock of release/1 is released, or the command fails. The lock of main stays.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N27.
-# Promise: G12 (a node that has a whole request sends a keepalive each second, so that no proxy closes the connection), G13.
+# Promise: a node that has a whole request sends a keepalive each second, so that no proxy closes the connection.
 # Trigger: stock Git pushes a file of 6 MB through a TCP proxy with an idle timeout of 4 s, while both other voters pause for 7 s.
 # Expected: the node sends keepalives until the voters continue, and Git gets the report.
 # Failure: after a last pack entry above 4 MiB the node does not parse the last HTTP chunk, and sends no keepalive. The proxy closes the connection.

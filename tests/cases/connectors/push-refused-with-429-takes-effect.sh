@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N1.
-# Promise: C3 (a rejected update never takes effect), G6 (an uncertain outcome is reported as such, or as a cut connection).
+# Promise: a rejected update never takes effect; an uncertain outcome is reported as such, or as a cut connection.
 # Trigger: stock Git pushes a file of 6 MB. The last TCP segment, with the last HTTP chunk, arrives 8 s late, and another push waits for the slot.
 # Expected: the push succeeds, or it is refused and the ref is unchanged, or the outcome is reported as unknown.
 # Failure: the node commits the push, then evicts it as a stalled upload and answers 429 (overloaded, retry). The branch has moved.

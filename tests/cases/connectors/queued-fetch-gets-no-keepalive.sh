@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N32.
-# Promise: G12 (a queued request gets a keepalive each second, so that no proxy closes the connection), C18.
+# Promise: a queued request gets a keepalive each second, so that no proxy closes the connection.
 # Trigger: stock Git fetches one blob through nginx (proxy_read_timeout 4s) while the slots of the class `small` are taken for 12 s.
 # Expected: the fetch waits with keepalives and succeeds, as it does in the queue of the class `bulk`.
 # Failure: the node sends nothing while the request is queued, and nginx answers 504.

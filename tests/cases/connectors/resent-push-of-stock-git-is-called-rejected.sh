@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N3.
-# Promise: G6 (`remote rejected` means that the ref has not changed; an uncertain outcome is reported as such, or as a cut connection).
+# Promise: `remote rejected` means that the ref has not changed; an uncertain outcome is reported as such, or as a cut connection.
 # Trigger: a load balancer closes the connection after the node has committed a push by stock Git, and somebody pushes on top of it.
 #   Git's HTTP library sends the request again by itself, since the connection was a reused one.
 # Expected: success, a cut connection, or "may or may not have taken effect".

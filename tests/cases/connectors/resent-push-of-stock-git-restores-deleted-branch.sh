@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N3.
-# Promise: C4 (a repeated push takes effect at most once, and a late copy does not restore a branch that was deleted meanwhile).
+# Promise: a repeated push takes effect at most once, and a late copy does not restore a branch that was deleted meanwhile.
 # Trigger: a load balancer closes the connection after the node has committed a new branch from stock Git, and somebody deletes the
 #   branch. Git's HTTP library sends the request again by itself, since the connection was a reused one.
 # Expected: the branch stays deleted. Failure: one `git push` creates it twice.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: KS19.
-# Promise: C3 (a rejected update never takes effect), C4. This is the known bug KS19 (KC15).
+# Promise: a rejected update never takes effect.
 # Trigger: a load balancer closes a reused connection with no response, and delivers that push of the remote helper later.
 #   Meanwhile the HTTP client's own second copy is rejected by a protection, which is then removed.
 # Expected: once the client has reported the rejection, the late copy has no effect.

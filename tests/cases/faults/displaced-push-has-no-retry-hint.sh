@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N32.
-# Promise: C18 (every overload refusal has status 429 or 503, Retry-After and Weir-Error; only a Git fetch is excepted).
+# Promise: every overload refusal has status 429 or 503, Retry-After and Weir-Error; only a Git fetch is excepted.
 # Trigger: overload alone. A push has waited 2 s in a full push queue, and gives way to another identity.
 # Expected: status 429 or 503 with Retry-After, or the push succeeds.
 # Failure: status 200 without these headers. Git prints "[remote rejected] (unpacker error)", as for an invalid pack.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N2.
-# Promises: C3 (a rejected update never takes effect), C22 (an edge's copies of a push have one outcome), G6.
+# Promise: a rejected update never takes effect; an edge's copies of a push have one outcome.
 # Trigger: stock Git pushes through an edge. The voter that executes the push is paused, so the edge repeats it on another
 #   voter, whose push queue is full. There the copy waits for 2 s and then gives way to another identity.
 #   (A short cut of the first voter's link only keeps the first copy in progress until the pause.)

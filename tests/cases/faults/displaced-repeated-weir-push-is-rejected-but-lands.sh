@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N2.
-# Promises: C4 (weir reports each ref's exact outcome, also if its node fails), C3.
+# Promise: weir reports each ref's exact outcome, also if its node fails.
 # Trigger: as in displaced-repeated-push-is-rejected-but-lands.sh, with weir push through the edge. After the repeated copy has
 #   given way in the queue, weir pushes again with a new nonce. The paused voter resumes before that attempt is admitted.
 # Expected: weir exits with 0, or the branch is not created.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N3.
-# Promises: G6 ("remote rejected" means that the ref has not changed), C3 (a rejected update never takes effect).
+# Promise: "remote rejected" means that the ref has not changed; a rejected update never takes effect.
 # Trigger: stock Git pushes through a TCP load balancer, which closes the reused connection before the response. Git's libcurl
 #   sends the push again by itself. Between the two copies another user pushes on top of the first.
 # Expected: Git is told that the push succeeded, or that its outcome is unknown.

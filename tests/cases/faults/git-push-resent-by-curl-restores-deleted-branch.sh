@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N3.
-# Promises: C4 (a repeated push takes effect at most once, and a late copy does not restore a branch that was deleted meanwhile), B2.
+# Promise: a repeated push takes effect at most once, and a late copy does not restore a branch that was deleted meanwhile.
 # Trigger: stock Git creates a branch through a TCP load balancer, which closes the reused connection before the response. Git's
 #   libcurl sends the push again by itself. Between the two copies another user deletes the branch.
 # Expected: the acknowledged deletion stands.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Known issue: N26.
-# Promises: C19 (weir changes node and retries while a majority works), C24, W32 (a command fails after weir.retryTimeout
-#   without progress).
+# Promise: weir changes node and retries while a majority works; a command fails after weir.retryTimeout
+#   without progress.
 # Trigger: the disk of one voter hangs (fsfreeze of the script's own image), and weir pushes. weir chooses a node at random, so
 #   the script repeats this until it chooses that voter.
 # Expected: the push moves to one of the two healthy voters, and succeeds.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N28, KS30.
-# Known bug KS30. Promise: C21 (a queued request ends within a second after its client leaves).
+# Promise: a queued request ends within a second after its client leaves.
 # Trigger: two slow uploads hold admission.request_memory. A third push waits for memory, and its client is killed.
 # Expected: the request ends within a second or two.
 # Failure: it keeps its thread and connection for as long as the memory is taken, up to 2 minutes.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: KS19.
-# Known bug KS19. Promises: C3 (a rejected update never takes effect), C4 (weir reports each ref's exact outcome).
+# Promise: a rejected update never takes effect; weir reports each ref's exact outcome.
 # Trigger: weir pushes through a TCP load balancer, which closes the reused connection and delivers the request late. libcurl sends
 #   the push again without Weir-Repeated, and that copy is refused for another user's lock. The lock is then released.
 # Expected: after exit code 3 the branch never changes.

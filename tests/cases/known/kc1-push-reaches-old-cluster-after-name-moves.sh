@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: KC1.
-# KC1 and KS9. Promises B1, B4, W33.
+# Promise: an acknowledged push is in the cluster that the URL names.
 # Trigger: the name in the remote's URL (here a proxy) moves to another cluster with the same repository, while the old one runs.
 # Expected: an acknowledged push is in the cluster that the URL names.
 # Failure: some workspaces push to a remembered node of the old cluster, and exit with 0.

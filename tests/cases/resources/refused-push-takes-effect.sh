@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N1.
-# Promise: C3 ("a rejected update never takes effect"), G6, C18.
+# Promise: "a rejected update never takes effect".
 # Trigger: a voter is near its memory limit (RLIMIT_DATA), and an allocation fails after a push has been committed to the log. To make that
 #   repeatable, the push has a long report: one valid ref and 20,000 whose names are too long. The script tries several amounts of free
 #   memory. Pushes of one ref meet it too under the load of overload-aborts-node.sh, but rarely.

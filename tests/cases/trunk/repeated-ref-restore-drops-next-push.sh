@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N4.
-# Promise: B2 (no update is silently lost), L23, C1.
+# Promise: no update is silently lost.
 # Trigger: the connection closes once, after `weir admin ref restore` has committed and before its response arrives. bob pushes to main in that moment.
 # Expected: the one command undoes one change, and bob's acknowledged push stays on the protected branch.
 # Failure: the HTTP client sends the request again, which undoes bob's push. The command exits with 0 and prints the value that the operator expects.

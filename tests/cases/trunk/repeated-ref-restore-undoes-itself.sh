@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N4.
-# Promise: L23 (`weir admin ref restore` undoes the newest change), W31 (exit code 6 is "safe to repeat"), C1.
+# Promise: `weir admin ref restore` undoes the newest change; exit code 6 is "safe to repeat".
 # Trigger: the connection closes once, after the restore has committed and before its response arrives.
 # Expected: when the command has exited with 0, if need be after a repetition on exit code 6, main has the value from before the bad push.
 # Failure: the HTTP client sends the request again, which undoes the first restore. The command prints "Restored" and exits with 0, and the bad push is on main.

@@ -3,6 +3,7 @@
 #include "client/auth/http_settings.h"
 #include "net/address.h"
 #include "net/delayed_response.h"
+#include "net/write_outcome.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -22,7 +23,7 @@ nlohmann::json AdminClient::call(std::string method, std::string_view path,
       body.is_null() ? "" : body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   request.body = text;
   request.headers.set("Content-Type", net::kJsonContentType);
-  const net::ClientResponse response = get_http_client().send(request);
+  const net::ClientResponse response = send(request);
   nlohmann::json result = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   if (result.is_discarded()) {
     throw Error(ErrorCode::invalid_input, "{} is not a Weir node: it answered {}", request.url,
@@ -45,6 +46,29 @@ net::ClientRequest AdminClient::make_request(std::string method, std::string_vie
           .headers = {{net::kAcceptDelayHeader, "1"}},
           .connect_timeout = kConnectTimeout,
           .stall_timeout = kStallTimeout};
+}
+
+net::ClientResponse AdminClient::send(net::ClientRequest request) {
+  if (request.method == "GET") {
+    return get_http_client().send(request);
+  }
+  bool may_have_effect = false;
+  request.is_idempotent = false;
+  request.on_send = [&] { may_have_effect = true; };
+  request.is_error_status_accepted = true;
+  try {
+    net::ClientResponse response = get_http_client().send(request);
+    if (response.status / 100 != 2) {
+      may_have_effect = !net::is_refusal_status(response.status);
+      throw net::make_response_error(response.status, response.headers, response.body);
+    }
+    return response;
+  } catch (const Error& error) {
+    // The code stays, since it tells a damaged input or a full disk from an outage.
+    throw may_have_effect ? Error(error.get_code(), "{}",
+                                  net::make_unknown_outcome_error("the command", error).what())
+                          : error;
+  }
 }
 
 net::HttpClient& AdminClient::get_http_client() {

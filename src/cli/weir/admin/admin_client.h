@@ -19,6 +19,8 @@ class AdminClient {
 
   // For bodies that are not JSON.
   net::ClientRequest make_request(std::string method, std::string_view path) const;
+  // Never sends a change twice. Unless the node has refused it, a failure is an unknown outcome.
+  net::ClientResponse send(net::ClientRequest request);
   net::HttpClient& get_http_client();
 
  private:

@@ -273,7 +273,7 @@ void upload_file(AdminClient& client, const Path& path, const std::string& targe
   net::ClientRequest request = client.make_request("PUT", target);
   request.body_source = &file;
   try {
-    client.get_http_client().send(request);
+    client.send(request);
   } catch (const Error& error) {
     throw Error(error.get_code(), "cannot restore {}: {}", quote_text(path.string()), error.what());
   }

@@ -2,10 +2,15 @@
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
 #include "cli/weir/reports.h"
+#include "client/transport/retry_policy.h"
+#include "net/write_outcome.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::cli {
 namespace {
+
+constexpr int kMaxRestorationAttemptCount = 4;
 
 struct RefOptions {
   std::string repository;
@@ -75,12 +80,60 @@ void list_changes(AdminClient& client, Console& console, const RefOptions& optio
   console.print_result(result, format_table(rows));
 }
 
-void restore_ref(AdminClient& client, Console& console, const RefOptions& options) {
-  std::string target = "restore-ref?ref=" + net::encode_url_component(options.get_full_name());
-  if (options.change_id) {
-    target += fmt::format("&change={}", *options.change_id);
+std::string make_restoration_path(const RefOptions& options, std::string_view route,
+                                  std::optional<uint64_t> change_id) {
+  return options.make_path(fmt::format("{}?ref={}{}", route,
+                                       net::encode_url_component(options.get_full_name()),
+                                       change_id ? fmt::format("&change={}", *change_id) : ""));
+}
+
+// Run again after an unknown outcome, the command would undo its own restoration. So it fixes the
+// update first, and repeats that under one nonce until it has a result.
+nlohmann::json send_planned_restoration(AdminClient& client, const RefOptions& options) {
+  const nlohmann::json plan =
+      client.call("GET", make_restoration_path(options, "ref-restoration", options.change_id));
+  const auto change_id = plan.at("change").get<uint64_t>();
+  const std::string path =
+      fmt::format("{}&old_value={}&refs_version={}&nonce={}",
+                  make_restoration_path(options, "ref-restoration", change_id),
+                  net::encode_url_component(plan.at("old_value").get<std::string>()),
+                  plan.at("refs_version").get<uint64_t>(), generate_nonce());
+  RetrySchedule schedule(
+      {.max_attempt_count = kMaxRestorationAttemptCount, .first_delay = Milliseconds(200)});
+  while (true) {
+    try {
+      return client.call("POST", schedule.is_first_attempt() ? path : path + "&repeated");
+    } catch (const Error& error) {
+      const bool is_transient = client::RetryPolicy::is_transient(error.get_code());
+      // The conflict of a repetition is final for every copy.
+      if (error.get_code() == ErrorCode::conflict ||
+          (schedule.is_first_attempt() && !is_transient)) {
+        throw;
+      }
+      if (!is_transient || !schedule.wait_for_next_attempt()) {
+        throw Error(
+            ErrorCode::unavailable,
+            "{}\nSee 'weir admin ref log'. Without --change {}, another restore may undo this one.",
+            net::make_unknown_outcome_error("the command", error).what(), change_id);
+      }
+    }
   }
-  const nlohmann::json result = client.call("POST", options.make_path(target));
+}
+
+nlohmann::json send_restoration(AdminClient& client, const RefOptions& options) {
+  try {
+    return send_planned_restoration(client, options);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found) {
+      throw;
+    }
+  }
+  // Nodes of release 0.3.0 have only this route.
+  return client.call("POST", make_restoration_path(options, "restore-ref", options.change_id));
+}
+
+void restore_ref(AdminClient& client, Console& console, const RefOptions& options) {
+  const nlohmann::json result = send_restoration(client, options);
   console.print_result(result, escape_text(fmt::format("Restored {} to {}", options.get_full_name(),
                                                        result.at("new_value").get<std::string>())));
 }

@@ -1,0 +1,15 @@
+# A large chunked request never counted as received
+
+Found by a model that had not written the code, testing stock Git behind proxies. A checkout of 25,000 files waited through 40 s of load while 80 later requests were served. Neither it nor a push whose last
+entry was above 4 MiB got a keepalive, so a proxy cut them.
+
+## Cause
+
+The parsers stopped at the flush packet or the pack's trailer, so the last HTTP chunk was never parsed. An unfinished upload gets no keepalive, and ranks last in the queue.
+
+## Fix
+
+Each parser reads on to the end: both versions of upload-pack, the pack reader, a push without a pack, and the gzip decoder, which had the same mistake. Bytes after a trailer are now always refused;
+before, that depended on how they arrived.
+
+Tests: `test_queued_chunked_fetch_gets_keepalives`, which replaces two scripts of a minute each; `tests/cases/connectors/push-of-large-file-gets-no-keepalive.sh`.

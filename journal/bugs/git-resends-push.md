@@ -1,0 +1,32 @@
+# Stock Git's automatic resend was called rejected, or restored a deleted branch
+
+Found by models that had not written the code, testing load balancers.
+
+## How it showed
+
+A TCP load balancer closed the connection after the commit. Git's libcurl sent the push again. If somebody had pushed on top, Git printed `remote rejected` for a push that had
+landed. If somebody had deleted the new branch, it came back.
+
+## Cause
+
+libcurl resends only on a reused connection ([http-client-resends-writes.md](http-client-resends-writes.md)), and Git's push always reused that of the advertisement. The copy has no nonce.
+
+## Fix
+
+Each response of the receive-pack service to a request without a nonce has `Connection: close`: challenges, the advertisement, and the answer to the empty probe before a large push.
+The push is then the first request of its connection, and a lost response reaches the user as a cut connection.
+
+## Rejected
+
+- Taking any earlier equal change, or the pack's hash, for a nonce. Creating a branch again after its deletion is a deliberate, byte-identical request.
+- A nonce in a redirect of the advertisement. Git prints a warning for each, and `http.followRedirects` may forbid it.
+
+## What remains
+
+`Connection` is a hop-by-hop header. A reverse proxy that ends HTTP keeps its connection to Git open, unless it is configured as in docs/operators/limits.md.
+
+## Cost
+
+One more connection and TLS handshake for each push by stock Git, and two above `http.postBuffer`.
+
+Tests: `test_write_outcomes.py`; `tests/cases/connectors/resent-push-of-stock-git-*.sh`.
