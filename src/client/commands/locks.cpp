@@ -35,11 +35,14 @@ proto::LockResponse send_message(ObjectFetcher& fetcher, std::string_view endpoi
   const Bytes body = message.SerializeAsString();
   Bytes buffer;
   proto::LockResponse response;
-  fetcher.get_remote().download(
-      {.endpoint = std::string(endpoint), .body = body, .deadline = deadline}, buffer,
-      [&](ByteView bytes) {
-        response = parse_message<proto::LockResponse>(bytes, ErrorCode::corruption);
-      });
+  fetcher.get_remote().download({.endpoint = std::string(endpoint),
+                                 .body = body,
+                                 .deadline = deadline,
+                                 .is_write = endpoint == wire::kChangeLocksEndpoint},
+                                buffer, [&](ByteView bytes) {
+                                  response = parse_message<proto::LockResponse>(
+                                      bytes, ErrorCode::corruption);
+                                });
   return response;
 }
 
@@ -50,7 +53,7 @@ std::vector<HeldLock> query_locks(ObjectFetcher& fetcher, const proto::LockQuery
   std::vector<HeldLock> locks;
   for (const proto::HeldLock& lock : response.locks()) {
     locks.push_back({lock.path(), lock.owner(), lock.owner() == response.caller(),
-                     static_cast<int64_t>(lock.unix_time()), lock.scope()});
+                     static_cast<int64_t>(lock.unix_time()), lock.scope(), lock.id()});
   }
   return locks;
 }
@@ -99,10 +102,18 @@ std::string get_server_branch(const LocalRepository& repository,
 }
 
 proto::LockResponse send_lock_request(ObjectFetcher& fetcher, const proto::LockRequest& request) {
+  const auto count_repetitions = [&] {
+    const RemoteStatistics statistics = fetcher.get_remote_statistics();
+    return statistics.retry_count + statistics.hedge_count;
+  };
+  const uint64_t repetition_count = count_repetitions();
   try {
     return send_message(fetcher, wire::kChangeLocksEndpoint, request);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::unavailable && error.get_code() != ErrorCode::overloaded) {
+    // Only a conflict is logged, which bars the other copies of the request.
+    const bool is_final =
+        error.get_code() == ErrorCode::conflict || count_repetitions() == repetition_count;
+    if (is_final && !RetryPolicy::is_transient(error.get_code())) {
       throw;
     }
     throw Error(
@@ -119,6 +130,7 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
                                  proto::LockRequest request, const LockOptions& options) {
   request.set_branch(get_server_branch(repository, options.branch));
   request.set_workspace_id(get_workspace_id(repository));
+  request.set_command_id(generate_nonce());
   uint64_t min_number = 1;
   RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount});
   do {
@@ -132,6 +144,10 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   } while (schedule.wait_for_next_attempt());
   throw Error(ErrorCode::overloaded, "other lock commands in this workspace came first {} times",
               kMaxSupersededCount);
+}
+
+uint64_t get_max_id(const std::vector<HeldLock>& locks) {
+  return locks.empty() ? 0 : std::ranges::max(locks, {}, &HeldLock::id).id;
 }
 
 std::vector<std::string> list_paths(const proto::LockResponse& response) {
@@ -301,6 +317,7 @@ std::vector<std::string> expand_lock_patterns(LocalRepository& repository, Objec
 
 void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                 const std::vector<std::string>& paths, const LockOptions& options) {
+  fetcher.get_remote().verify_entry_history();
   proto::LockRequest request;
   request.mutable_acquired_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced);
@@ -324,6 +341,7 @@ void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
 std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                                       const std::vector<std::string>& patterns,
                                       const LockOptions& options) {
+  fetcher.get_remote().verify_entry_history();
   std::set<std::string> paths;
   for (const std::string& pattern : patterns) {
     bool has_match = false;
@@ -352,6 +370,7 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
   proto::LockRequest request;
   request.mutable_released_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced && !foreign_lines.empty());
+  request.set_max_lock_id(get_max_id(locks));
   for (const std::string& path : list_paths(change_locks(repository, fetcher, request, options))) {
     paths.erase(path);
   }
@@ -370,10 +389,15 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
 
 std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                                           const LockOptions& options) {
-  check_release(repository, fetcher, list_locks(fetcher, "", /*is_own_only=*/true), options);
+  fetcher.get_remote().verify_entry_history();
+  const std::vector<HeldLock> locks = list_locks(fetcher, "", /*is_own_only=*/true);
+  check_release(repository, fetcher, locks, options);
   proto::LockRequest request;
+  request.set_max_lock_id(get_max_id(locks));
   request.set_releases_all(true);
   std::vector<std::string> paths = list_paths(change_locks(repository, fetcher, request, {}));
+  // A copy whose response was lost may have released these.
+  std::ranges::transform(locks, std::back_inserter(paths), &HeldLock::path);
   sort_and_deduplicate(paths);
   record_held_locks(repository, paths, /*is_held=*/false);
   return paths;

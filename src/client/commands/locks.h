@@ -12,6 +12,7 @@ struct HeldLock {
   bool is_own = false;
   int64_t unix_time = 0;
   std::string scope;  // Empty, or the full name of a branch that has locks of its own.
+  uint64_t id = 0;
 };
 
 struct LockOptions {

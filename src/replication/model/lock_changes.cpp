@@ -12,18 +12,36 @@ namespace {
 // By workspace id, then owner.
 constexpr RepositoryTable<proto::LastLockRequest> kLastRequests{TableId::lock_requests};
 
+Key<proto::LastLockRequest> make_request_key(const proto::LockChange& change) {
+  return kLastRequests.make_key(change.repository_id(), change.workspace_id(), change.owner());
+}
+
 // Returns 0, or the number that supersedes the request.
 uint64_t record_request(State& state, const proto::LockChange& change) {
-  const auto key =
-      kLastRequests.make_key(change.repository_id(), change.workspace_id(), change.owner());
+  const auto key = make_request_key(change);
   proto::LastLockRequest last = state.find(key).value_or(proto::LastLockRequest());
   if (last.request_number() >= change.request_number()) {
     return last.request_number();
   }
   last.set_request_number(change.request_number());
   last.set_retention_clock_ms(get_retention_clock_ms(state));
+  if (get_format_level(state) >= kLockCommandFormatLevel &&
+      last.command_id() != change.command_id()) {
+    last.set_command_id(change.command_id());
+    last.set_first_lock_id(state.get_last_id() + 1);
+  }
   state.put(key, last);
   return 0;
+}
+
+// Requires that record_request() has accepted `change`.
+std::vector<uint64_t> list_released_ids(const State& state, const proto::LockChange& change) {
+  std::vector<uint64_t> ids(change.released_lock_ids().begin(), change.released_lock_ids().end());
+  if (change.is_revocation()) {
+    const auto last = state.find(make_request_key(change));
+    std::erase_if(ids, [&](uint64_t id) { return !last || id < last->first_lock_id(); });
+  }
+  return ids;
 }
 
 void update_edit_branches(State& state, const proto::LockChange& change,
@@ -94,8 +112,7 @@ ChangeLocksResult ChangeLocks::apply(State& state) const {
       update_edit_branches(state, change, path);
     }
   }
-  const auto& released_ids = change.released_lock_ids();
-  ReleaseLocks{repository_id, {released_ids.begin(), released_ids.end()}}.apply(state);
+  ReleaseLocks{repository_id, list_released_ids(state, change)}.apply(state);
   return {result};
 }
 

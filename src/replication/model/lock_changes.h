@@ -12,6 +12,8 @@
 
 namespace weir::replication {
 
+inline constexpr FormatLevel kLockCommandFormatLevel = 4;
+
 struct ChangeLocksResult {
   AcquireLocksResult acquisition;
   // If it is not 0, nothing changed because the workspace has used this number already.

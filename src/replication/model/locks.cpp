@@ -8,6 +8,8 @@
 namespace weir::replication {
 namespace {
 
+constexpr FormatLevel kOwnLockFenceFormatLevel = 4;
+
 // Every path in these tables is the result of qualify_path().
 constexpr RepositoryTable<LockRecord> kLocks{TableId::locks};  // By path.
 constexpr RepositoryTable<std::string> kPathsById{TableId::lock_paths};
@@ -160,10 +162,12 @@ void erase_edit_branches(State& state, RepositoryId repository_id,
 
 bool LockFence::is_outdated(const State& state, RepositoryId repository_id,
                             std::string_view author) const {
+  const bool counts_own_locks = get_format_level(state) >= kOwnLockFenceFormatLevel;
   bool is_covered = false;
   if (!path_hashes.empty()) {
     visit_locks_after(state, repository_id, last_checked_id, [&](const LockRecord& lock) {
-      is_covered = lock.owner != author && covers_path(path_hashes, lock.path);
+      is_covered =
+          (counts_own_locks || lock.owner != author) && covers_path(path_hashes, lock.path);
       return !is_covered;
     });
   }

@@ -70,7 +70,8 @@ struct LockFence {
   // Sorted hash_path() of each file that the push changes, or of a directory above it.
   std::vector<uint64_t> path_hashes;
 
-  // Whether someone other than `author` has since locked a path that the push may change.
+  // Whether a path that the push may change has since been locked. Below format level 4 a lock of
+  // `author` does not count, although the push must record an edit branch for it.
   bool is_outdated(const State& state, RepositoryId repository_id, std::string_view author) const;
 
   // A directory's path has no trailing slash, and the root's is empty.

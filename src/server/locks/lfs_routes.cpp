@@ -1,4 +1,6 @@
+#include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include "replication/model/refs.h"
 #include "server/auth/lock_rights.h"
@@ -15,6 +17,7 @@ using replication::LockRecord;
 
 constexpr std::string_view kLfsContentType = "application/vnd.git-lfs+json";
 constexpr uint64_t kMaxPageSize = 10'000;
+constexpr const char* kIdSeparator = "-";
 constexpr int kCreatedStatus = 201;
 // Git LFS repeats no request after it, and shows the message.
 constexpr int kNotImplementedStatus = 501;
@@ -68,6 +71,8 @@ class LfsExchange {
       const std::string limit = get_optional_parameter("limit");
       visit_page(scope, get_optional_parameter("cursor"),
                  limit.empty() ? 0 : request_.get_unsigned_parameter("limit"), body, add_lock);
+    } else if (id.empty() && !request_.parameters.contains("refspec")) {
+      add_unscoped_match(path, scope, body["locks"]);
     } else if (const auto lock = id.empty() ? find_lock(*refs_.state, refs_.record.id, path, scope)
                                             : find_by_id(id);
                lock && (path.empty() || lock->path == path)) {
@@ -89,17 +94,59 @@ class LfsExchange {
   }
 
   json delete_lock() {
-    const bool is_forced = read_json_object(request_).value("force", json()) == true;
-    const std::optional<LockRecord> lock = find_by_id(request_.get_parameter("id"));
-    if (!lock) {
-      throw Error(ErrorCode::not_found, "there is no lock with id {}",
-                  quote_text(request_.get_parameter("id")));
-    }
-    begin_transaction().release_locks({*lock}, is_forced);
-    return {{"lock", to_json(*lock)}};
+    const json body = read_json_object(request_);
+    const LockRecord lock = select_released_lock(body);
+    begin_transaction().release_locks({lock}, body.value("force", json()) == true);
+    return {{"lock", to_json(lock)}};
   }
 
  private:
+  // To unlock a path, Git LFS 3.3 searches for it without a ref and accepts only one result. So
+  // that result has the ids of the lock in `default_scope` and of the caller's locks in the other
+  // scopes, and the ref of the release chooses among them.
+  void add_unscoped_match(const std::string& path, const std::string& default_scope,
+                          json& locks) const {
+    std::vector<std::string> scopes = list_lock_scopes(*refs_.state, refs_.record.id);
+    std::ranges::stable_partition(scopes,
+                                  [&](const std::string& scope) { return scope == default_scope; });
+    std::vector<uint64_t> ids;
+    for (const std::string& scope : scopes) {
+      const auto lock = find_lock(*refs_.state, refs_.record.id, path, scope);
+      if (lock && (scope == default_scope || lock->owner == request_.identity)) {
+        if (ids.empty()) {
+          locks.push_back(to_json(*lock));
+        }
+        ids.push_back(lock->id);
+        locks.back()["id"] = fmt::to_string(fmt::join(ids, kIdSeparator));
+      }
+    }
+  }
+
+  // Of the locks that the request's {id} names, returns the one in the scope of the ref in `body`.
+  LockRecord select_released_lock(const json& body) const {
+    const std::string& id_list = request_.get_parameter("id");
+    const std::vector<std::string> ids = absl::StrSplit(id_list, kIdSeparator);
+    const std::string branch = get_branch(body);
+    const bool accepts_any_scope = ids.size() == 1 && branch == get_full_name("");
+    const std::string scope = get_lock_scope(refs_, branch);
+    std::optional<LockRecord> lock;
+    for (const std::string& id : ids) {
+      if (std::optional<LockRecord> candidate = find_by_id(id)) {
+        if (accepts_any_scope || candidate->scope == scope) {
+          return std::move(*candidate);
+        }
+        lock = std::move(candidate);
+      }
+    }
+    if (!lock) {
+      throw Error(ErrorCode::not_found, "there is no lock with id {}", quote_text(id_list));
+    }
+    throw Error(ErrorCode::conflict,
+                "nothing was unlocked: lock {} on {} does not cover {}; unlock it on {}", lock->id,
+                quote_text(lock->path), quote_text(branch),
+                lock->scope.empty() ? "the default branch" : quote_text(lock->scope));
+  }
+
   LockTransaction begin_transaction() {
     return {*repository_,
             parts_.admission,
@@ -177,6 +224,7 @@ void serve_request(const LockRouteParts& parts, json (LfsExchange::*serve)(), ne
     const bool is_refusal = error.get_code() == ErrorCode::conflict;
     response.status =
         net::get_http_status(is_refusal ? ErrorCode::permission_denied : error.get_code());
+    net::set_error_headers(error, response.headers);
     body = {{"message", error.what()}};
   }
   response.send(kLfsContentType, body.dump(-1, ' ', false, json::error_handler_t::replace));

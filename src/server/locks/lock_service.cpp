@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "net/write_outcome.h"
 #include "replication/model/refs.h"
 #include "replication/model/rules.h"
 #include "server/checks/edit_branches.h"
@@ -123,6 +124,33 @@ class WorkspaceCheck {
   std::vector<EditBranch> missing_branches_;
 };
 
+// Makes `change` release those of `held_ids` that its command was granted. Without a command id
+// only `new_ids`, those of the present copy, are known.
+void add_revocation(proto::LockChange& change, const std::vector<uint64_t>& held_ids,
+                    const std::vector<uint64_t>& new_ids) {
+  change.set_is_revocation(change.command_id() != 0);
+  const std::vector<uint64_t>& ids = change.is_revocation() ? held_ids : new_ids;
+  change.mutable_released_lock_ids()->Assign(ids.begin(), ids.end());
+}
+
+// Keeps the paths of `amendment` that add an edit branch which neither `grant` nor `state` has, and
+// returns whether there is one. Both changes have the same paths.
+bool keep_new_edit_branches(proto::LockChange& amendment, const proto::LockChange& grant,
+                            const replication::State& state) {
+  google::protobuf::RepeatedPtrField<proto::LockPath> paths;
+  for (int index = 0; index < amendment.acquired_paths_size(); ++index) {
+    const proto::LockPath& path = amendment.acquired_paths(index);
+    if (!path.edit_branches().empty() && grant.acquired_paths(index).edit_branches().empty() &&
+        std::ranges::count(
+            list_edit_branches(state, grant.repository_id(), grant.scope(), path.path()),
+            path.edit_branches(0)) == 0) {
+      *paths.Add() = path;
+    }
+  }
+  amendment.mutable_acquired_paths()->Swap(&paths);
+  return !amendment.acquired_paths().empty();
+}
+
 }  // namespace
 
 std::string get_lock_scope(const RefSnapshot& refs, std::string_view branch) {
@@ -165,30 +193,80 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
     if (!is_forced) {
       check.check_latest_edits();
     }
-  } catch (const Error&) {
-    record_refusal();
-    throw;
+  } catch (const Error& error) {
+    refuse_acquisition(command.change, error);
+    return {};
   }
   const replication::AcquireLocksResult result = submit(command);
-  if (is_forced || !result.conflicts.empty() || superseding_number_ != 0) {
+  if (!result.conflicts.empty() || superseding_number_ != 0) {
     return result.conflicts;
   }
   // An edit may have been pushed between the check and the grant. None can be pushed after it.
+  replication::ChangeLocks amendment = make_command();
   try {
-    if (Snapshot later = repository_.read_snapshot();
-        later.record.refs_version != snapshot.record.refs_version) {
-      WorkspaceCheck(repository_, std::move(later), paths, branch, bases).check_latest_edits();
+    Snapshot later = repository_.read_snapshot();
+    if (later.record.refs_version == snapshot.record.refs_version) {
+      return {};
     }
+    const WorkspaceCheck later_check(repository_, std::move(later), paths, branch, bases);
+    if (!is_forced) {
+      later_check.check_latest_edits();
+    }
+    later_check.add_acquired_paths(amendment.change);
   } catch (const Error& error) {
-    // After any other error the locks stay, since a repetition of the request may have confirmed
-    // them.
-    if (error.get_code() == ErrorCode::conflict) {
-      repository_.get_replica().submit(
-          replication::ReleaseLocks{repository_.get_id(), result.new_lock_ids});
+    if (error.get_code() != ErrorCode::conflict) {
+      throw net::make_unknown_outcome_error("the request", error);
     }
-    throw;
+    add_revocation(amendment.change, list_held_ids(command.change), result.new_lock_ids);
+    amend_grant(std::move(amendment));
+    if (superseding_number_ == 0) {
+      throw;
+    }
+    return {};
+  }
+  // The owner's own push in that interval has seen no lock, so it has recorded no edit branch.
+  if (keep_new_edit_branches(amendment.change, command.change,
+                             *repository_.get_replica().get_state())) {
+    amendment.change.set_scope(command.change.scope());
+    amend_grant(std::move(amendment));
   }
   return {};
+}
+
+void LockTransaction::refuse_acquisition(const proto::LockChange& acquisition, const Error& error) {
+  if (caller_.request_number != 0) {
+    replication::ChangeLocks command = make_command();
+    add_revocation(command.change, list_held_ids(acquisition), {});
+    submit(command);
+  }
+  if (superseding_number_ != 0) {
+    return;
+  }
+  const size_t held_count = list_held_ids(acquisition).size();
+  if (held_count == 0) {
+    throw error;
+  }
+  throw Error(error.get_code(),
+              "{}\n  This workspace already holds the locks on {} of the files, and keeps them.",
+              error.what(), held_count);
+}
+
+std::vector<uint64_t> LockTransaction::list_held_ids(const proto::LockChange& acquisition) const {
+  const replication::StatePtr state = repository_.get_replica().get_state();
+  std::vector<uint64_t> ids;
+  for (const proto::LockPath& path : acquisition.acquired_paths()) {
+    const auto lock = find_lock(*state, repository_.get_id(), path.path(), acquisition.scope());
+    if (lock && lock->owner == caller_.identity && lock->workspace_id == caller_.workspace_id) {
+      ids.push_back(lock->id);
+    }
+  }
+  return ids;
+}
+
+// A repetition that the client has seen succeed has a greater number than this copy.
+void LockTransaction::amend_grant(replication::ChangeLocks command) {
+  command.change.set_request_number(caller_.request_number == 0 ? 0 : caller_.request_number + 1);
+  superseding_number_ = repository_.get_replica().submit(command).superseding_number;
 }
 
 void LockTransaction::supersede_earlier_requests() {
@@ -206,6 +284,9 @@ void LockTransaction::release_locks(const std::vector<LockRecord>& locks, bool i
   for (const LockRecord& lock : locks) {
     if (lock.owner != caller_.identity && !(is_forced && caller_.may_break_locks)) {
       record_refusal();
+      if (superseding_number_ != 0) {
+        return;
+      }
       throw Error(is_forced ? ErrorCode::permission_denied : ErrorCode::conflict,
                   "nothing was unlocked: {} is locked by {}; a maintainer or an administrator can "
                   "use --force",
@@ -229,6 +310,9 @@ replication::ChangeLocks LockTransaction::make_command() const {
   command.change.set_workspace_id(caller_.workspace_id);
   command.change.set_request_number(caller_.request_number);
   command.change.set_unix_time(get_unix_time());
+  if (repository_.get_replica().has_format_level(replication::kLockCommandFormatLevel)) {
+    command.change.set_command_id(caller_.command_id);
+  }
   return command;
 }
 

@@ -16,6 +16,7 @@ struct LockCaller {
   bool may_break_locks = false;
   uint64_t workspace_id = 0;
   uint64_t request_number = 0;  // See replication/model/lock_changes.h.
+  uint64_t command_id = 0;
 };
 
 // The lock scope of the ref `branch`, which need not exist.
@@ -55,6 +56,13 @@ class LockTransaction {
   replication::AcquireLocksResult submit(const replication::ChangeLocks& command);
   // Keeps other copies of the request from taking effect after this one has been refused.
   void record_refusal();
+  // Refuses with `error`, and releases what an earlier copy of the command was granted on a node
+  // that failed before its second check. It returns only if the request is superseded.
+  void refuse_acquisition(const proto::LockChange& acquisition, const Error& error);
+  // The ids of this workspace's locks on the paths of `acquisition`, as this node has applied them.
+  std::vector<uint64_t> list_held_ids(const proto::LockChange& acquisition) const;
+  // Submits a correction of this request's grant, which any later request supersedes.
+  void amend_grant(replication::ChangeLocks command);
 
   Repository& repository_;
   AdmissionController& admission_;

@@ -39,6 +39,7 @@ proto::LockResponse make_response(const LockExchange& exchange,
     held.set_owner(lock.owner);
     held.set_unix_time(lock.unix_time);
     held.set_scope(lock.scope);
+    held.set_id(lock.id);
   }
   return response;
 }
@@ -73,12 +74,17 @@ proto::LockResponse change_locks(const LockExchange& exchange, const proto::Lock
                               {exchange.request.identity,
                                may_break_locks(*exchange.repository.get_replica().get_state(),
                                                exchange.repository.get_id(), exchange.request),
-                               query.workspace_id(), query.request_number()},
+                               query.workspace_id(), query.request_number(), query.command_id()},
                               exchange.response);
   std::vector<LockRecord> locks;
   if (query.acquired_paths().empty()) {
     transaction.supersede_earlier_requests();
     locks = list_released_locks(exchange, query);
+    std::erase_if(locks, [&](const LockRecord& lock) {
+      const bool is_own =
+          lock.owner == exchange.request.identity && lock.workspace_id == query.workspace_id();
+      return query.max_lock_id() != 0 && lock.id > query.max_lock_id() && !is_own;
+    });
     transaction.release_locks(locks, query.is_forced());
   } else {
     std::vector<git::ObjectId> bases;

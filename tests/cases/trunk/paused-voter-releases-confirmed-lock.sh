@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N43.
-# Promise: L1 (nobody else gets or edits a file between a grant and its release), L12 (a delayed request cannot take effect after a later one was answered), C1.
+# Promise: nobody else gets or edits a file between a grant and its release; a delayed request cannot take effect after a later one was answered.
 # Trigger: the voter that serves `weir lock` is paused once its grant is in the log. The command succeeds through another voter, ada submits an edit
 # and keeps her locks, and then the voter resumes.
 # Expected: ada holds the locks until she releases them.

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N43.
-# Promise: L1 (a lock lasts until its release), L9 (`weir unlock --force` lists the locks of others that it releases), C1.
+# Promise: a lock lasts until its release; `weir unlock --force` lists the locks of others that it releases.
 # Trigger: a maintainer breaks bob's lock. The response is lost, and ada takes the free lock before the client has repeated the request.
 # Expected: one command releases one lock, that of bob. ada keeps hers.
 # Failure: the repetition releases ada's lock too. The command exits with 0 and names only bob, and ada is not told.
