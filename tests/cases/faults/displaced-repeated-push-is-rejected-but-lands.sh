@@ -23,8 +23,9 @@ for name in "${others[@]}"; do
   wait_until 20 has_metric $name "$QUEUED" 1 || fail_setup "no push is queued on $name"
 done
 
-run_on_node $first_voter nft "table ip faults { chain output { type filter hook output priority 0; tcp dport 7443 drop; }; }"
-commit=$(create_commit topic)
+# The segment of this push does not pass, and the small calls of a read barrier do.
+run_on_node $first_voter nft "table ip faults { chain output { type filter hook output priority 0; tcp dport 7443 meta length > 1200 drop; }; }"
+commit=$(create_commit "$(head -c 8000 /dev/urandom | base64)")
 WEIR_TOKEN=$agents_token timeout 60 git push $EDGE $commit:refs/heads/topic >$WORK/push.out 2>&1 &
 push_pid=$!
 wait_until 10 has_metric $first_voter "$ADMITTED" 1 || fail_setup "$first_voter did not get the push"

@@ -25,10 +25,11 @@ for name in "${others[@]}"; do
   wait_until 20 has_metric $name "$QUEUED" 1 || fail_setup "no push is queued on $name"
 done
 
-run_on_node $first_voter nft "table ip faults { chain output { type filter hook output priority 0; tcp dport 7443 drop; }; }"
+# The segment of this push does not pass, and the small calls of a read barrier do.
+run_on_node $first_voter nft "table ip faults { chain output { type filter hook output priority 0; tcp dport 7443 meta length > 1200 drop; }; }"
 commit=$(
   cd $WORK/agent || exit 2
-  create_commit topic
+  create_commit "$(head -c 8000 /dev/urandom | base64)"
 )
 run_weir -C $WORK/agent push $commit:refs/heads/topic >$WORK/push.out 2>&1 &
 push_pid=$!
