@@ -2,6 +2,8 @@
 
 import json
 import random
+import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import run_weir, wait_until
@@ -230,3 +232,40 @@ def test_the_list_shows_a_repaired_snapshot_as_complete(source, tmp_path):
     flip_bit(segment, 3 << 20)
     create_backup(node, directory)
     assert list_incomplete_repositories() == [[], []]
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_pruning_keeps_the_last_complete_snapshot_while_its_repository_is_replaced(
+    source, git, tmp_path, is_recreated
+):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    url = source.get_url(source.create_repository("game"))
+    tip = push_change(url, MAIN, b"first")[0].id
+    create_backup(node, directory)
+    push_change(url, MAIN, random.Random(1).randbytes(100_000), tip)
+    flip_bit(find_largest_file(node.list_segment_files()), 50_000)
+    assert "incomplete" in run_backup(node, "create", directory, check=False).stderr
+    run_weir("admin", "--url", node.url, "repo", "delete", "game", "--yes")
+    if is_recreated:
+        source.create_repository("game")
+
+    for _ in range(2):
+        create_backup(node, directory, "--keep", "1")
+
+    run_backup(node, "restore", directory, "--snapshot", "1", "--repo", "game", "--as", "copy")
+    assert git.list_remote_refs(source.get_url("copy")) == {MAIN: tip}
+
+
+def test_pruning_removes_nothing_during_a_restore(source, tmp_path):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    push_change(source.get_url(source.create_repository("game")), MAIN, b"first")
+    create_backup(node, directory)
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        pool.submit(run_weir, "admin", "--url", url, "backup", "restore", directory, check=False)
+        with server.accept()[0], server:
+            result = run_backup(node, "create", directory, "--keep", "1")
+    assert "--keep removes nothing" in result.stderr
+    assert (directory / "snapshots/1.json").exists()
+    create_backup(node, directory, "--keep", "1")
+    assert not (directory / "snapshots/1.json").exists()

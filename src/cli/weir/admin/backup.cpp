@@ -85,6 +85,12 @@ size_t skip_damaged_manifests(const BackupDirectory& directory, Console& console
 }
 
 void prune_snapshots(const BackupDirectory& directory, Console& console, size_t kept_count) {
+  const std::optional<File> lock = directory.try_exclude_readers();
+  if (!lock) {
+    console.get_progress().warn(
+        "--keep removes nothing in this run, since a restore or another command reads the backup");
+    return;
+  }
   if (std::vector<uint64_t> snapshots = directory.list_snapshots();
       skip_damaged_manifests(directory, console, snapshots) > 0) {
     console.get_progress().warn("--keep removes nothing until you delete each damaged manifest");
@@ -136,7 +142,7 @@ void create_backup(AdminClient& client, Console& console, const BackupOptions& o
 }
 
 void verify_backup(AdminClient& /*client*/, Console& console, const BackupOptions& options) {
-  const BackupDirectory directory(options.directory);
+  const BackupDirectory directory = BackupDirectory::open_for_reading(options.directory);
   std::vector<uint64_t> snapshots =
       options.snapshot ? std::vector{*options.snapshot} : directory.list_snapshots();
   if (snapshots.empty()) {
@@ -183,7 +189,7 @@ void verify_backup(AdminClient& /*client*/, Console& console, const BackupOption
 }
 
 void list_snapshots(AdminClient& /*client*/, Console& console, const BackupOptions& options) {
-  const BackupDirectory directory(options.directory);
+  const BackupDirectory directory = BackupDirectory::open_for_reading(options.directory);
   nlohmann::json snapshots = nlohmann::json::array();
   std::vector<TableRow> rows = {{"SNAPSHOT", "TIME (UTC)", "REPOSITORIES", "SIZE", "INCOMPLETE"}};
   std::vector<uint64_t> numbers = directory.list_snapshots();
@@ -318,7 +324,7 @@ std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory
 }
 
 void restore_backup(AdminClient& client, Console& console, const BackupOptions& options) {
-  const BackupDirectory directory(options.directory);
+  const BackupDirectory directory = BackupDirectory::open_for_reading(options.directory);
   const std::vector<uint64_t> snapshots = directory.list_snapshots();
   const uint64_t snapshot = options.snapshot.value_or(snapshots.empty() ? 1 : snapshots.back());
   std::vector<std::string> names;

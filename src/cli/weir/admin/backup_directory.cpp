@@ -1,6 +1,7 @@
 #include "cli/weir/admin/backup_directory.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <ranges>
 
@@ -176,6 +177,21 @@ BackupDirectory BackupDirectory::open_for_writing(const Path& path) {
   return directory;
 }
 
+// Unlike backup.lock, the directory can be locked on a read-only copy, and beside a running backup.
+BackupDirectory BackupDirectory::open_for_reading(const Path& path) {
+  BackupDirectory directory(path);
+  directory.lock_ = File::open(directory.snapshots_directory_, O_RDONLY | O_DIRECTORY);
+  if (::flock(directory.lock_->get_descriptor(), LOCK_SH) != 0) {
+    throw_system_error("lock", quote_text(directory.snapshots_directory_.string()));
+  }
+  return directory;
+}
+
+std::optional<File> BackupDirectory::try_exclude_readers() const {
+  File lock = File::open(snapshots_directory_, O_RDONLY | O_DIRECTORY);
+  return lock.try_lock() ? std::optional(std::move(lock)) : std::nullopt;
+}
+
 std::vector<uint64_t> BackupDirectory::list_snapshots() const {
   std::vector<uint64_t> snapshots;
   for (const fs::directory_entry& file : fs::directory_iterator(snapshots_directory_)) {
@@ -292,11 +308,10 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
   const std::vector<uint64_t> snapshots = list_snapshots();
   const nlohmann::json new_manifest = read_manifest(snapshots.back());
   CompletenessCheck check(files_directory_, new_manifest);
-  std::map<std::string, Completeness> best_so_far;  // By the newest snapshot's repositories.
+  // By repository. What is missing is taken from the newest snapshot in which it has segments,
+  // since it is absent or empty while an operator replaces it by a restore.
+  std::map<std::string, Completeness> best_so_far;
   std::map<std::string, MissingContent> missing_content;
-  for (const nlohmann::json& repository : new_manifest.at("repositories")) {
-    missing_content.try_emplace(repository.at("name"), files_directory_, repository);
-  }
   std::set<std::string> needed_names;
   std::vector<uint64_t> foreign_snapshots;
   std::vector<uint64_t> removed_snapshots;
@@ -311,14 +326,20 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     bool is_kept = age < kept_count;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       const std::string name = repository.at("name");
-      if (age > 0 && (!best_so_far.contains(name) || best_so_far[name] == Completeness::complete)) {
+      if (repository.at("segments").empty()) {
+        continue;
+      }
+      const auto [best, is_newest] = best_so_far.try_emplace(name, Completeness::complete);
+      if (is_newest && !is_repository_complete(repository)) {
+        best->second = check.check_repository(repository);
+        missing_content.try_emplace(name, files_directory_, repository);
+      }
+      if (best->second == Completeness::complete) {
         continue;
       }
       const Completeness completeness = check.check_repository(repository);
-      if (age == 0 || completeness > best_so_far[name]) {
-        best_so_far[name] = completeness;
-        is_kept = true;
-      }
+      is_kept = is_kept || is_newest || completeness > best->second;
+      best->second = std::max(best->second, completeness);
       is_kept = is_kept || missing_content.at(name).is_in_other_file(repository, needed_names);
     }
     if (is_kept) {

@@ -25,6 +25,11 @@ class BackupDirectory {
   // Throws conflict if another process has the lock.
   static BackupDirectory open_for_writing(const Path& path);
 
+  // While the result lives, try_exclude_readers() fails. It waits while that lock is held.
+  static BackupDirectory open_for_reading(const Path& path);
+  // Returns the lock that prune_snapshots() needs, or nullopt if another process is reading.
+  std::optional<File> try_exclude_readers() const;
+
   // In ascending order, which is the order of creation.
   std::vector<uint64_t> list_snapshots() const;
   // Throws not_found, or corruption for a damaged manifest.
