@@ -1,6 +1,7 @@
 """An object store that is down, slow or wrong, and a tier that is turned off and on."""
 
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from fault.injector.injector import Fault, FaultInjector
@@ -65,17 +66,25 @@ def hang_store(injector: FaultInjector) -> None:
     commit_id, blob_id = _offload_small_files(injector, private_client)
     node = injector.random.choice(cluster.machines)
 
+    # A node refuses new fetches once the outage is old, so the threads start before it does.
+    start_barrier = threading.Barrier(_WAITING_FETCH_COUNT + 1)
+
     def fetch_blob(index: int) -> None:
         waiting_client = LightClient(private_client.context, f"{client.name}-{index}")
+        start_barrier.wait()
         waiting_client.fetch_objects(commit_id, blob_id, node=node.url)
 
     def are_fetches_waiting() -> bool:
         return node.get_metric("weir_outage_waiting_requests") >= _IDENTITY_SLOT_COUNT
 
     with ThreadPoolExecutor(_WAITING_FETCH_COUNT) as pool:
-        proxy.is_hung = True
         try:
             fetches = [pool.submit(fetch_blob, index) for index in range(_WAITING_FETCH_COUNT)]
+            cluster.wait_until(
+                lambda: start_barrier.n_waiting == _WAITING_FETCH_COUNT, "the threads have started"
+            )
+            proxy.is_hung = True
+            start_barrier.wait()
             cluster.wait_until(
                 lambda: are_fetches_waiting() or all(fetch.done() for fetch in fetches),
                 "the fetches wait for the store",
@@ -92,6 +101,8 @@ def hang_store(injector: FaultInjector) -> None:
             )
         finally:
             proxy.is_hung = False
+            if start_barrier.n_waiting:
+                start_barrier.abort()
     for fetch in fetches:
         fetch.result()
     # The final audit covers only the workload's repository.
