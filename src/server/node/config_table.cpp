@@ -3,6 +3,14 @@
 #include "util/text.h"
 
 namespace weir::server {
+namespace {
+
+// A name in quotes is one key, and must not match the path that it spells.
+std::string format_key(std::string_view name) {
+  return name.find_first_of(".[") == name.npos ? std::string(name) : fmt::format("\"{}\"", name);
+}
+
+}  // namespace
 
 toml::table parse_toml(const Path& path, std::string_view text) {
   try {
@@ -77,7 +85,7 @@ void ConfigTable::require_key(const std::string& key) const {
 
 void ConfigTable::reject_unknown_keys() const {
   for (const auto& [name, node] : root_) {
-    reject_unknown_keys_below(std::string(name), node);
+    reject_unknown_keys_below(format_key(name), node);
   }
 }
 
@@ -119,7 +127,7 @@ std::optional<uint64_t> ConfigTable::find_count(const std::string& key, uint64_t
 void ConfigTable::reject_unknown_keys_below(const std::string& key, const toml::node& node) const {
   if (const toml::table* table = node.as_table(); table != nullptr && !known_keys_.contains(key)) {
     for (const auto& [name, child] : *table) {
-      reject_unknown_keys_below(fmt::format("{}.{}", key, name.str()), child);
+      reject_unknown_keys_below(fmt::format("{}.{}", key, format_key(name)), child);
     }
   } else if (!known_keys_.contains(key)) {
     fail(key, "this key is not known");

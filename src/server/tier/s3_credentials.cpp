@@ -39,8 +39,10 @@ net::AwsCredentials read_credentials_file(const Path& path) {
     const nlohmann::json value = fields.value(name, nlohmann::json());
     return check_credential(value.is_string() ? value.get<std::string>() : "", name, path);
   };
+  const nlohmann::json token = fields.value("SessionToken", nlohmann::json());
+  const bool has_token = !token.is_null() && token != nlohmann::json("");
   return {get_field("AccessKeyId"), get_field("SecretAccessKey"),
-          fields.contains("SessionToken") ? get_field("SessionToken") : ""};
+          has_token ? get_field("SessionToken") : ""};
 }
 
 }  // namespace

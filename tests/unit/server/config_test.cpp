@@ -58,6 +58,7 @@ TEST(NodeConfigTest, AcceptsAFileSavedOnWindows) {
 TEST(NodeConfigTest, NamesTheLineAndKeyOfABadValue) {
   const std::pair<const char*, const char*> cases[] = {
       {"retension = '1d'", "node.toml:1: retension: this key is not known"},
+      {"'push.max_objects' = 1", R"("push.max_objects": this key is not known)"},
       {"storage.scrub = 1", "node.toml:1: storage.scrub: this key is not known"},
       {"retention = 14", "node.toml:1: retention: expected text"},
       {"retention = '0s'", "node.toml:1: retention: expected a positive duration"},
