@@ -12,4 +12,4 @@
 **Also wrong.** The guide said that older commits are checked out with the right bytes. They keep the appended line, so that is false under an `eol` attribute, and the guide now gives the
 override. The workspace of the repair has converted files too, so the guide says to delete it.
 
-**Cost.** None. **Test:** `tests/cases/operator/lfs-attribute-repair-misses-crlf.sh`, which runs the guide's own commands.
+**Cost.** None. **Test:** `tests/cases/operator/lfs-attribute-repair-misses-crlf.sh` and `lfs-attribute-repair-misses-tab.sh`, from a later tester. They run the guide's own commands.

@@ -80,9 +80,11 @@ def test_last_step_brings_what_the_old_server_got_during_the_import(migration, g
     for branch in ("rebased", "gone"):
         author.run("push", "origin", f"main:refs/heads/{branch}", env=migration.env)
     migration.import_repository("git config core.hooksPath /dev/null")
-    author.run("commit", "--allow-empty", "-m", "During the import", env=migration.env)
-    author.run("push", "origin", "main", "+main~2:rebased", ":gone", env=migration.env)
+    author.run("commit", "--allow-empty", "--amend", "-m", "During the import", env=migration.env)
+    author.run("push", "origin", "+main", "+main~1:rebased", ":gone", env=migration.env)
 
     migration.run_script(migration.scripts[1])
 
     assert git.list_remote_refs(migration.url) == git.list_remote_refs(migration.old_url)
+    protections = run_weir("admin", "ref", "protections", "game", env=migration.env).stdout
+    assert "HEAD" in protections
