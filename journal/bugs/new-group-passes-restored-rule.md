@@ -5,7 +5,7 @@
 **How it showed.** A repository with a rule for `@leads` was deleted. The group was deleted, its name was used again, and the repository was restored. The new group's members could push.
 
 **Cause.** Rules name groups by name, which is safe only while a named group cannot be deleted. The check skipped deleted repositories. It also ran in the
-route, before the command, so a concurrent `rule set` could pass between the two.
+route, before the command, so a concurrent `rule set` could pass between the two, which a later tester reproduced.
 
 **Fix.** The check covers every repository that can still be restored, and from format level 4 on it runs inside `ChangeGroup::apply`. The route keeps it for level 3.
 

@@ -16,7 +16,7 @@ compares only with upstream commits that `HEAD` lacks, and the pull had brought 
 its range would include the branch's own commits.
 
 **The same mistake elsewhere.** Within a batch, `stored_tip_` does not reach the side of a replayed merge, so a later submit of that side would have
-been replayed a second time. A batch now ends after a replayed merge. This was only read, and has no test of its own.
+been replayed a second time. A batch now ends after a replayed merge. Another tester reproduced it meanwhile, as `tests/cases/faults/batched-submit-replays-merged-topic-again.sh`.
 
 **Rejected.** Leaving out the landed commit: the merge's tree still undoes the revert. Refusing only if the copy was reverted: the server has no
 notion of a revert, and the commit would still be in the history twice.

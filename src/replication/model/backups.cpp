@@ -3,6 +3,8 @@
 namespace weir::replication {
 namespace {
 
+constexpr FormatLevel kLatestRecordFormatLevel = 4;
+
 constexpr Table<proto::BackupRecord> kLastBackup{TableId::last_backup};
 
 }  // namespace
@@ -13,7 +15,8 @@ std::optional<proto::BackupRecord> find_last_backup(const State& state) {
 
 Empty RecordBackup::apply(State& state) const {
   const std::optional<proto::BackupRecord> last = find_last_backup(state);
-  if (!last || last->unix_time() < backup.unix_time()) {
+  if (get_format_level(state) >= kLatestRecordFormatLevel || !last ||
+      last->unix_time() < backup.unix_time()) {
     state.put(kLastBackup.make_key(), backup);
   }
   return {};

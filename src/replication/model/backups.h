@@ -10,7 +10,8 @@ namespace weir::replication {
 // Returns nullopt if none has been recorded.
 std::optional<proto::BackupRecord> find_last_backup(const State& state);
 
-// The submitter's client has stored a snapshot that lacks nothing. An older one changes nothing.
+// The submitter's client has stored a snapshot that lacks nothing. Below format level 4, an older
+// one changes nothing. From then on it replaces the record, which a wrong clock may have written.
 struct RecordBackup {
   static constexpr std::string_view kName = "record_backup";
   static constexpr FormatLevel kFormatLevel = 3;

@@ -11,6 +11,8 @@ namespace {
 // Longer than any node or client repeats a submit, however short the retention period is.
 constexpr Milliseconds kMinRecordLifetime = std::chrono::hours(1);
 
+constexpr FormatLevel kForeignClockFormatLevel = 4;
+
 // By the result of make_commit_key().
 constexpr RepositoryTable<proto::LandedCommit> kCommits{TableId::landed_commits};
 // The keys of kCommits that a batch wrote, by the id of its last ref change.
@@ -18,6 +20,13 @@ constexpr RepositoryTable<std::vector<Bytes>> kKeysByChangeId{TableId::landed_co
 
 Bytes make_commit_key(const std::string& branch, ByteView submitted_id) {
   return serialize(branch).append(submitted_id);
+}
+
+// A time in the future is that of the cluster whose backup was restored.
+bool is_clock_recent(const State& state, uint64_t clock_ms) {
+  const uint64_t now_ms = get_retention_clock_ms(state);
+  return clock_ms + kMinRecordLifetime.count() > now_ms &&
+         (clock_ms <= now_ms || get_format_level(state) < kForeignClockFormatLevel);
 }
 
 }  // namespace
@@ -41,8 +50,7 @@ void erase_expired_landed_commits(State& state, RepositoryId repository_id) {
   uint64_t last_expired_id = get_last_expired_change_id(state, repository_id);
   const auto is_recent = [&](const Bytes& key, uint64_t change_id) {
     const auto commit = state.find(kCommits.make_key(repository_id, key));
-    return commit && commit->change_id() == change_id &&
-           commit->clock_ms() + kMinRecordLifetime.count() > get_retention_clock_ms(state);
+    return commit && commit->change_id() == change_id && is_clock_recent(state, commit->clock_ms());
   };
   std::vector<Bytes> keys;
   state.scan(kKeysByChangeId.make_key(repository_id), [&](ByteView change_id,

@@ -38,9 +38,10 @@ void send_backup(const BackupRouteParts& parts, net::Request& request, net::Resp
 
 void record_backup(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
   replication::RecordBackup command;
-  // A time in the future would hide the absence of all later backups.
-  command.backup.set_unix_time(
-      std::min<uint64_t>(request.get_unsigned_parameter("unix_time"), get_unix_time()));
+  // A time in the future would hide the absence of later backups. The bound is the cluster's time,
+  // since this node's clock may have given the parameter.
+  command.backup.set_unix_time(std::min<uint64_t>(request.get_unsigned_parameter("unix_time"),
+                                                  parts.replica.get_unix_time()));
   if (parts.replica.has_format_level(replication::RecordBackup::kFormatLevel)) {
     parts.replica.submit(command);
   }
@@ -92,7 +93,7 @@ void restore_segment(const BackupRouteParts& parts, net::Request& request,
   }();
   repository->get_ledger().add_file(id);
   if (!try_offload_segment(parts, *repository, *segment)) {
-    repository->get_ledger().add_lease(id, kMaxRestoreDuration);
+    repository->get_ledger().add_restore_lease(id, kMaxRestoreDuration);
     SegmentProposal proposal(parts.replicator, *repository, SpaceUse::new_data);
     proposal.add_segment(segment);
     proposal.wait_for_majority();
@@ -117,7 +118,6 @@ void restore_state(const BackupRouteParts& parts, net::Request& request, net::Re
     }
   }
   proposal.commit(command);
-  repository->get_ledger().erase_leases();
   spdlog::info("{} restored repository {}", quote_text(request.identity), repository->get_name());
   send_json(response, {{"name", repository->get_name()}});
 }

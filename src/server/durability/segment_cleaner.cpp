@@ -87,6 +87,11 @@ void SegmentCleaner::clean_repository(Repository& repository, RepositoryProgress
   // The files come first: the state is then at least as new as any retirement among them.
   const std::vector<SegmentLedger::File> files = ledger.list_files();
   const replication::StatePtr state = repository.get_replica().get_state();
+  // A restore needs an empty repository, so it has ended or cannot, whichever node served it.
+  if (const auto record = find_repository(*state, repository.get_id());
+      record && record->last_segment_index != 0) {
+    ledger.erase_restore_leases();
+  }
   const bool can_revoke =
       repository.get_replica().has_format_level(replication::kReceiptsFormatLevel);
   UnreferencedFiles previous_files = std::exchange(progress.files, {});

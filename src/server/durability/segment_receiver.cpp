@@ -57,7 +57,8 @@ proto::Receipt SegmentReceiver::issue_receipt(Repository& repository,
 }
 
 void SegmentReceiver::admit_segment(Repository& repository, const SegmentId& id) {
-  if (!id.find_push_nonce()) {
+  // The segments of a restore come from one catalog, and commit only into an empty repository.
+  if (!id.find_push_nonce() || repository.get_ledger().has_restore_lease(id)) {
     return;
   }
   if (std::unique_lock lock(mutex_); !loaded_repository_ids_.contains(repository.get_id())) {

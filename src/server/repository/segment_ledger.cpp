@@ -74,14 +74,33 @@ void SegmentLedger::add_lease(const SegmentId& id, Clock::duration duration) {
 
 bool SegmentLedger::is_held(const SegmentId& id) const {
   const std::scoped_lock lock(mutex_);
-  const auto lease = lease_deadlines_.find(id);
-  return hold_counts_.contains(id) ||
-         (lease != lease_deadlines_.end() && Clock::now() < lease->second);
+  const auto has_lease = [&](const auto& deadlines) {
+    const auto lease = deadlines.find(id);
+    return lease != deadlines.end() && Clock::now() < lease->second;
+  };
+  return hold_counts_.contains(id) || has_lease(lease_deadlines_) || has_lease(restore_deadlines_);
 }
 
 void SegmentLedger::erase_leases(Deadline deadline) {
   const std::scoped_lock lock(mutex_);
-  absl::erase_if(lease_deadlines_, [&](const auto& lease) { return lease.second <= deadline; });
+  for (auto* deadlines : {&lease_deadlines_, &restore_deadlines_}) {
+    absl::erase_if(*deadlines, [&](const auto& lease) { return lease.second <= deadline; });
+  }
+}
+
+void SegmentLedger::add_restore_lease(const SegmentId& id, Clock::duration duration) {
+  const std::scoped_lock lock(mutex_);
+  restore_deadlines_[id] = get_deadline_after(duration);
+}
+
+bool SegmentLedger::has_restore_lease(const SegmentId& id) const {
+  const std::scoped_lock lock(mutex_);
+  return restore_deadlines_.contains(id);
+}
+
+void SegmentLedger::erase_restore_leases() {
+  const std::scoped_lock lock(mutex_);
+  restore_deadlines_.clear();
 }
 
 SegmentLedger::Record& SegmentLedger::get_record(const SegmentId& id) {

@@ -42,7 +42,11 @@ class SegmentLedger {
   void add_lease(const storage::SegmentId& id, Clock::duration duration);
   bool is_held(const storage::SegmentId& id) const;
   // Ends the leases that last until `deadline` at most.
-  void erase_leases(Deadline deadline = Deadline::max());
+  void erase_leases(Deadline deadline);
+  // A lease that erase_restore_leases() ends too.
+  void add_restore_lease(const storage::SegmentId& id, Clock::duration duration);
+  bool has_restore_lease(const storage::SegmentId& id) const;
+  void erase_restore_leases();
 
  private:
   struct Record {
@@ -58,6 +62,7 @@ class SegmentLedger {
   absl::flat_hash_map<storage::SegmentId, Record> records_;
   absl::flat_hash_map<storage::SegmentId, size_t> hold_counts_;
   absl::flat_hash_map<storage::SegmentId, Deadline> lease_deadlines_;
+  absl::flat_hash_map<storage::SegmentId, Deadline> restore_deadlines_;
 };
 
 }  // namespace weir::server

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N22.
-# Promises O22, O24 and C1 (the status and weir_backup_age_seconds show the age of the newest backup; wrong clocks give no wrong answer).
+# Promise: the status and weir_backup_age_seconds show the age of the newest backup; wrong clocks give no wrong answer.
 # Trigger: the clock of the node that serves one backup is a year ahead. The clock is corrected, and another backup is taken.
 # Expected: the age is that of the second backup. Failure: the record only ever increases, so for a year the metric is negative and the
 #   status says "0.0 hours ago". The alert WeirBackupIsOld cannot fire when backups stop.
