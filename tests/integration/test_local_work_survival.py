@@ -5,6 +5,7 @@ import struct
 import subprocess
 
 import pytest
+from support.fault_points import record_calls
 from support.programs import PROJECT_ROOT, make_environment, run_command
 from support.workspaces import SPARSE_INDEX_ENVIRONMENT, Origin, make_submodule
 
@@ -141,6 +142,19 @@ def test_git_status_works_after_a_directory_outside_the_profile_replaces_a_file(
     workspace = origin.clone("--sparse-file", origin.write_sparse_file("in"))
     workspace.run("reset", "-q", "--soft", "HEAD~")
     assert workspace.get_git_status() == ["D  out", "A  out/file"]
+
+
+def test_a_flush_covers_the_state_of_other_worktrees(git, origin, tmp_path):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    workspace.run("worktree", "add", "-q", "--detach", tmp_path / "linked")
+    linked = git.open(tmp_path / "linked")
+    linked.commit_files({"file": "2"})
+    linked.run("rebase", "-i", "HEAD~", env={"GIT_SEQUENCE_EDITOR": "sed -i 1ibreak"})
+    synced = {path for name, path in record_calls(["fetch"], workspace.path) if name == "sync"}
+    directory = workspace.path / ".git/worktrees/linked"
+    names = ["HEAD", "index", "logs/HEAD", "rebase-merge/git-rebase-todo"]
+    assert {directory / name for name in names} <= synced
 
 
 def swap_index_offsets(workspace, first_id, second_id):

@@ -228,7 +228,8 @@ def test_a_commit_of_git_is_synced_once_before_a_ref_or_a_file_changes(
         earlier_calls = takewhile(
             lambda call: call[0] == "sync" or call[1].name not in ("file", "HEAD", "main"), calls
         )
-        return sum(name == "sync" and str(path).endswith(suffixes) for name, path in earlier_calls)
+        paths = [str(path) for name, path in earlier_calls if name == "sync"]
+        return sum(path.endswith(suffixes) and "/logs/" not in path for path in paths)
 
     assert count_synced_files() == len(suffixes)
     count_synced_files()  # It repeats the files of the clock tick in which the first began.

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 
 #include "client/store/checksum_list.h"
@@ -21,6 +22,27 @@ constexpr size_t kMaxSyncThreadCount = 32;
 
 constexpr std::string_view kHeader = "weir git writes 1\n";
 
+// Files and directories of a Git directory. Others are derived, or belong to Weir or another tool.
+constexpr std::array kStatePaths = {"HEAD",
+                                    "refs",
+                                    "packed-refs",
+                                    "reftable",
+                                    "shallow",
+                                    "config",
+                                    "config.worktree",
+                                    "commondir",
+                                    "gitdir",
+                                    "info/sparse-checkout",
+                                    "MERGE_HEAD",
+                                    "MERGE_MSG",
+                                    "MERGE_AUTOSTASH",
+                                    "CHERRY_PICK_HEAD",
+                                    "REVERT_HEAD",
+                                    "rebase-merge",
+                                    "rebase-apply",
+                                    "sequencer"};
+constexpr std::array kLocalWorkPaths = {"index", "logs/HEAD", "logs/refs/heads", "logs/refs/stash"};
+
 // Compares files and directories with those of the last flush.
 class FlushStamp {
  public:
@@ -29,14 +51,17 @@ class FlushStamp {
   }
 
   // Adds `path` to the next stamp, and returns whether it exists and the last one lacks it.
-  bool record_path(const Path& path) {
+  // With a `portable_name`, a copy that keeps the mtime counts as the same file.
+  bool record_path(const Path& path, const std::optional<Path>& portable_name) {
     struct stat status{};
     if (::lstat(path.c_str(), &status) != 0) {
       return false;
     }
     const timespec& time = status.st_ctim;
-    const uint64_t checksum =
-        compute_checksum(fmt::format("{} {} {}", status.st_ino, time.tv_sec, time.tv_nsec));
+    const uint64_t checksum = compute_checksum(
+        portable_name ? fmt::format("{} {} {}", portable_name->native(), status.st_mtim.tv_sec,
+                                    status.st_mtim.tv_nsec)
+                      : fmt::format("{} {} {}", status.st_ino, time.tv_sec, time.tv_nsec));
     // A further change in the present clock tick would keep the ctime.
     if (std::pair(time.tv_sec, time.tv_nsec) < std::pair(start_time_.tv_sec, start_time_.tv_nsec)) {
       Encoder(new_content_).write_fixed(checksum);
@@ -61,6 +86,11 @@ class FlushStamp {
   Bytes new_content_{kHeader};
 };
 
+bool is_real_directory(const Path& path) {
+  std::error_code error;
+  return is_directory(symlink_status(path, error));
+}
+
 bool is_loose_object_directory(const Path& path) {
   return path.filename().native().size() == 2;
 }
@@ -75,30 +105,104 @@ bool has_local_objects(const Path& objects_directory) {
          std::ranges::any_of(list_directory(objects_directory / "pack"), is_local_pack);
 }
 
-std::vector<Path> list_changed_objects(const Path& objects_directory, FlushStamp& stamp) {
-  std::vector<Path> paths;
-  for (const Path& directory : list_directory(objects_directory)) {
-    if (is_loose_object_directory(directory) && stamp.record_path(directory)) {
-      paths.push_back(directory);
-      std::ranges::copy(list_directory(directory), std::back_inserter(paths));
+// Lists the files and directories that have changed since the last flush.
+class ChangedPathFinder {
+ public:
+  ChangedPathFinder(FlushStamp& stamp, const Path& common_dir)
+      : stamp_(stamp), common_dir_(common_dir) {}
+
+  // Includes its worktrees and submodules.
+  void add_repository(const Path& common_dir) {
+    const bool has_local_work = has_local_objects(common_dir / "objects");
+    if (has_local_work) {
+      add_loose_objects(common_dir / "objects");
+      add_path(common_dir / "lfs");
+      add_tree(common_dir / "lfs/objects");
+    }
+    add_git_directory(common_dir, has_local_work);
+    add_path(common_dir / "worktrees");
+    for (const Path& git_dir : list_directory(common_dir / "worktrees")) {
+      add_git_directory(git_dir, has_local_work);
     }
   }
-  return paths;
-}
 
-// A fetch restores the remote-tracking refs.
-void add_changed_refs(const Path& path, FlushStamp& stamp, std::vector<Path>& paths) {
-  if (stamp.record_path(path)) {
-    paths.push_back(path);
+  const std::vector<Path>& get_paths() const { return paths_; }
+
+ private:
+  bool add_path(const Path& path) {
+    const bool has_changed = stamp_.record_path(
+        path, is_portable_ ? std::optional(path.lexically_relative(common_dir_)) : std::nullopt);
+    if (has_changed) {
+      paths_.push_back(path);
+    }
+    return has_changed;
   }
-  if (std::error_code error; is_directory(symlink_status(path, error))) {
-    for (const Path& child : list_directory(path)) {
-      if (child.filename() != "remotes" || path.filename() != "refs") {
-        add_changed_refs(child, stamp, paths);
+
+  void add_tree(const Path& path) {
+    add_path(path);
+    if (is_real_directory(path)) {
+      for (const Path& child : list_directory(path)) {
+        add_tree(child);
       }
     }
   }
-}
+
+  void add_loose_objects(const Path& objects_directory) {
+    add_path(objects_directory);
+    add_path(objects_directory / "pack");
+    for (const Path& directory : list_directory(objects_directory)) {
+      if (is_loose_object_directory(directory) && add_path(directory)) {
+        std::ranges::copy(list_directory(directory), std::back_inserter(paths_));
+      }
+    }
+  }
+
+  // Without local work, an index and the reflogs name only what the server has.
+  void add_git_directory(const Path& git_dir, bool has_local_work) {
+    const size_t old_count = paths_.size();
+    for (const char* name : kStatePaths) {
+      add_tree(git_dir / name);
+    }
+    if (has_local_work) {
+      for (const char* name : kLocalWorkPaths) {
+        add_tree(git_dir / name);
+      }
+      add_path(git_dir / "logs");
+      add_path(git_dir / "logs/refs");
+      // The base of a split index.
+      for (const Path& path : list_directory(git_dir)) {
+        if (path.filename().native().starts_with("sharedindex.")) {
+          add_path(path);
+        }
+      }
+    }
+    add_submodules(git_dir / "modules");
+    if (paths_.size() > old_count) {
+      paths_.push_back(git_dir);
+    }
+  }
+
+  // The name of a submodule may have slashes.
+  void add_submodules(const Path& path) {
+    if (!is_real_directory(path)) {
+      return;
+    }
+    if (std::error_code error; is_regular_file(path / "HEAD", error)) {
+      add_repository(path);
+      return;
+    }
+    add_path(path);
+    for (const Path& child : list_directory(path)) {
+      add_submodules(child);
+    }
+  }
+
+  FlushStamp& stamp_;
+  const Path& common_dir_;
+  // A copy of a workspace without local objects, as from an agent's template, needs no flush.
+  const bool is_portable_ = !has_local_objects(common_dir_ / "objects");
+  std::vector<Path> paths_;
+};
 
 void sync_path(const Path& path) {
   std::error_code error;
@@ -114,23 +218,10 @@ void sync_path(const Path& path) {
 }  // namespace
 
 void flush_git_writes(const GitDirectory& directory) {
-  if (!has_local_objects(directory.get_objects_directory())) {
-    return;
-  }
   FlushStamp stamp(directory.get_weir_directory() / "git-writes-flushed");
-  std::vector<Path> paths = list_changed_objects(directory.get_objects_directory(), stamp);
-  if (!paths.empty()) {
-    paths.insert(paths.end(), {directory.get_objects_directory(), directory.git_dir / "HEAD",
-                               directory.git_dir / "logs/HEAD", directory.common_dir / "logs/refs",
-                               directory.common_dir / "logs/refs/stash"});
-  }
-  add_changed_refs(directory.common_dir / "refs", stamp, paths);
-  for (const Path& path :
-       {directory.common_dir / "config", directory.git_dir / "config.worktree"}) {
-    if (stamp.record_path(path)) {
-      paths.push_back(path);
-    }
-  }
+  ChangedPathFinder finder(stamp, directory.common_dir);
+  finder.add_repository(directory.common_dir);
+  const std::vector<Path>& paths = finder.get_paths();
   if (paths.empty()) {
     return;
   }
