@@ -65,6 +65,8 @@ class MeteringProxy:
             connection = http.client.HTTPConnection(target.netloc)
             names = [name for name in request.headers if name.startswith(_FORWARDED_HEADERS)]
             headers = {name: request.headers[name] for name in names}
+            # A delayed response is marked by its Content-Type, which this proxy does not pass on.
+            headers.pop("Weir-Accept-Delay", None)
             connection.request(request.command, target.path, body, headers)
             response = connection.getresponse()
             content = response.read()
