@@ -4,7 +4,6 @@
 //   exit_cause.h     the texts in its log, to tell damaged data from other failures
 //   wal_reader.h     the format of its write-ahead log
 //   peer_sockets.h   its sockets, for a timeout that it has no option for
-//   stale_reads.h    a defect of its linearizable reads
 
 #pragma once
 
