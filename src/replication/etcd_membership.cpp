@@ -4,10 +4,14 @@
 
 #include <algorithm>
 
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::replication {
 namespace {
+
+// From the addition of a learner until its voter reports that it runs.
+constexpr Milliseconds kLearnerStartTimeout{1'500};
 
 const EtcdMember* find_etcd_member(const std::vector<EtcdMember>& members, const Member& voter) {
   const auto member = std::ranges::find(members, voter.etcd_peer_url, &EtcdMember::peer_url);
@@ -69,10 +73,33 @@ void try_promote_learner(EtcdClient& etcd, const EtcdMember& learner, const Memb
   }
 }
 
+// etcd allows one learner at a time. A learner has no vote, and its voter asks for another
+// replacement when it returns.
+void remove_stopped_learner(EtcdClient& etcd, VoterClient& peers, const EtcdMember& learner) {
+  std::vector<Member> voters = peers.get_membership().list_voters();
+  std::erase_if(voters,
+                [&](const Member& voter) { return voter.etcd_peer_url != learner.peer_url; });
+  const auto is_running = [&] {
+    return std::ranges::any_of(peers.read_statuses(voters, {}), [](const auto& status) {
+      return status && status->report.standing != Standing::waiting;
+    });
+  };
+  const auto is_still_learner = [&](const EtcdMember& member) {
+    return member.id == learner.id && member.is_learner;
+  };
+  if (poll_until(is_running, kLearnerStartTimeout, kRetryDelay) ||
+      std::ranges::none_of(etcd.list_members(), is_still_learner)) {
+    throw Error(ErrorCode::conflict, "the voter at {} must catch up first", learner.peer_url);
+  }
+  spdlog::info("removing the learner at {}, which does not run", learner.peer_url);
+  etcd.remove_member(learner.id);
+}
+
 }  // namespace
 
-std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, const Membership& membership,
+std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers,
                                             const Member& voter) {
+  const Membership membership = peers.get_membership();
   const Member* listed = membership.find_member(voter.name);
   if (listed == nullptr || listed->etcd_peer_url != voter.etcd_peer_url ||
       listed->phase == MemberPhase::leaving) {
@@ -83,8 +110,7 @@ std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, const Membership& 
   const std::vector<EtcdMember> members = etcd.list_members();
   for (const EtcdMember& member : members) {
     if (member.is_learner && member.peer_url != voter.etcd_peer_url) {
-      throw Error(ErrorCode::conflict, "the voter at {} must catch up, or be removed, first",
-                  member.peer_url);
+      remove_stopped_learner(etcd, peers, member);
     }
   }
   if (const EtcdMember* member = find_etcd_member(members, voter)) {

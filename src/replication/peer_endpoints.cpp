@@ -77,7 +77,7 @@ uint64_t answer_call(const PeerContext& context, const ReadReachableCountCall& /
 
 std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVoterCall& call) {
   context.replica.read_current_state(kEntryPollTimeout);
-  return replace_etcd_member(context.etcd, context.replica.get_membership(), call.voter);
+  return replace_etcd_member(context.etcd, context.peers, call.voter);
 }
 
 Empty answer_call(VoterClient* peers, const AnnounceMembershipCall& call) {

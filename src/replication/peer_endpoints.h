@@ -19,6 +19,7 @@ struct PeerContext {
   const ClusterClock& clock;
   const MajorityLog& majority_log;
   ReadBarrier& barrier;
+  VoterClient& peers;
 };
 
 std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context);

@@ -124,6 +124,7 @@ class Replica::Implementation {
                 },
             .fetch_snapshot =
                 [this](const std::stop_token& token) { return peers.fetch_snapshot(token); },
+            .fetch_later_history = std::bind_front(&VoterClient::fetch_later_history, &peers),
             // The rejoin rules keep the log from going back without this voter.
             .may_have_rolled_back =
                 [this](const State& snapshot) {
@@ -268,7 +269,7 @@ std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
   if (parts.is_voter()) {
     endpoints = make_voter_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor,
                                       *parts.latency_monitor, parts.clock, *parts.majority_log,
-                                      parts.barrier});
+                                      parts.barrier, parts.peers});
   }
   endpoints.push_back(make_announcement_endpoint(parts.peers));
   endpoints.push_back(make_format_level_endpoint());

@@ -8,7 +8,8 @@ from support import run_weir, wait_until
 from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_push, push_change
 from support.programs import find_program, run_command
 from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
-from support.voters import copy_data_directory, find_leader, start_new_voter, wait_for_log_line
+from support.voters import copy_data_directory, find_leader, get_membership_file
+from support.voters import start_new_voter, wait_for_log_line
 
 MAIN = "refs/heads/main"
 MEBIBYTE = 1 << 20
@@ -218,21 +219,32 @@ def test_old_voters_that_reach_the_recovered_one_accept_no_push(
     check_clone(git, cluster.get_url(name, 2), tmp_path / "clone", tip)
 
 
-def test_old_voters_that_reach_only_the_bucket_accept_no_push(start_project):
+@pytest.mark.parametrize("recovery", ["same URL", "new URL", "declared clone"])
+def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_project, recovery):
     project = start_project()
     survivor, *others = project.cluster.voters
     project.offload_file()
     prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
-    recover_first_voter(project.cluster)
+    for node in project.cluster.voters:
+        node.stop()
+    if recovery == "new URL":
+        new_url = survivor.url.replace("127.0.0.1", "127.0.0.2")
+        survivor.config.write_text(survivor.config.read_text().replace(survivor.url, new_url))
+    options = ["--clone"] * (recovery == "declared clone")
+    assert run_recover(survivor, "--accept-data-loss", *options).returncode == 0
     old_keys = set(project.proxy.store.list_keys(prefix))
-    survivor.start()
+    survivor.start(wait=False)
     wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a writer token")
     survivor.stop()
 
     start_old_voters(others)
 
     for node in others:
-        check_push_is_refused(node, project.name)
+        if recovery == "declared clone":
+            node.wait_until_ready()
+            push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"new")
+        else:
+            check_push_is_refused(node, project.name)
 
 
 def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
@@ -254,36 +266,105 @@ def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
         check_push_is_refused(node, name)
 
 
-def test_an_image_of_an_earlier_recovery_stops_only_its_own_voter(start_cluster, tmp_path):
-    """The image lists no other voter, so it has a quorum in an etcd cluster of its own."""
+@pytest.mark.parametrize("is_whole_machine", [False, True])
+def test_an_image_of_an_earlier_recovery_stops_no_other_voter(
+    start_cluster, tmp_path, is_whole_machine
+):
+    """The image lists no other voter. Without a later membership file, it starts alone."""
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
     wait_for_replication(survivor)
-    image = None
+    image, old_record = None, None
     for _ in range(2):
         recover_first_voter(cluster)
         survivor.start()
         image = image or copy_data_directory(survivor, tmp_path / "image")
+        old_record = old_record or get_membership_file(survivor).read_bytes()
         for node in others:
             assert add_former_voter(survivor, node).returncode == 0
     tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
     survivor.kill()
     replace_data_directory(survivor, image)
+    if is_whole_machine:
+        get_membership_file(survivor).write_bytes(old_record)
     delete_markers(cluster)
     offset = survivor.log.stat().st_size
     for node in others:
         node.pause()
-    survivor.start()
+    survivor.start(wait=is_whole_machine)
+    if not is_whole_machine:
+        wait_for_log_line(survivor, "the disk may be empty or old", offset)
 
     for node in others:
         node.resume()
 
-    wait_for_log_line(survivor, "has replaced the cluster", offset)
-    check_push_is_refused(survivor, name)
+    if is_whole_machine:
+        wait_for_log_line(survivor, "has replaced the cluster", offset)
+        check_push_is_refused(survivor, name)
+    else:
+        survivor.wait_until_ready()
+        assert read_ref(survivor, name, MAIN) == tip
     for node in others:
         tip = push_change(node.get_repository_url(name), MAIN, node.name.encode(), tip)[0].id
         assert not (node.data_dir / "etcd/superseded").exists()
+
+
+def test_an_image_of_an_abandoned_later_recovery_stops_no_other_voter(start_cluster, tmp_path):
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    for node in cluster.voters:
+        node.stop()
+    original = shutil.copytree(survivor.data_dir, tmp_path / "original")
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    abandoned = shutil.copytree(survivor.data_dir, tmp_path / "abandoned")
+    replace_data_directory(survivor, original)
+    for node in cluster.voters:
+        node.start(wait=False)
+    survivor.wait_until_ready()
+    record = get_membership_file(survivor)
+    wait_until(lambda: record.read_bytes().count(others[0].url.encode()) == 2, "a new record")
+    survivor.kill()
+    replace_data_directory(survivor, abandoned)
+    offset = survivor.log.stat().st_size
+
+    survivor.start(wait=False)
+
+    wait_for_log_line(survivor, "a recovery that was not run for this voter", offset)
+    for node in others:
+        node.restart()  # A voter asks the others at its start.
+    push_change(others[0].get_repository_url(name), MAIN, b"first")
+
+
+@pytest.mark.parametrize("is_other_machine", [False, True])
+def test_the_recovery_of_an_image_stops_the_voters_of_later_histories(
+    start_cluster, tmp_path, is_other_machine
+):
+    """The image is two recoveries behind. On another machine only the clock shows the order."""
+    cluster = start_cluster()
+    (survivor, *others), name = cluster.voters, cluster.create_repository()
+    image = copy_data_directory(survivor, tmp_path / "image")
+    for _ in range(2):
+        recover_first_voter(cluster)
+        survivor.start()
+        for node in others:
+            assert add_former_voter(survivor, node).returncode == 0
+    for node in cluster.voters:
+        node.stop()
+    replace_data_directory(survivor, image)
+    if is_other_machine:
+        get_membership_file(survivor).unlink()
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    survivor.start()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+
+    start_old_voters(others)
+
+    for node in others:
+        check_push_is_refused(node, name)
+        node.stop()
+        assert add_former_voter(survivor, node).returncode == 0
+        assert read_ref(node, name, MAIN) == tip
 
 
 def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_cluster, tmp_path):

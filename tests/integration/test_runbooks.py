@@ -409,13 +409,9 @@ def test_a_second_recovery_from_the_same_image(deployment, traffic, tmp_path):
 
     with traffic.run_in_background():
         recover_voter(deployment, a)
-        deployment.start_node(edge)
-        traffic.wait_for_progress()  # The edge may refuse, but gives no wrong answer.
-        edge.stop()
-        for node in (b, edge):
-            shutil.rmtree(node.data_dir / "state")
-        add_former_voter(deployment, b)
         edge.start()
+        traffic.wait_for_progress()
+        add_former_voter(deployment, b)
         deployment.wait_until_healthy()
         for ref in sorted(lost_refs):
             assert traffic.push_branch(b, ref)

@@ -71,6 +71,10 @@ def delete_markers(cluster: Cluster) -> None:
     shutil.rmtree((cluster.directory / "runtime").rename(cluster.directory / "runtime.deleted"))
 
 
+def get_membership_file(node: Node) -> Path:
+    return node.config.with_name(node.config.name + ".membership")
+
+
 def start_new_voter(cluster: Cluster, reused_name: Optional[str] = None) -> Node:
     """Starts a voter that is not a member yet, on the cluster's next free ports.
 
@@ -80,7 +84,8 @@ def start_new_voter(cluster: Cluster, reused_name: Optional[str] = None) -> Node
     text = first.config.read_text()
     own_settings, separator, voter_list = text.partition("[[voters]]")
     node_port = int(first.url.rpartition(":")[2])
-    for match in set(re.findall(r"\b\d{5}\b", own_settings)):
+    # The object store's URL has a path, and keeps its port.
+    for match in set(re.findall(r"\b\d{5}\b(?!/)", own_settings)):
         step = len(cluster.nodes) if int(match) == node_port else 2 * len(cluster.voters)
         own_settings = own_settings.replace(match, str(int(match) + step))
     name = f"voter{len(cluster.voters) + 1}"

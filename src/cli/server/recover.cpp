@@ -12,6 +12,14 @@
 namespace weir::cli {
 namespace {
 
+constexpr std::string_view kCloneNotice = R"(
+The result is a clone: the old cluster may go on. To take its place, add --replace.
+)";
+
+constexpr std::string_view kReplacementNotice = R"(
+The result replaces the old cluster, whose voters stop when they learn of it. For a copy, add --clone.
+)";
+
 constexpr std::string_view kRisks = R"(
 What may be lost:
   - Every change after those above, even if it was acknowledged: pushes, locks, and the creation or
@@ -121,7 +129,9 @@ void recover_cluster(const RecoverOptions& options) {
   }
   std::ranges::for_each(recovery.get_incomplete_repositories(), print_absent_segments);
   const auto missing_option = report_avoidable_losses(recovery, config.replica, options);
-  fmt::print("{}", kRisks);
+  const bool is_clone = options.is_declared_clone || (!options.is_declared_replacement &&
+                                                      !recovery.is_configured_as_old_member());
+  fmt::print("{}{}", is_clone ? kCloneNotice : kReplacementNotice, kRisks);
   std::fflush(stdout);
   if (!options.is_confirmed) {
     throw Error(ErrorCode::invalid_input,
@@ -133,7 +143,7 @@ void recover_cluster(const RecoverOptions& options) {
                 "nothing was changed; avoid the loss as described above, or accept it with {}",
                 *missing_option);
   }
-  recovery.execute(options.drops_absent_segments);
+  recovery.execute(options.drops_absent_segments, is_clone);
   fmt::print("{}", kNextSteps);
 }
 

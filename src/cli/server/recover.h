@@ -10,6 +10,9 @@ struct RecoverOptions {
   bool drops_absent_segments = false;
   bool may_shorten_retention = false;
   bool may_drop_entries_after_gap = false;
+  // With neither, the configuration decides.
+  bool is_declared_clone = false;
+  bool is_declared_replacement = false;
 };
 
 // Prints what a recovery from this voter keeps and may lose, and carries it out if it is confirmed.

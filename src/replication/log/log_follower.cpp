@@ -34,6 +34,9 @@ void LogFollower::run(const std::stop_token& stop_token) {
         sleep_unless_stopped(stop_token, kRetryDelay);
         return;
       }
+      if (try_leave_for_later_history(stop_token)) {
+        return;
+      }
       // Damage to the local log can look like a divergence, so the first divergence is reported as
       // corruption, which replaces the local copy.
       if (error.get_code() == ErrorCode::conflict && !std::exchange(has_diverged_, true)) {
@@ -89,6 +92,20 @@ void LogFollower::install_snapshot(const std::stop_token& stop_token) {
                snapshot.get_position().sequence);
   applied_state_.install(std::move(snapshot));
   set_problem("");
+}
+
+// Two recoveries from one disk use the same sequence numbers, so the log of the later one looks
+// like a fork, or its snapshot like an old one.
+bool LogFollower::try_leave_for_later_history(const std::stop_token& stop_token) {
+  if (applied_state_.get()->get_position().sequence == 0) {
+    return false;
+  }
+  const std::optional<State> snapshot = callbacks_.fetch_later_history(stop_token);
+  if (snapshot) {
+    callbacks_.leave_history(*snapshot);
+    stop_source_.request_stop();
+  }
+  return snapshot.has_value();
 }
 
 void LogFollower::set_problem(const std::string& problem) {

@@ -17,6 +17,9 @@ class LogFollower {
     std::function<void(StatePtr)> offer_state;
     // Returns a recent state from a peer. Called when the next entry is trimmed or damaged.
     std::function<State(const std::stop_token&)> fetch_snapshot;
+    // Returns the state of a later history, if a peer has one. Called when the log has diverged.
+    std::function<std::optional<State>(const std::stop_token&)> fetch_later_history =
+        [](const std::stop_token&) { return std::nullopt; };
     // Whether a snapshot with the same history id may come from disk images that were restored with
     // no recovery. It then counts as one of another history.
     std::function<bool(const State&)> may_have_rolled_back = [](const State&) { return false; };
@@ -37,6 +40,8 @@ class LogFollower {
   void run(const std::stop_token& stop_token);
   void follow_or_install_snapshot(const std::stop_token& stop_token);
   void install_snapshot(const std::stop_token& stop_token);
+  // Returns false if no peer has a later history.
+  bool try_leave_for_later_history(const std::stop_token& stop_token);
   void set_problem(const std::string& problem);
 
   Log& log_;

@@ -3,12 +3,15 @@
 #include "replication/model/format_level.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/refs.h"
+#include "util/algorithm.h"
 
 namespace weir::replication {
 namespace {
 
 constexpr Table<HistoryId> kHistoryId{TableId::history_id};
 constexpr Table<HistoryId> kFirstHistoryId{TableId::first_history_id};
+constexpr Table<std::vector<std::string>> kReplacedVoterUrls{TableId::replaced_voter_urls};
+constexpr Table<uint64_t> kCloneRound{TableId::clone_round};
 
 // More than the abandoned history can have added to any counter.
 constexpr uint64_t kCounterGap = uint64_t{1} << 32;
@@ -26,11 +29,7 @@ HistoryId get_first_history_id(const State& state) {
   return state.find(kFirstHistoryId.make_key()).value_or(get_history_id(state));
 }
 
-void reset_first_history_id(State& state) {
-  state.put(kFirstHistoryId.make_key(), get_history_id(state));
-}
-
-void begin_history(State& state) {
+void begin_history(State& state, uint64_t min_recovery_number) {
   if (const HistoryId first_id = get_first_history_id(state); first_id != HistoryId{}) {
     state.put(kFirstHistoryId.make_key(), first_id);
   }
@@ -42,13 +41,37 @@ void begin_history(State& state) {
   Membership membership = get_membership(state);
   // A program below kHistoryFormatLevel would mix the histories, and so must refuse the snapshot.
   RaiseFormatLevel{kSupportedFormatLevel, membership.version}.apply(state);
-  membership.version += kCounterGap;
+  membership.version =
+      std::max(membership.version + kCounterGap, min_recovery_number * kCounterGap);
   put_membership(state, std::move(membership));
 
   for (const RepositoryRecord& repository : list_repositories(state)) {
     restart_ref_history(state, repository.id);
   }
   inherit_objects(state, generate_random_bytes(kClusterIdBytes));
+}
+
+void declare_replacement(State& state, const Membership& old_membership) {
+  std::vector<std::string> urls = list_replaced_voter_urls(state);
+  for (const Member& voter : old_membership.list_voters()) {
+    urls.push_back(voter.url);
+  }
+  sort_and_deduplicate(urls);
+  state.put(kReplacedVoterUrls.make_key(), urls);
+}
+
+void declare_clone(State& state) {
+  state.put(kFirstHistoryId.make_key(), get_history_id(state));
+  state.put(kReplacedVoterUrls.make_key(), std::vector<std::string>());
+  state.put(kCloneRound.make_key(), get_tier(state).round());
+}
+
+std::vector<std::string> list_replaced_voter_urls(const State& state) {
+  return state.find(kReplacedVoterUrls.make_key()).value_or(std::vector<std::string>());
+}
+
+uint64_t get_clone_round(const State& state) {
+  return state.find(kCloneRound.make_key()).value_or(0);
 }
 
 uint64_t count_recoveries(const Membership& membership) {

@@ -35,14 +35,27 @@ struct HistoryId {
 HistoryId get_history_id(const State& state);
 // The id of the cluster's earliest history that had one. A recovery keeps it.
 HistoryId get_first_history_id(const State& state);
-// For a clone: makes the current history the first, so that no client of the original follows it.
-void reset_first_history_id(State& state);
 
 // For a recovery: makes `state` the origin of a new, random history at kSupportedFormatLevel. Every
-// earlier watch position becomes invalid, and the object store's objects become inherited.
-void begin_history(State& state);
+// earlier watch position becomes invalid, and the object store's objects become inherited. The new
+// recovery number is at least `min_recovery_number`, and above that of `state`.
+void begin_history(State& state, uint64_t min_recovery_number = 0);
 
-// The number of begin_history() calls that precede `membership`.
+// After begin_history(): the new history takes the place of the cluster of `old_membership`.
+void declare_replacement(State& state, const Membership& old_membership);
+// After begin_history(): the new history is a cluster of its own. It becomes the first history, so
+// that no client of the original follows it.
+void declare_clone(State& state);
+
+// The URLs of the voters of each cluster that this history has replaced, directly or not.
+std::vector<std::string> list_replaced_voter_urls(const State& state);
+// The object store's round when this cluster became a clone, or zero. Earlier key prefixes are
+// shared with the original.
+uint64_t get_clone_round(const State& state);
+
+// Orders the histories of one cluster: it is zero before the first recovery, and rises with each.
+// It is a count only for recoveries by earlier releases. Later ones take it from the time, so that
+// it also orders two recoveries that do not descend from each other.
 uint64_t count_recoveries(const Membership& membership);
 
 // The number of histories from which the history that has `sequence` descends.

@@ -8,6 +8,7 @@ namespace weir::replication {
 namespace {
 
 constexpr Table<Membership> kMembership{TableId::membership};
+constexpr FormatLevel kRemovalCancellationFormatLevel = 4;
 
 [[noreturn]] void throw_change_in_progress(const Member& member) {
   throw Error(ErrorCode::conflict, "voter {} is still {}; change one voter at a time",
@@ -82,8 +83,16 @@ Empty AddMember::apply(State& state) const {
     throw Error(ErrorCode::unavailable, "the cluster has not recorded its founding voters yet");
   }
   if (const Member* existing = membership.find_member(member.name)) {
-    if (existing->role == member.role && has_same_addresses(*existing, member) &&
-        existing->phase != MemberPhase::leaving) {
+    const bool is_identical =
+        existing->role == member.role && has_same_addresses(*existing, member);
+    if (is_identical && existing->phase != MemberPhase::leaving) {
+      return {};
+    }
+    // This ends a removal that cannot complete, because another voter has failed meanwhile.
+    if (is_identical && get_format_level(state) >= kRemovalCancellationFormatLevel) {
+      std::ranges::find(membership.members, member.name, &Member::name)->phase =
+          MemberPhase::joining;
+      put_membership(state, std::move(membership));
       return {};
     }
     throw Error(ErrorCode::conflict, "the name {} belongs to the {} {} at {}",

@@ -31,6 +31,9 @@ struct ReplicaOptions {
   // Holds the continuity marker (docs/internals/replication.md), so it must be outside
   // `data_directory` and must outlive the process. Empty selects /dev/shm/weir-UID.
   Path runtime_directory;
+  // Holds a voter's latest membership (rejoin/membership_file.h), so it must be on another disk
+  // than `data_directory`. If it is empty, the voter keeps none.
+  Path membership_file;
 
   EtcdOptions etcd;
   // With a certificate, calls to peers present it, and both etcd ports require mutual TLS. It must

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/model/history.h"
 #include "replication/state/snapshot.h"
 #include "util/threads.h"
 
@@ -70,19 +71,43 @@ std::vector<std::optional<VoterStatus>> VoterClient::read_statuses(
 }
 
 State VoterClient::fetch_snapshot(const std::stop_token& stop_token) {
+  std::optional<State> snapshot = try_fetch_snapshot(0, stop_token);
+  if (!snapshot) {
+    throw Error(ErrorCode::unavailable, "no voter can supply a state snapshot");
+  }
+  return std::move(*snapshot);
+}
+
+std::optional<State> VoterClient::fetch_later_history(const std::stop_token& stop_token) {
+  const StatePtr own = applied_state_.get();
+  const std::optional<State> snapshot =
+      try_fetch_snapshot(count_recoveries(replication::get_membership(*own)) + 1, stop_token);
+  // A clone may have the URL of a former voter.
+  const bool is_same_cluster =
+      snapshot && get_first_history_id(*snapshot) == get_first_history_id(*own);
+  return is_same_cluster ? snapshot : std::nullopt;
+}
+
+std::optional<State> VoterClient::try_fetch_snapshot(uint64_t min_recovery_number,
+                                                     const std::stop_token& stop_token) {
   const std::vector<Member> voters = list_other_voters();
   const std::vector<std::optional<VoterStatus>> statuses = read_statuses(voters, stop_token);
   for (size_t index = 0; index < voters.size(); ++index) {
     try {
-      if (statuses[index] && statuses[index]->report.has_quorum) {
-        return decode_snapshot(
-            call(voters[index], ReadSnapshotCall{}, Deadline::max(), stop_token));
+      if (!statuses[index] || !statuses[index]->report.has_quorum ||
+          count_recoveries(statuses[index]->membership) < min_recovery_number) {
+        continue;
+      }
+      State snapshot =
+          decode_snapshot(call(voters[index], ReadSnapshotCall{}, Deadline::max(), stop_token));
+      if (count_recoveries(replication::get_membership(snapshot)) >= min_recovery_number) {
+        return snapshot;
       }
     } catch (const Error& error) {
       spdlog::warn("voter {} gave no state snapshot: {}", voters[index].name, error.what());
     }
   }
-  throw Error(ErrorCode::unavailable, "no voter can supply a state snapshot");
+  return std::nullopt;
 }
 
 void VoterClient::log_failure(const Member& peer, std::string_view path, const Error& error) {

@@ -48,8 +48,12 @@ class VoterClient {
 
   // Returns a current state from the first voter that has one. Throws unavailable.
   State fetch_snapshot(const std::stop_token& stop_token);
+  // Returns the state of a voter whose history is later than this node's, if one supplies it.
+  std::optional<State> fetch_later_history(const std::stop_token& stop_token);
 
  private:
+  std::optional<State> try_fetch_snapshot(uint64_t min_recovery_number,
+                                          const std::stop_token& stop_token);
   static void log_failure(const Member& peer, std::string_view path, const Error& error);
   Bytes post(const Member& peer, std::string_view path, ByteView payload, Deadline deadline,
              const std::stop_token& stop_token);

@@ -63,6 +63,8 @@ enum class TableId : uint8_t {
   writer_tokens = 61,
   expired_change_ids = 62,
   first_history_id = 63,
+  replaced_voter_urls = 64,
+  clone_round = 65,
   erased_repositories = 70,
   last_backup = 71,
 };

@@ -1,5 +1,7 @@
 #include "replication/voter/cluster_recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "replication/etcd/etcd_process.h"
@@ -8,12 +10,17 @@
 #include "replication/model/retention.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
+#include "replication/rejoin/membership_file.h"
 #include "replication/state/snapshot.h"
+#include "replication/voter/start_checks.h"
 
 namespace weir::replication {
 namespace {
 
 constexpr std::chrono::seconds kEtcdStartTimeout{60};
+constexpr std::chrono::sys_days kRecoveryNumberEpoch = std::chrono::year{2020} / 1 / 1;
+// Leaves room for later recoveries after one under a clock that was far ahead.
+constexpr int64_t kMaxRecoveryNumberFromClock = int64_t{1} << 31;
 
 File lock_stopped_voter(const ReplicaOptions& options) {
   if (options.self.role != Role::voter || !std::filesystem::exists(get_state_directory(options))) {
@@ -25,6 +32,12 @@ File lock_stopped_voter(const ReplicaOptions& options) {
     throw Error(ErrorCode::conflict, "node {} is running; stop it first", options.self.name);
   }
   return std::move(*lock);
+}
+
+uint64_t get_recovery_number_from_clock() {
+  const auto elapsed = std::chrono::duration_cast<std::chrono::seconds>(
+      std::chrono::system_clock::now() - kRecoveryNumberEpoch);
+  return std::clamp<int64_t>(elapsed.count(), 0, kMaxRecoveryNumberFromClock);
 }
 
 Path get_fallback_path(const ReplicaOptions& options) {
@@ -39,6 +52,9 @@ ClusterRecovery::ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_fi
       store_(get_state_directory(options_)),
       state_(store_.load()) {
   find_etcd_program(options_);  // Before anything is changed.
+  if (const std::optional<MembershipRecord> record = MembershipFile(options_).read()) {
+    last_recovery_number_ = count_recoveries(record->membership);
+  }
   check_other_voters();
   std::vector<State> states;
   if (const std::optional<Bytes> fallback = read_file_if_exists(get_fallback_path(options_))) {
@@ -59,12 +75,15 @@ ClusterRecovery::ClusterRecovery(ReplicaOptions options, SegmentFileCheck has_fi
   incomplete_repositories_ = find_incomplete_repositories(states, has_file);
 }
 
-void ClusterRecovery::check_other_voters() const {
+void ClusterRecovery::check_other_voters() {
   const RaftPosition position = WalReader(get_etcd_directory(options_)).refresh().position;
   const AppliedState applied_state(state_, 0);
   VoterClient peers(options_, applied_state);
   for (const std::optional<VoterStatus>& status :
        peers.read_statuses(peers.list_other_voters(), {})) {
+    if (status) {
+      last_recovery_number_ = std::max(last_recovery_number_, count_recoveries(status->membership));
+    }
     if (status && status->report.has_quorum) {
       throw Error(ErrorCode::conflict,
                   "voter {} has a quorum, so there is nothing to recover; start this node",
@@ -88,7 +107,18 @@ Milliseconds ClusterRecovery::get_retention_of_other_voters() const {
   return longest;
 }
 
-void ClusterRecovery::execute(bool drops_absent_segments) {
+// `init` lists the existing voters in the configuration of every new node, a clone's too, so their
+// URLs count only together with an old name.
+bool ClusterRecovery::is_configured_as_old_member() const {
+  const Membership membership = get_membership(state_);
+  const auto has_old_url = [&](const Member& node) {
+    return std::ranges::count(membership.members, node.url, &Member::url) > 0;
+  };
+  return has_old_url(options_.self) || (membership.find_member(options_.self.name) != nullptr &&
+                                        std::ranges::any_of(options_.initial_voters, has_old_url));
+}
+
+void ClusterRecovery::execute(bool drops_absent_segments, bool is_clone) {
   State fallback = state_;
   for (const IncompleteRepository& repository : incomplete_repositories_) {
     if (repository.complete_state) {
@@ -104,17 +134,17 @@ void ClusterRecovery::execute(bool drops_absent_segments) {
     state_ = std::move(fallback);
   }
 
-  Membership membership = get_membership(state_);
-  const bool is_clone =
-      std::ranges::count(membership.members, options_.self.url, &Member::url) == 0;
+  const Membership old_membership = get_membership(state_);
   // Edges list themselves. Those of a cloned cluster's original must get no announcement.
-  membership.members = {options_.self};
-  put_membership(state_, std::move(membership));
-  begin_history(state_);
+  put_membership(state_, {.version = old_membership.version, .members = {options_.self}});
+  begin_history(state_, std::max(last_recovery_number_ + 1, get_recovery_number_from_clock()));
   if (is_clone) {
-    reset_first_history_id(state_);
+    declare_clone(state_);
+  } else {
+    declare_replacement(state_, old_membership);
   }
   store_.save(state_);
+  record_membership();
 
   MarkerFile(options_.runtime_directory, options_.data_directory).remove();
   const Path etcd_directory = get_etcd_directory(options_);
@@ -123,7 +153,20 @@ void ClusterRecovery::execute(bool drops_absent_segments) {
     std::filesystem::remove_all(old_directory);
     rename_file(etcd_directory, old_directory);
   }
+  record_etcd_directory_owner(options_);
   found_etcd_cluster();
+}
+
+void ClusterRecovery::record_membership() const {
+  try {
+    MembershipFile(options_).update(get_history_id(state_), get_membership(state_));
+  } catch (const Error& error) {
+    if (std::filesystem::exists(options_.membership_file)) {
+      throw;
+    }
+    spdlog::warn("this voter will wait for the others in its configuration; remove them: {}",
+                 error.what());
+  }
 }
 
 void ClusterRecovery::found_etcd_cluster() const {

@@ -23,6 +23,9 @@ class ClusterRecovery {
   // What the new cluster starts with.
   const State& get_state() const { return state_; }
   const ReplayResult& get_replay_result() const { return replay_result_; }
+  // Whether this voter has the URL of a member of the old cluster, or has the name of one and lists
+  // the URL of another.
+  bool is_configured_as_old_member() const;
   // The longest period that one of the voters which the recovery drops has announced.
   Milliseconds get_retention_of_other_voters() const;
   const std::vector<IncompleteRepository>& get_incomplete_repositories() const {
@@ -33,10 +36,12 @@ class ClusterRecovery {
   // etcd.before-recovery. If it is interrupted, the node refuses to serve until a recovery has been
   // completed. With `drops_absent_segments`, each incomplete repository goes back to its complete
   // state, if it has one. Otherwise that state is kept in a file, for a later recovery.
-  void execute(bool drops_absent_segments);
+  // Unless `is_clone`, the old cluster's voters stop when they learn of the new history.
+  void execute(bool drops_absent_segments, bool is_clone);
 
  private:
-  void check_other_voters() const;
+  void check_other_voters();
+  void record_membership() const;
   void found_etcd_cluster() const;
 
   const ReplicaOptions options_;
@@ -44,6 +49,8 @@ class ClusterRecovery {
   StateStore store_;
   State state_;
   ReplayResult replay_result_;
+  // The highest in the membership file or on a reachable voter, for a clock that is behind.
+  uint64_t last_recovery_number_ = 0;
   std::vector<IncompleteRepository> incomplete_repositories_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "replication/etcd/workarounds/exit_cause.h"
 #include "replication/model/history.h"
+#include "replication/voter/start_checks.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -19,15 +20,10 @@ constexpr Milliseconds kProbeRetryInterval{100};
 constexpr std::chrono::seconds kHistoryCheckInterval{2};
 constexpr std::chrono::seconds kProbeTimeout{2};
 constexpr std::chrono::seconds kReplaceTimeout{6};
+constexpr std::chrono::minutes kRecordRetryInterval{1};
 
 // A follower waits for up to two, after the heartbeats that are still on their way.
 constexpr int kElectionTimeoutsPerPause = 3;
-
-std::vector<Member> list_voters_except(const Membership& membership, const Member& self) {
-  std::vector<Member> voters = membership.list_voters();
-  std::erase_if(voters, [&](const Member& voter) { return voter.name == self.name; });
-  return voters;
-}
 
 }  // namespace
 
@@ -40,12 +36,13 @@ EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState
       history_fence_(
           options, applied_state, peers, [this] { return is_trusted(); },
           [this] { return get_trusted_cluster_id(); }),
+      membership_file_(options),
       controller_(options.self.name),
       marker_file_(options.runtime_directory, options.data_directory),
       probe_task_("etcd probe", kProbeRetryInterval,
                   [this](const std::stop_token& stop_token) { probe_member(stop_token); }),
       history_task_("history check", kHistoryCheckInterval,
-                    std::bind_front(&HistoryFence::inspect_voters, &history_fence_)) {
+                    std::bind_front(&EtcdSupervisor::check_history, this)) {
   find_etcd_program(options);
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
@@ -125,6 +122,9 @@ void EtcdSupervisor::begin_rejoin() {
   if (!directory_lock_) {
     throw Error(ErrorCode::unavailable, "the etcd member of an earlier process is still running");
   }
+  // If these throw, the other voters get no report of this disk.
+  check_etcd_directory_owner(options_);
+  check_recovery_is_recorded(options_, get_membership(*applied_state_.get()));
   WalReader wal_reader(get_etcd_directory(options_));
   controller_.begin(wal_reader.refresh(), marker_file_.read(),
                     applied_state_.get()->get_position().sequence > 0);
@@ -176,10 +176,17 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
   for (const Member& voter : list_voters_except(membership_, options_.self)) {
     bootstrap.other_peer_urls.push_back(voter.etcd_peer_url);
   }
+  // With the ids of an earlier cluster from this address, the member could vote in that one.
+  if (bootstrap.other_peer_urls.empty()) {
+    bootstrap.cluster_token = std::to_string(generate_nonce());
+  }
   return bootstrap;
 }
 
 VoterSurvey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
+  if (list_voters_except(peers_.get_membership(), options_.self).empty()) {
+    ask_possible_voters(options_, *applied_state_.get(), peers_, stop_token);
+  }
   const std::vector<Member> voters = list_voters_except(peers_.get_membership(), options_.self);
   VoterSurvey survey;
   for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
@@ -239,6 +246,7 @@ EtcdBootstrap EtcdSupervisor::replace_member(const VoterSurvey& survey,
 void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token) {
   is_corruption_reported_ = false;
   is_election_requested_ = false;
+  record_etcd_directory_owner(options_);
   EtcdProcess process(options_, bootstrap, *directory_lock_);
   std::unique_lock lock(mutex_);
   member_start_time_ = process.get_start_time();
@@ -250,6 +258,9 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
     history_fence_.check_not_superseded();
     if (is_election_requested_.exchange(false)) {
       process.pause(kElectionTimeoutsPerPause * options_.etcd.election_timeout, stop_token);
+    }
+    if (had_quorum) {
+      record_membership();
     }
     const std::optional<ProcessExit> exit = process.check_exit();
     lock.lock();
@@ -267,6 +278,47 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
       record_exit(exit->code, process.read_output());
       return;
     }
+  }
+}
+
+void EtcdSupervisor::record_membership() {
+  const StatePtr state = applied_state_.get();
+  const Membership membership = get_membership(*state);
+  // A voter that has just joined may still have an old state.
+  if (membership.version == 0 || membership.version < peers_.get_membership().version ||
+      Clock::now() < next_record_time_) {
+    return;
+  }
+  try {
+    membership_file_.update(get_history_id(*state), membership);
+  } catch (const Error& error) {
+    next_record_time_ = get_deadline_after(kRecordRetryInterval);
+    spdlog::warn("cannot record the membership; set membership_file to a writable path: {}",
+                 error.what());
+  }
+}
+
+// A leader announces only a committed membership. If a later read of the log lacks it, this log is
+// not the cluster's. Only a voter that forms a quorum by itself can get there with one wrong disk.
+void EtcdSupervisor::check_history(const std::stop_token& stop_token) {
+  history_fence_.inspect_voters(stop_token);
+  const Membership announced = peers_.get_membership();
+  const auto lacks_announced_membership = [&](const State& state) {
+    const Membership own = get_membership(state);
+    return own.version > 0 && own.version < announced.version &&
+           count_recoveries(own) == count_recoveries(announced) &&
+           list_voters_except(own, options_.self).empty();
+  };
+  const Member* listed = announced.find_member(options_.self.name);
+  if (listed == nullptr || !has_same_addresses(*listed, options_.self) ||
+      !lacks_announced_membership(*applied_state_.get()) || !is_leader()) {
+    return;
+  }
+  const Deadline deadline = get_deadline_after(kProbeTimeout);
+  const Sequence head = etcd_.read_head(deadline, stop_token).sequence;
+  const StatePtr state = applied_state_.wait_for(head, deadline, stop_token);
+  if (state->get_position().sequence >= head && lacks_announced_membership(*state)) {
+    history_fence_.record_fork();
   }
 }
 

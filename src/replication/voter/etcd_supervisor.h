@@ -4,6 +4,7 @@
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
+#include "replication/rejoin/membership_file.h"
 #include "replication/voter/history_fence.h"
 #include "util/threads.h"
 
@@ -55,6 +56,8 @@ class EtcdSupervisor {
   EtcdBootstrap replace_member(const VoterSurvey& survey, const std::stop_token& stop_token);
   // Returns when the member has ended.
   void run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token);
+  void record_membership();
+  void check_history(const std::stop_token& stop_token);
   void record_exit(int exit_code, std::string_view output);
   // Returns when a probe fails.
   void probe_member(const std::stop_token& stop_token);
@@ -76,6 +79,8 @@ class EtcdSupervisor {
   std::optional<File> directory_lock_;
   Membership membership_;                   // As of the last survey.
   std::optional<Backoff> restart_backoff_;  // Set while starts fail.
+  MembershipFile membership_file_;
+  Clock::time_point next_record_time_;  // In the future after a failed update of that file.
 
   mutable std::mutex mutex_;
   RejoinController controller_;

@@ -11,6 +11,7 @@ namespace weir::replication {
 namespace {
 
 constexpr std::chrono::seconds kClusterIdTimeout{1};
+constexpr std::string_view kForkEvidence = "fork";
 
 Path get_join_record_path(const ReplicaOptions& options) {
   return get_etcd_directory(options) / "recovery-count";
@@ -81,7 +82,10 @@ void HistoryFence::inspect_membership(const Membership& membership, std::string_
     return;
   }
   // The voters that reach only this one then find it in its status.
-  peers_.learn_membership(membership);
+  Membership without_replaced_voters = membership;
+  std::erase_if(without_replaced_voters.members,
+                [](const Member& member) { return member.name.empty(); });
+  peers_.learn_membership(without_replaced_voters);
   const Membership latest = peers_.get_membership();
   const Member* listed = latest.find_member(options_.self.name);
   if (!is_trusted && listed != nullptr && has_same_addresses(*listed, options_.self)) {
@@ -98,6 +102,10 @@ void HistoryFence::record_evidence(std::string_view source) {
   }
 }
 
+void HistoryFence::record_fork() {
+  record_evidence(kForkEvidence);
+}
+
 void HistoryFence::record_join(const Membership& membership) const {
   write_file_atomically(get_join_record_path(options_),
                         std::to_string(count_recoveries(membership)));
@@ -105,6 +113,13 @@ void HistoryFence::record_join(const Membership& membership) const {
 
 void HistoryFence::check_not_superseded() const {
   const std::scoped_lock lock(mutex_);
+  if (evidence_ == kForkEvidence) {
+    throw Error(ErrorCode::unavailable,
+                "voter {} has started alone from an empty or old disk, and its cluster has other "
+                "voters. They lack what it has accepted since. Stop it, move {} aside, list them "
+                "in its configuration, and start it",
+                options_.self.name, quote_text(options_.data_directory.string()));
+  }
   if (evidence_) {
     throw Error(ErrorCode::unavailable,
                 "'weir-server recover' has replaced the cluster of voter {}, as {} shows. If "

@@ -6,8 +6,8 @@
 // directory: it outlasts a restart, and ends when the operator deletes that directory, as the
 // runbook says, or recovers this voter.
 //
-// Two recoveries from one disk image have the same count, so neither is later. The evidence is then
-// an active voter of this cluster that has a quorum in another etcd cluster.
+// Two recoveries from one disk image can have the same number, so that neither is later. The
+// evidence is then an active voter of this cluster that has a quorum in another etcd cluster.
 //
 // A member of the later history that returns with an earlier disk image is not stopped: it is not
 // trusted, and the supervisor replaces its etcd member.
@@ -31,12 +31,16 @@ class HistoryFence {
   // Passes the newest known membership, and that of each other voter that answers, to
   // inspect_membership().
   void inspect_voters(const std::stop_token& stop_token);
-  // `source` says where `membership` is from, for the operator.
+  // `source` says where `membership` is from, for the operator. A member with no name stands for a
+  // voter that the recovery has replaced.
   void inspect_membership(const Membership& membership, std::string_view source);
 
   // Whether `membership` is of a later history than this voter's etcd log. The Raft positions of
   // its voters must then not be compared with this voter's.
   bool has_log_of_earlier_history(const Membership& membership) const;
+
+  // Stops this voter, whose log has forked from that of its cluster.
+  void record_fork();
 
   // Records that the new, empty etcd directory is for the cluster of `membership`. Until a snapshot
   // arrives, the replicated state may be of an earlier history.

@@ -1,6 +1,7 @@
 #include "server/admin/member_routes.h"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -10,6 +11,7 @@
 #include "replication/model/retention.h"
 #include "replication/peer/messages.h"
 #include "server/http/json_body.h"
+#include "server/tier/routes.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -104,6 +106,44 @@ void send_holdings(const MemberRouteParts& parts, net::Request& request, net::Re
              }));
 }
 
+replication::VoterReport read_voter_report(const MemberRouteParts& parts, const Member& voter) {
+  return call_peer<replication::VoterStatus>(parts, voter, replication::ReadVoterStatusCall::kPath,
+                                             replication::wrap_in_envelope(""))
+      .report;
+}
+
+// Throws conflict unless `required_count` of `voters` can read the segments that voters evict.
+void check_bucket_access(const MemberRouteParts& parts, const std::vector<Member>& voters,
+                         size_t required_count) {
+  const std::vector<std::string> problems =
+      list_bucket_problems(*parts.replica.read_current_state(), parts.peers, voters);
+  if (voters.size() - problems.size() < required_count) {
+    throw Error(ErrorCode::conflict, "{}", fmt::join(problems, "; "));
+  }
+}
+
+// Throws unavailable unless a majority of `voters` is in the quorum. Without that, etcd would not
+// remove a leaving voter, and no push would get enough receipts meanwhile.
+void check_remaining_majority(const MemberRouteParts& parts, const std::vector<Member>& voters) {
+  std::atomic<size_t> healthy_count = 0;
+  const auto has_majority = [&] {
+    healthy_count = 0;
+    run_on_threads(voters.size(), voters.size(), [&](size_t index) {
+      try {
+        healthy_count += read_voter_report(parts, voters[index]).has_quorum ? 1 : 0;
+      } catch (const Error& error) {
+        spdlog::debug("voter {} did not report: {}", voters[index].name, error.what());
+      }
+    });
+    return healthy_count >= replication::get_majority(voters.size());
+  };
+  if (!poll_until(has_majority, kPeerTimeout, kPollInterval)) {
+    throw Error(ErrorCode::unavailable,
+                "only {} of the {} voters that would remain are healthy; remove the others first",
+                healthy_count.load(), voters.size());
+  }
+}
+
 // Throws conflict if the unlisted `node` would not leave its own data for this cluster's. A former
 // voter has the state of an earlier history, and no etcd log.
 void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& node) {
@@ -117,10 +157,7 @@ void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& nod
   bool has_etcd_log = false;
   // The etcd member of a removed voter runs for a moment, until the others have rejected it.
   const auto is_waiting = [&] {
-    const replication::VoterReport report =
-        call_peer<replication::VoterStatus>(parts, node, replication::ReadVoterStatusCall::kPath,
-                                            replication::wrap_in_envelope(""))
-            .report;
+    const replication::VoterReport report = read_voter_report(parts, node);
     has_etcd_log = report.has_log;
     return report.standing == replication::Standing::waiting;
   };
@@ -190,20 +227,29 @@ class MemberChange {
   void remove_member(const std::string& name, bool waits_for_data, bool may_shorten_retention) {
     std::vector<Member> remaining =
         get_membership(*parts_.replica.read_current_state()).list_active_voters();
-    waits_for_data &=
-        std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0;
-    waits_for_data &= !remaining.empty();  // RemoveMember refuses that.
+    // RemoveMember refuses the last one.
+    const bool removes_active_voter =
+        std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0 &&
+        !remaining.empty();
+    waits_for_data &= removes_active_voter;
     if (waits_for_data) {
       wait_for_data(remaining, replication::get_majority(remaining.size()));
+      check_bucket_access(parts_, remaining, replication::get_majority(remaining.size()));
       if (remaining.size() == 1) {
         check_last_copies(remaining.front());
       }
+    }
+    if (removes_active_voter) {
+      check_remaining_majority(parts_, remaining);
     }
     if (!may_shorten_retention) {
       check_retention_is_kept(parts_, name);
     }
     parts_.replica.submit(replication::RemoveMember{name});
     wait_until([&] { return find_phase(name) != MemberPhase::leaving; });
+    if (removes_active_voter && find_phase(name)) {
+      throw Error(ErrorCode::conflict, "voter {} has been added again", quote_text(name));
+    }
     if (waits_for_data) {
       wait_for_data(remaining, replication::get_majority(remaining.size()));
     }
@@ -310,6 +356,9 @@ void handle_add(const MemberRouteParts& parts, net::Request& request, net::Respo
   }
   if (get_membership(*parts.replica.get_state()).find_member(member.name) == nullptr) {
     check_not_in_other_cluster(parts, member);
+    if (member.role == Role::voter) {
+      check_bucket_access(parts, {member}, 1);
+    }
   }
   MemberChange(parts, response).add_member(member);
   send_members(response, *parts.replica.get_state());

@@ -1,6 +1,7 @@
 #include "server/node/config.h"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -64,6 +65,18 @@ void read_identity(ConfigTable& table, NodeConfig& config) {
   table.read_parsed("listen", config.listen_address, net::Address::parse);
   table.read_path("data_directory", config.replica.data_directory);
   table.read_path("runtime_directory", config.replica.runtime_directory);
+  table.read_path("membership_file", config.replica.membership_file);
+}
+
+// The package makes /etc/weir read-only for the node, and creates the other directory.
+Path get_default_membership_file(const Path& config_path, const std::string& node_name) {
+  const Path config_directory = std::filesystem::absolute(config_path).parent_path();
+  const Path package_directory = "/var/lib/weir-membership";
+  const bool uses_package_directory =
+      ::access(config_directory.c_str(), W_OK) != 0 && std::filesystem::exists(package_directory);
+  return uses_package_directory
+             ? package_directory / node_name
+             : config_directory / (config_path.filename().string() + ".membership");
 }
 
 void read_voters(ConfigTable& table, std::vector<Member>& voters) {
@@ -274,6 +287,9 @@ NodeConfig parse_node_config(const Path& path, std::string_view text) {
   ConfigTable table(path, text);
   NodeConfig config;
   read_identity(table, config);
+  if (config.replica.membership_file.empty()) {
+    config.replica.membership_file = get_default_membership_file(path, config.replica.self.name);
+  }
   read_cluster(table, config.replica);
   read_storage(table, config);
   read_object_store(table, config.object_store);

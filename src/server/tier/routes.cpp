@@ -6,15 +6,18 @@
 #include "server/http/json_body.h"
 #include "server/tier/writer_fence.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::server {
 namespace {
 
 constexpr std::string_view kProbePath = "/peer/v1/object-store/probes/";
+constexpr std::string_view kNoTableMessage = "its configuration has no [object_store] table";
+constexpr std::chrono::seconds kMemberProbeTimeout{3};
 
 S3Bucket& get_bucket(S3Bucket* bucket) {
   if (bucket == nullptr) {
-    throw Error(ErrorCode::conflict, "its configuration has no [object_store] table");
+    throw Error(ErrorCode::conflict, "{}", kNoTableMessage);
   }
   return *bucket;
 }
@@ -110,6 +113,45 @@ void register_tier_routes(Router& router, replication::ReplicatedLog& log, PeerC
     router.add_route({method, fmt::format("{}{{nonce}}", kProbePath), Access::peer,
                       std::bind_front(handle_probe, bucket)});
   }
+}
+
+std::vector<std::string> list_bucket_problems(const replication::State& state, PeerClient& peers,
+                                              const std::vector<Peer>& voters) {
+  std::vector<std::string> problems;
+  if (const proto::Tier tier = replication::get_tier(state);
+      !tier.settings().is_enabled() && tier.segment_count() == 0) {
+    return problems;
+  }
+  const std::string target = fmt::format("{}{}", kProbePath, generate_nonce());
+  const auto try_call = [&](const Peer& voter, std::string method) -> std::optional<Error> {
+    net::ClientRequest request = peers.make_request(voter, std::move(method), target);
+    request.deadline = get_deadline_after(kMemberProbeTimeout);
+    try {
+      peers.send(voter, request);
+      return std::nullopt;
+    } catch (const Error& error) {
+      return error;
+    }
+  };
+  const std::vector<Peer> members = get_membership(state).list_active_voters();
+  const auto writer =
+      std::ranges::find_if(members, [&](const Peer& member) { return !try_call(member, "PUT"); });
+  const bool is_written = writer != members.end();
+  std::vector<std::optional<Error>> read_errors(voters.size());
+  run_on_threads(voters.size(), voters.size(),
+                 [&](size_t index) { read_errors[index] = try_call(voters[index], "GET"); });
+  for (size_t index = 0; index < voters.size(); ++index) {
+    const std::optional<Error>& error = read_errors[index];
+    if (error && (is_written || std::string_view(error->what()).find(kNoTableMessage) !=
+                                    std::string_view::npos)) {
+      problems.push_back(fmt::format("voter {} cannot use the object store: {}", voters[index].name,
+                                     error->what()));
+    }
+  }
+  if (is_written) {
+    try_call(*writer, "DELETE");
+  }
+  return problems;
 }
 
 nlohmann::json describe_tier(const replication::State& state) {

@@ -13,6 +13,11 @@ namespace weir::server {
 void register_tier_routes(Router& router, replication::ReplicatedLog& log, PeerClient& peers,
                           S3Bucket* bucket);
 
+// Returns a message for each of `voters` that cannot read what an active voter writes to the store,
+// if the cluster uses one. During an outage it finds only voters with no store configured.
+std::vector<std::string> list_bucket_problems(const replication::State& state, PeerClient& peers,
+                                              const std::vector<Peer>& voters);
+
 // The cluster-wide part of the tier's status.
 nlohmann::json describe_tier(const replication::State& state);
 

@@ -21,6 +21,24 @@ std::string make_token_key(std::string_view key_prefix, uint64_t token) {
   return fmt::format("{}{:016x}", make_token_prefix(key_prefix), token);
 }
 
+// The key prefixes of this cluster and of those that it has replaced, but not of a clone's
+// original.
+std::vector<std::string> list_ancestor_key_prefixes(const replication::State& state) {
+  return list_key_prefixes(state, get_clone_round(state));
+}
+
+// The voters with one of the URLs in a token stop if its history is later than theirs.
+Bytes make_token_content(const replication::State& state, const std::string& key_prefix) {
+  replication::Membership membership;
+  if (std::ranges::count(list_ancestor_key_prefixes(state), key_prefix) > 0) {
+    membership = get_membership(state);
+    for (std::string& url : list_replaced_voter_urls(state)) {
+      membership.members.push_back({.url = std::move(url)});
+    }
+  }
+  return replication::wrap_in_envelope(replication::serialize(membership));
+}
+
 struct StoredTokens {
   std::vector<uint64_t> own_tokens;  // Newest first.
   std::set<std::string> foreign_keys;
@@ -82,23 +100,23 @@ bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
     }
   }
   log.submit(command);
-  const Bytes content =
-      replication::wrap_in_envelope(replication::serialize(get_membership(*state)));
   for (const std::string& key_prefix : key_prefixes) {
     const std::string key = make_token_key(key_prefix, command.arguments.token());
-    bucket.put_bytes(key, content);
+    bucket.put_bytes(key, make_token_content(*state, key_prefix));
     inspect_tokens(bucket, log, key_prefix);
   }
   return !get_tier(*log.get_state()).has_second_writer();
 }
 
 void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica) {
-  const std::string key_prefix = list_key_prefixes(*replica.get_state()).back();
   std::set<std::string> keys;
-  bucket.list_objects(make_token_prefix(key_prefix),
-                      [&](std::string_view key) { keys.emplace(key); });
-  for (const uint64_t token : list_writer_tokens(*replica.get_state())) {
-    keys.erase(make_token_key(key_prefix, token));
+  // The recovery of an old image writes only under the prefixes that the image knows.
+  for (const std::string& key_prefix : list_ancestor_key_prefixes(*replica.get_state())) {
+    bucket.list_objects(make_token_prefix(key_prefix),
+                        [&](std::string_view key) { keys.emplace(key); });
+    for (const uint64_t token : list_writer_tokens(*replica.get_state())) {
+      keys.erase(make_token_key(key_prefix, token));
+    }
   }
   for (const std::string& key : keys) {
     Bytes content(kMaxTokenBytes, '\0');

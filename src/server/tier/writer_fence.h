@@ -1,7 +1,8 @@
 // The object store's side of replication/model/writer_tokens.h. A token is the object
 // writers/CLUSTER/TOKEN, once for each key prefix. Those for inherited prefixes stop the deletions
-// of a cluster that still runs in the earlier history. A token holds its cluster's membership, by
-// which that cluster tells its own recovery from a clone.
+// of a cluster that still runs in the earlier history. A token holds its cluster's membership and
+// the URLs of the voters that it has replaced. A clone's token under its original's prefix holds
+// neither.
 //
 // The functions are safe when several voters run them at once, and throw unavailable.
 
@@ -16,8 +17,8 @@ namespace weir::server {
 // Returns whether this cluster is the only known writer. Below kHistoryFormatLevel it returns true.
 bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log);
 
-// Passes the membership in each foreign token under the current key prefix to `replica`. It needs
-// no quorum.
+// Passes the membership in each foreign token to `replica`, except those of a clone's original.
+// It needs no quorum.
 void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica);
 
 // Deletes the foreign tokens under all key prefixes, and submits AdoptObjects.

@@ -1,6 +1,4 @@
 #!/bin/bash
-# Known issue: KS1, KS2.
-# KS1. Promises B1, B2, B3, C25.
 # Trigger: a cluster grows from one voter to three. voter1 reboots with a disk image from when it was the only voter. Its configuration
 #   lists the other two, and it can reach them; only their connections to it fail for the first seconds (a proxy is not up yet).
 # Expected: voter1 asks the others, and then refuses or serves the current refs.

@@ -1,6 +1,4 @@
 #!/bin/bash
-# Known issue: KS1, KS2.
-# KS2. Promises B1, B6, C25.
 # Trigger: a cluster grows from one voter to three. voter1 loses its disk and starts with its original configuration, which lists only
 #   itself. The others' connections to it fail for the first seconds (a proxy is not up yet).
 # Expected: voter1 refuses requests, or serves the repository.
