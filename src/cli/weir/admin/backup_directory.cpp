@@ -326,7 +326,7 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     bool is_kept = age < kept_count;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       const std::string name = repository.at("name");
-      if (repository.at("segments").empty()) {
+      if (!best_so_far.contains(name) && repository.at("segments").empty()) {
         continue;
       }
       const auto [best, is_newest] = best_so_far.try_emplace(name, Completeness::complete);
