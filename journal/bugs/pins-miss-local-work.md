@@ -24,7 +24,7 @@ Git keeps no record of whether a tag was fetched or made here, and the ledger fo
 Membership in a promisor pack also lets `weir sync --force ID` skip the server, and silences the warning about an abandoned detached HEAD. Both ask only whether the commit came from the server. A forced sync to an expired commit fails on its first absent blob.
 
 ## Cost
-A sync to a commit id makes up to a few requests 16 times in a retention period. If the server is unreachable then, it warns after at most 2 s of retries and goes on.
+A sync to a commit id makes up to a few requests 16 times in a retention period. It also adds the workspace to the timer's list. If the server is unreachable when a renewal is due, it warns after at most 2 s of retries and goes on.
 
 ## Tests
 The tests of pins in `tests/integration/test_local_work_survival.py`. They replace four scripts that waited for a real expiry; all passed before their removal.

@@ -150,7 +150,10 @@ def test_git_sees_a_save_of_equal_size_in_the_second_of_the_write(origin, tmp_pa
     workspace.run("config", "core.trustCtime", "false")
     recorded = shutil.copytree(workspace.path, tmp_path / "recorded", symlinks=True)
     Workspace(origin.git, recorded).run("update-index", "--refresh")
-    point = list_calls(new_commit, recorded).index(("sync", recorded))
+    # Only the copy is new to the user's list of workspaces, and adds itself there.
+    calls = list_calls(new_commit, recorded)
+    calls = [call for call in calls if not call[1].parent.name.startswith("workspaces-")]
+    point = calls.index(("sync", recorded))
     process = start_sync(workspace, new_commit, point)
     path = workspace.path / "created"
     try:
