@@ -30,5 +30,6 @@ part of an index update.
 
 **Not covered.** A pack copies whole blocks of commits and trees without the encoder's fallback, so there only a duplicate with the same bytes helps.
 
-**Tests.** `duplicate_entries_test.cpp`, and the cases `push-acknowledged-onto-damaged-duplicate-chunk`, `collection-deletes-last-intact-duplicate-chunk` and
+**Tests.** `duplicate_entries_test.cpp`, and the cases `push-acknowledged-onto-damaged-duplicate-chunk`, `collection-deletes-last-intact-duplicate-chunk`,
+`collection-keeps-duplicate-of-damaged-chunk` and
 `lost-duplicate-object-stops-compaction`.
