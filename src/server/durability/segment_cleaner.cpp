@@ -15,7 +15,6 @@ using storage::SegmentId;
 constexpr Milliseconds kListingInterval = 6h;
 // A revocation also hits older receipts, so it leaves this long for the commands in progress.
 constexpr Milliseconds kMinUncommittedAge = 2s;
-constexpr Milliseconds kMinGracePeriod = 2s;
 // No response is expected to last longer, so a reader is not waited for after this.
 constexpr Milliseconds kMaxBorrowDuration = 24h;
 // A member that was not asked for this long may have been reachable meanwhile.
@@ -41,10 +40,6 @@ bool try_list_directory(Repository& repository) {
 }
 
 }  // namespace
-
-Milliseconds get_reader_grace_period(Milliseconds retention) {
-  return std::clamp<Milliseconds>(retention / 10, kMinGracePeriod, 10min);
-}
 
 SegmentCleaner::SegmentCleaner(Incarnation& incarnation, SegmentTransport& transport,
                                const DiskSpace& disk, Metrics& metrics)

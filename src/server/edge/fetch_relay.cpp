@@ -23,17 +23,6 @@ class RelayError final : public Error {
   explicit RelayError(const Error& error) : Error(error) {}
 };
 
-Sink& start_relayed_response(net::ResponseStream& input, net::Response& response) {
-  response.status = input.get_status();
-  for (const char* name : {"Weir-Error", "Retry-After", "WWW-Authenticate", "Cache-Control"}) {
-    if (const auto value = input.get_headers().find(name)) {
-      response.headers.set(name, *value);
-    }
-  }
-  return response.start_stream(
-      input.get_headers().find("Content-Type").value_or(net::kBinaryContentType));
-}
-
 bool has_band(const git::Packet& packet, git::Band band) {
   return packet.is_data() && packet.payload.starts_with(static_cast<char>(band));
 }

@@ -31,10 +31,7 @@ void copy_headers(std::span<const char* const> names, const net::Headers& source
 
 // Flushes after each read, so that keepalives reach the client.
 void relay_response(net::ResponseStream& input, net::Response& response) {
-  response.status = input.get_status();
-  copy_headers(kResponseHeaders, input.get_headers(), response.headers);
-  Sink& output = response.start_stream(
-      input.get_headers().find("Content-Type").value_or(net::kBinaryContentType));
+  Sink& output = start_relayed_response(input, response);
   Bytes buffer(kRelayBufferBytes, '\0');
   while (const size_t length = input.read(buffer)) {
     output.write(ByteView(buffer).substr(0, length));
@@ -43,6 +40,13 @@ void relay_response(net::ResponseStream& input, net::Response& response) {
 }
 
 }  // namespace
+
+Sink& start_relayed_response(net::ResponseStream& input, net::Response& response) {
+  response.status = input.get_status();
+  copy_headers(kResponseHeaders, input.get_headers(), response.headers);
+  return response.start_stream(
+      input.get_headers().find("Content-Type").value_or(net::kBinaryContentType));
+}
 
 Route WriteForwarder::wrap_route(Route route) {
   return wrap_route(std::move(route), std::bind_front(&WriteForwarder::forward_request, this,

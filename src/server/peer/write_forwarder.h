@@ -13,6 +13,9 @@ struct WritableVoter {
   uint64_t last_id = 0;  // State::get_last_id() of a current state.
 };
 
+// Starts `response` with the status and the headers of a voter's `input`, and returns its body.
+Sink& start_relayed_response(net::ResponseStream& input, net::Response& response);
+
 // Sends requests that change something to a voter that can execute them. Thread-safe.
 class WriteForwarder {
  public:
