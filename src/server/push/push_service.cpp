@@ -65,7 +65,7 @@ class Push {
       throw;
     } catch (const Error& error) {
       // The push stays open, because a further copy may succeed on another node.
-      if (error.get_code() == ErrorCode::unavailable) {
+      if (error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::overloaded) {
         throw UnknownPushOutcome(error.what());
       }
       std::vector<RefRejection> rejections(request_.updates.size(), {.reason = error.what()});
@@ -83,8 +83,10 @@ class Push {
   // Returns `rejections` without the updates that another copy has made.
   std::vector<RefRejection> finalize(std::vector<RefRejection> rejections) {
     if (!rejections.empty()) {
-      const std::vector<uint64_t> applied_indexes = submit(replication::FinalizePush{
-          repository_.get_id(), request_.identity, request_.author, request_.updates});
+      const std::vector<uint64_t> applied_indexes = run_unfinalized_step(request_, [&] {
+        return repository_.get_replica().submit(replication::FinalizePush{
+            repository_.get_id(), request_.identity, request_.author, request_.updates});
+      });
       std::erase_if(rejections, [&](const RefRejection& rejection) {
         return std::ranges::binary_search(applied_indexes, rejection.update_index);
       });
@@ -237,18 +239,6 @@ class Push {
       return proposal_->commit(command);
     } catch (const UnknownCommitOutcome& error) {
       throw UnknownPushOutcome(error.what());
-    }
-  }
-
-  template <replication::Command Type>
-  replication::CommandResult<Type> submit(const Type& command) {
-    try {
-      return repository_.get_replica().submit(command);
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::unavailable) {
-        throw UnknownPushOutcome(error.what());
-      }
-      throw;
     }
   }
 

@@ -104,17 +104,9 @@ void attach_pack(PushRequest& push, Source& pack, bool is_administrator, PushRep
       };
     }
     options.reserve_memory = AdmissionController::RequestScope::reserve_work_memory;
-    try {
-      storage::IngestedPack ingested = storage::ingest_pack(store, reader, pack, options);
-      response.may_have_effect = true;
-      return ingested;
-    } catch (const Error& error) {
-      // An eviction or a lack of memory must not finalize the push, whose sender tries again.
-      if (push.is_repeated && error.get_code() == ErrorCode::overloaded) {
-        throw UnknownPushOutcome(error.what());
-      }
-      throw;
-    }
+    storage::IngestedPack ingested = storage::ingest_pack(store, reader, pack, options);
+    response.may_have_effect = true;
+    return ingested;
   };
 }
 
