@@ -56,6 +56,8 @@ def run_lossy_relay(node, request_pattern, later_response=None):
                             if later_response and not self.drops_response:
                                 self.request.sendall(later_response)
                                 return
+                        # A keepalive would start the response before the commit.
+                        data = data.replace(b"Weir-Accept-Delay: 1\r\n", b"")
                         connection.sendall(data.replace(f" {node.url}/".encode(), b" /", 1))
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as relay:
@@ -68,8 +70,8 @@ def run_lossy_relay(node, request_pattern, later_response=None):
             relay.shutdown()
 
 
-def make_push(ref):
-    objects = make_change(os.urandom(10))
+def make_push(ref, byte_count=10):
+    objects = make_change(os.urandom(byte_count))
     updates = [(ZERO_ID, objects[0].id, ref)]
     return encode_push(updates, encode_pack(objects), "report-status side-band-64k")
 
@@ -157,6 +159,26 @@ def test_repeated_push_in_a_full_queue_is_neither_refused_nor_finalized(start_cl
     assert response.status == 200 and UNKNOWN_OUTCOME in response.text
     assert "overloaded" in response.text and "unpack" not in response.text
     wait_until(lambda: f"ok {MAIN}" in post_push(url, body, headers).text, "the push is accepted")
+
+
+def test_chunked_push_of_a_large_file_gets_keepalives(start_cluster):
+    cluster = start_cluster()
+    url = cluster.get_url(cluster.create_repository())
+    body = make_push(MAIN, 30_000_000)
+    chunks = b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)
+    headers = {"Transfer-Encoding": "chunked"}
+    # The first part exceeds the socket buffers, so the voter has passed its read barrier.
+    with open_request(f"{url}/git-receive-pack", chunks[:-1000], headers) as connection:
+        for voter in cluster.voters[1:]:
+            voter.pause()
+        try:
+            connection.sendall(chunks[-1000:])
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            assert response.read(len(KEEPALIVE)) == KEEPALIVE
+        finally:
+            for voter in cluster.voters[1:]:
+                voter.resume()
 
 
 @pytest.mark.parametrize("encoding", ["identity", "gzip"])
