@@ -61,7 +61,7 @@ has this window under stock Git, but a workspace of real files does not, because
 | Refuse the removals of processes that started before the move | Start times have a resolution of 10 ms, and the move is noticed late, so `mv` followed by `git clean` would fail |
 | **Record the mount's path when a process looks up the parent link, and refuse a Git's removals if it differs** | Chosen. That entry is no longer cached |
 
-It misses a parent that is renamed and renamed back within that one Git command, and a Git that gets the path from `GIT_DIR`.
+It missed a parent that is renamed and renamed back within that one Git command, and a Git that gets the path from `GIT_DIR`. [bugs/git-clean-after-move.md](bugs/git-clean-after-move.md) closes both.
 
 ## Pins
 | Option | Verdict |

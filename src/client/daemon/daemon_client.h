@@ -32,7 +32,7 @@ Bytes encode_workspace_request(const Path& work_tree,
 
 // Starts the daemon unless it runs, and calls `method`. If the daemon ends during the call, another
 // one gets it, so `method` must be idempotent. Throws the handler's Error.
-// With a `timeout` other than zero, it throws unavailable if the daemon is stuck.
+// It throws unavailable if the daemon is paused, or after a `timeout` other than zero.
 Bytes call_daemon(std::string_view method, ByteView request = {},
                   std::chrono::seconds timeout = {});
 

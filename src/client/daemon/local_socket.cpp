@@ -4,6 +4,7 @@
 #include "client/daemon/local_socket.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -23,6 +24,9 @@ constexpr uint64_t kMaxFrameBytes = kGibibyte;
 constexpr Milliseconds kAcceptRetryDelay{100};
 // The server gives up on a caller that neither sends nor receives for this long.
 constexpr std::chrono::seconds kStalledCallerTimeout{30};
+// A call without a timeout checks this often that the server runs, and waits this long for that.
+constexpr Milliseconds kProbeInterval = std::chrono::seconds(2);
+constexpr std::chrono::seconds kProbeTimeout{20};
 
 struct CallFrame {
   proto::CallHeader header;
@@ -109,6 +113,28 @@ CallFrame receive_frame(const FileDescriptor& socket) {
       receive_exactly(socket, load_big_endian<uint32_t>(sizes.data())))};
   frame.body = receive_exactly(socket, load_big_endian<uint32_t>(&sizes[sizeof(uint32_t)]));
   return frame;
+}
+
+// Throws unavailable once the server answers no other call either. Any release answers an unknown
+// method at once.
+void wait_for_response(const FileDescriptor& socket, const Path& socket_path) {
+  pollfd response{.fd = socket.get(), .events = POLLIN};
+  const auto has_response = [&](Milliseconds timeout) {
+    return TEMP_FAILURE_RETRY(::poll(&response, 1, static_cast<int>(timeout.count()))) != 0;
+  };
+  while (!has_response(kProbeInterval)) {
+    const Deadline deadline = get_deadline_after(kProbeTimeout - kProbeInterval);
+    try {
+      try_call(socket_path, "probe", {}, kProbeTimeout);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::conflict && Clock::now() >= deadline &&
+          !has_response({})) {
+        throw Error(ErrorCode::unavailable,
+                    "the process that listens on {} has not answered for {} s; it may be paused",
+                    quote_text(socket_path.native()), kProbeTimeout.count());
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -225,6 +251,9 @@ std::optional<Bytes> try_call(const Path& socket_path, std::string_view method, 
   proto::CallHeader header;
   header.set_method(std::string(method));
   send_frame(socket, header, request);
+  if (timeout.count() == 0) {
+    wait_for_response(socket, socket_path);
+  }
   CallFrame response = receive_frame(socket);
   if (const std::string& code = response.header.error_code(); !code.empty()) {
     throw Error(parse_error_code(code).value_or(ErrorCode::internal), "{}", response.body);

@@ -58,7 +58,8 @@ class Disconnection : public Error {
 };
 
 // Returns nullopt if nothing listens on `socket_path`. Throws the handler's Error, or
-// Disconnection, also after a `timeout` other than zero. Thread-safe.
+// Disconnection, also after a `timeout` other than zero. With zero it waits while the server
+// answers other calls, and throws unavailable after 20 seconds without such an answer. Thread-safe.
 std::optional<Bytes> try_call(const Path& socket_path, std::string_view method,
                               ByteView request = {}, std::chrono::seconds timeout = {});
 

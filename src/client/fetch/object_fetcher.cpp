@@ -75,19 +75,41 @@ std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& 
 ObjectFetcher::ObjectFetcher(LocalRepository& repository, Progress& progress)
     : repository_(repository), progress_(progress), batcher_(kMaxRunningBatchCount) {}
 
+// The configuration may include a file of a mount, whose read is waiting for this call. So Git
+// loads it on another thread, and after a short wait the previous settings serve.
 Remote& ObjectFetcher::get_remote() {
-  const std::scoped_lock lock(remote_mutex_);
+  constexpr std::chrono::seconds kMaxReloadWait{3};
+  std::unique_lock lock(remote_mutex_);
+  const auto is_reloading = [this] {
+    return reload_.valid() && reload_.wait_for(Milliseconds(0)) != std::future_status::ready;
+  };
+  if (config_monitor_ && !is_reloading() && config_monitor_->has_file_changed()) {
+    reload_deadline_ = get_deadline_after(kMaxReloadWait);
+    reload_ = std::async(std::launch::async, [this] { reload_settings(); });
+  }
+  if (is_reloading()) {
+    const std::shared_future<void> reload = reload_;
+    const Deadline deadline = reload_deadline_;
+    lock.unlock();
+    reload.wait_until(deadline);
+    lock.lock();
+  }
+  if (remotes_.empty()) {
+    remotes_.push_back(create_remote(repository_));
+  }
+  return remotes_.back();
+}
+
+void ObjectFetcher::reload_settings() {
   try {
-    if (const auto changed = config_monitor_ ? config_monitor_->open_if_changed() : nullptr) {
-      add_remote(*changed);
+    if (const auto changed = config_monitor_->open_if_changed()) {
+      Remote remote = create_remote(*changed);
+      const std::scoped_lock lock(remote_mutex_);
+      remotes_.push_back(std::move(remote));
     }
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot apply the remote's new settings: {}", error.what()));
   }
-  if (remotes_.empty()) {
-    add_remote(repository_);
-  }
-  return remotes_.back();
 }
 
 void ObjectFetcher::follow_config_changes() {
@@ -95,14 +117,14 @@ void ObjectFetcher::follow_config_changes() {
   config_monitor_.emplace(repository_);
 }
 
-void ObjectFetcher::add_remote(const LocalRepository& configured_repository) {
+Remote ObjectFetcher::create_remote(const LocalRepository& configured_repository) {
   RemoteOptions options = load_workspace_remote_options(configured_repository, progress_);
   if (updates_node_file_) {
     create_directories_durably(repository_.get_directory().get_weir_directory());
   }
   options.nodes.updates_node_file = updates_node_file_;
   options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
-  remotes_.emplace_back(configured_repository.get_remote_url(), std::move(options));
+  return Remote(configured_repository.get_remote_url(), std::move(options));
 }
 
 wire::RefList ObjectFetcher::list_remote_refs(const wire::RefsRequest& request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <list>
 
 #include "client/auth/http_settings.h"
@@ -82,7 +83,8 @@ class ObjectFetcher {
   void merge_packs();
 
  private:
-  void add_remote(const LocalRepository& configured_repository);
+  Remote create_remote(const LocalRepository& configured_repository);
+  void reload_settings();
   std::vector<MissingObject> fetch_batch(std::vector<RequestedBlob> objects,
                                          const std::stop_token& stop_token);
 
@@ -96,6 +98,8 @@ class ObjectFetcher {
   mutable std::mutex remote_mutex_;
   std::list<Remote> remotes_;  // Empty until the first use. The last one is current.
   std::optional<RemoteConfigMonitor> config_monitor_;
+  Deadline reload_deadline_;
+  std::shared_future<void> reload_;  // Its destructor waits, so it is the last member.
 };
 
 // Runs a Git command that fetches other repositories, such as submodules. Those on the remote's

@@ -7,15 +7,16 @@ namespace weir::client {
 RemoteConfigMonitor::RemoteConfigMonitor(const LocalRepository& repository)
     : directory_(repository.get_directory()), settings_(list_settings(repository.get_config())) {}
 
-std::unique_ptr<LocalRepository> RemoteConfigMonitor::open_if_changed() {
+bool RemoteConfigMonitor::has_file_changed() {
   struct stat status{};
   if (::stat((directory_.common_dir / "config").c_str(), &status) != 0) {
-    return nullptr;
+    return false;
   }
   const std::tuple version(status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-  if (std::exchange(file_version_, version) == version) {
-    return nullptr;
-  }
+  return std::exchange(file_version_, version) != version;
+}
+
+std::unique_ptr<LocalRepository> RemoteConfigMonitor::open_if_changed() {
   Config config = Config::load(directory_);
   const Settings settings = list_settings(config);
   if (std::exchange(settings_, settings) == settings) {

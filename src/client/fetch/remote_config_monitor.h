@@ -13,9 +13,12 @@ class RemoteConfigMonitor {
  public:
   explicit RemoteConfigMonitor(const LocalRepository& repository);
 
+  // Returns true once for each change of the repository's own file. It costs one stat(2).
+  bool has_file_changed();
+
   // Returns the repository with its present configuration if the remote's name, URL or connection
-  // settings differ from those at the previous call, and null otherwise. Usually it costs one
-  // stat(2). Throws as LocalRepository's constructor does, once for each change of the file.
+  // settings differ from those at the previous call, and null otherwise. It runs Git, and throws as
+  // LocalRepository's constructor does.
   std::unique_ptr<LocalRepository> open_if_changed();
 
  private:

@@ -69,9 +69,4 @@ void check_fuse_available() {
   }
 }
 
-void flush_mapped_files(const Path& path) {
-  // An old write error of any file would fail this, but concerns only that file.
-  ::syncfs(File::open(path, O_RDONLY | O_DIRECTORY).get_descriptor());
-}
-
 }  // namespace weir::client

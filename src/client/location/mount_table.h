@@ -33,7 +33,4 @@ void remove_mount(const Path& path, bool detaches_if_busy);
 // Throws invalid_input, with what to do, if this user cannot mount with FUSE.
 void check_fuse_available();
 
-// Passes the dirty pages of shared mappings in the mount at `path` to its process.
-void flush_mapped_files(const Path& path);
-
 }  // namespace weir::client

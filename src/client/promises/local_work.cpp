@@ -196,8 +196,10 @@ class LocalWorkFinder {
       read_todo_file(git_directory / name);
     }
     // Only a running mount can write its pending index. The mounted commits cover what it shows.
+    // Following the link makes a mount replace it, if it can.
     if (std::error_code error;
-        is_symlink(git_directory / "index", error) && !exists(git_directory / "index", error)) {
+        is_symlink(git_directory / "index", error) &&
+        (!exists(git_directory / "index", error) || is_symlink(git_directory / "index", error))) {
       return;
     }
     GitDirectory worktree = repository_.get_directory();

@@ -11,6 +11,8 @@
 namespace weir::client {
 namespace {
 
+constexpr char kSubmodulesFileName[] = ".gitmodules";
+
 // A diff with line counts fetches, in one request, the blobs that the reset compares.
 void fetch_reset_blobs(const VirtualWorkspace& workspace,
                        const std::vector<std::string>& operands) {
@@ -25,14 +27,23 @@ void fetch_reset_blobs(const VirtualWorkspace& workspace,
 
 std::optional<Bytes> list_changed_paths(const Path& work_tree, std::string_view token) {
   const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find_at(work_tree);
-  if (!workspace || !can_use_file_monitor(::getppid())) {
+  if (!workspace) {
     return std::nullopt;
   }
+  // Also for a Git that compares stat data, which only a writeback changes.
   flush_mapped_files(work_tree);
+  if (!can_use_file_monitor(::getppid())) {
+    return std::nullopt;
+  }
   if (const auto operands = find_unsafe_reset_operands(::getppid())) {
     fetch_reset_blobs(*workspace, *operands);
   }
-  return try_call_mount(*workspace, kListChangesMethod, token);
+  std::optional<Bytes> changes = try_call_mount(*workspace, kListChangesMethod, token);
+  // `git mv` and `git rm` rewrite this file after they have asked, and would not stage it.
+  if (std::error_code error; changes && exists(work_tree / kSubmodulesFileName, error)) {
+    changes->append(kSubmodulesFileName).push_back('\0');
+  }
+  return changes;
 }
 
 }  // namespace weir::client

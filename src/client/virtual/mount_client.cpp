@@ -1,5 +1,9 @@
 #include "client/virtual/mount_client.h"
 
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "client/auth/token_variable.h"
@@ -19,14 +23,30 @@ namespace {
 
 // A process that is unmounting answers for a moment after its mounts have gone.
 constexpr std::chrono::seconds kUnmountTimeout{2};
+constexpr std::chrono::seconds kRenewalRequestTimeout{3};
+
+GitDirectory get_git_directory(const VirtualWorkspace& workspace) {
+  const Path git_dir = workspace.find_git_directory();
+  return {.git_dir = git_dir, .common_dir = git_dir};
+}
 
 std::vector<std::string> read_token_origins(const VirtualWorkspace& workspace) {
   if (!has_token_variable()) {
     return {};  // Saves a process.
   }
-  const Path git_dir = workspace.find_git_directory();
-  const GitDirectory directory{.git_dir = git_dir, .common_dir = git_dir};
-  return list_token_origins(directory, Config::load(directory));
+  return list_token_origins(get_git_directory(workspace), load_mount_config(workspace));
+}
+
+// The mount has the token already, so the command works without the daemon.
+void pass_token_to_daemon(const VirtualWorkspace& workspace,
+                          const std::vector<std::string>& origins) {
+  try {
+    call_daemon(kRenewPinsMethod, encode_workspace_request(workspace.work_tree, origins),
+                kRenewalRequestTimeout);
+  } catch (const Error& error) {
+    fmt::print(stderr, "weir: warning: cannot pass WEIR_TOKEN on for the renewal of pins: {}\n",
+               error.what());
+  }
 }
 
 // Returns nullopt if no process serves `workspace`. Throws conflict if one does, and the files at
@@ -78,6 +98,43 @@ std::optional<Bytes> try_call_mount(const VirtualWorkspace& workspace, std::stri
   }
 }
 
+// close(2) of any descriptor writes the file's dirty pages and waits. syncfs(2) need not wait.
+void flush_mapped_files(const Path& work_tree) {
+  const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find(work_tree);
+  std::optional<Bytes> paths;
+  try {
+    paths = workspace ? try_call_mount(*workspace, kListMappableFilesMethod) : std::nullopt;
+  } catch (const Error& error) {
+    // A process of release 0.3.0 lacks the method.
+    if (error.get_code() != ErrorCode::conflict) {
+      throw;
+    }
+  }
+  const File root = File::open(work_tree, O_RDONLY | O_DIRECTORY);
+  if (!paths) {
+    ::syncfs(root.get_descriptor());
+    return;
+  }
+  const std::vector<std::string> names = absl::StrSplit(*paths, '\0', absl::SkipEmpty());
+  for (const std::string& name : names) {
+    // A file that has been renamed or removed meanwhile is a change that the mount knows of.
+    const FileDescriptor file(::openat(root.get_descriptor(), name.c_str(),
+                                       O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  }
+}
+
+Config load_mount_config(const VirtualWorkspace& workspace) {
+  const GitDirectory directory = get_git_directory(workspace);
+  try {
+    return Config::load(directory);
+  } catch (const Error&) {
+    if (is_mount_dead(workspace.work_tree)) {
+      remove_mount(workspace.work_tree, /*detaches_if_busy=*/true);
+    }
+    return Config::load(directory);
+  }
+}
+
 bool mount_workspace(const VirtualWorkspace& workspace) {
   const std::vector<std::string> origins = read_token_origins(workspace);
   const std::optional<Bytes> response = offer_token(workspace, origins);
@@ -88,7 +145,7 @@ bool mount_workspace(const VirtualWorkspace& workspace) {
     WorkspaceRegistry::open_mounts().add_workspace(workspace.work_tree);
     WorkspaceRegistry::open_workspaces().add_workspace(workspace.work_tree);
   } else if (!response->empty()) {
-    call_daemon(kRenewPinsMethod, encode_workspace_request(workspace.work_tree, origins));
+    pass_token_to_daemon(workspace, origins);
   }
   warn_of_unmounted_writes(workspace);
   return !response;
@@ -117,7 +174,11 @@ bool recover_workspace(const Path& path) {
 }
 
 Bytes call_mount_process(const Path& git_dir, std::string_view method, ByteView request) {
-  std::optional<Bytes> response = try_call(VirtualStatePaths(git_dir).socket, method, request);
+  // The caller of a switch must hold its locks for as long as the process may still commit it.
+  const std::chrono::seconds timeout =
+      method == kSwitchTreeMethod ? std::chrono::years(1) : std::chrono::seconds();
+  std::optional<Bytes> response =
+      try_call(VirtualStatePaths(git_dir).socket, method, request, timeout);
   if (!response) {
     throw Disconnection();
   }

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "client/store/config.h"
 #include "client/virtual/state/layout.h"
 
 namespace weir::client {
@@ -20,6 +21,13 @@ void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced);
 // and returns true. For any other path it costs a few system calls. Throws an Error with the remedy
 // if `path` is in a copy or a bind mount that cannot work.
 bool recover_workspace(const Path& path);
+
+// Returns once the mount at `work_tree` has got all earlier stores to shared mappings of its files.
+void flush_mapped_files(const Path& work_tree);
+
+// Loads the Git configuration of `workspace`. It removes a dead mount that makes this fail, as one
+// does that has an included file.
+Config load_mount_config(const VirtualWorkspace& workspace);
 
 // Calls the mount process of the workspace with the Git directory `git_dir`.
 Bytes call_mount_process(const Path& git_dir, std::string_view method, ByteView request = {});

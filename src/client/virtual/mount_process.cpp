@@ -4,7 +4,9 @@
 #include <absl/strings/str_split.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "client/auth/token_variable.h"
@@ -13,6 +15,7 @@
 #include "client/promises/local_work.h"
 #include "client/virtual/fuse/control_file_system.h"
 #include "client/virtual/fuse/tree_file_system.h"
+#include "client/virtual/mount_client.h"
 #include "client/virtual/read_only_policy.h"
 #include "client/virtual/state/locked_workspace.h"
 #include "util/child_process.h"
@@ -30,6 +33,32 @@ constexpr std::chrono::seconds kSyncInterval{1};
 constexpr std::chrono::seconds kHistoryInterval{5};
 constexpr std::chrono::minutes kMaintenanceInterval{1};
 constexpr uint64_t kBaseCacheBytes = 32 * kMebibyte;
+
+std::atomic<bool> has_daemon_died = false;
+
+// Both signals may arrive several times: that of the daemon's death once for each of its threads,
+// and SIGTERM from a service manager and from the daemon. A repetition must not end the writeback.
+void catch_repeated_stop_signals() {
+  struct sigaction action{};
+  action.sa_handler = [](int number) {
+    if (number == kDaemonDeathSignal) {
+      has_daemon_died = true;
+    }
+    request_process_stop();
+  };
+  action.sa_flags = SA_RESTART;
+  for (const int number : {SIGTERM, kDaemonDeathSignal}) {
+    ::sigaction(number, &action, nullptr);
+  }
+}
+
+Bytes encode_paths(const std::vector<std::string>& paths) {
+  Bytes encoded;
+  for (const std::string& path : paths) {
+    encoded.append(path).push_back('\0');
+  }
+  return encoded;
+}
 
 class LoggedProgress final : public Progress {
  public:
@@ -84,6 +113,7 @@ class Mount {
         create_read_only_policy(repository_, catalog_, decode_id(checkout.selection().tree_id()));
     nodes_.run_locked([&] { nodes_.set_read_only_policy(std::move(policy)); });
     workspace_.open_mount_point();
+    catch_repeated_stop_signals();
     const VirtualWorkspace location = workspace_.locate();
     tree_file_system_.emplace(
         files_, [this] { return workspace_.locate().work_tree; }, location.name);
@@ -97,6 +127,12 @@ class Mount {
   }
 
   [[noreturn]] void stop_and_exit() {
+    if (has_daemon_died) {
+      // The next command must not reach this process.
+      ::unlink(paths_.socket.c_str());
+      flush_mappings();
+      std::_Exit(EXIT_FAILURE);
+    }
     server_.stop();
     flush_mappings();
     gate_.set_closed(true);
@@ -147,28 +183,43 @@ class Mount {
       prefetcher_.start_read_list(absl::StrSplit(Bytes(paths), '\0', absl::SkipEmpty()));
       return Bytes();
     });
-    add(kListReadsMethod, [this](ByteView) {
-      Bytes paths;
-      for (const std::string& path : history_.list_job_paths()) {
-        paths.append(path).push_back('\0');
-      }
-      return paths;
-    });
+    add(kListReadsMethod, [this](ByteView) { return encode_paths(history_.list_job_paths()); });
+    add(kListMappableFilesMethod, [this](ByteView) { return encode_paths(list_mappable_paths()); });
     add(kUnmountMethod, [this](ByteView) { return unmount(false); });
     add(kDetachMethod, [this](ByteView) { return unmount(true); });
   }
 
-  // A child makes the call, since a process that is killed in a request to its own mount never
-  // ends.
-  void flush_mappings() const {
-    const VirtualWorkspace location = workspace_.locate();
+  std::vector<std::string> list_mappable_paths() {
+    const std::vector<NodeId> ids = tree_file_system_->list_mappable_files();
+    return nodes_.run_locked([&] {
+      std::vector<std::string> paths;
+      for (const NodeId id : ids) {
+        const VirtualNode* node = nodes_.find_node(id);
+        if (auto path = node != nullptr ? node->get_path() : std::nullopt) {
+          paths.push_back(std::move(*path));
+        }
+      }
+      return paths;
+    });
+  }
+
+  // A process that is killed while it waits for its own mount never ends. So a child waits for the
+  // first writeback, which may need a download.
+  void flush_mappings() {
     try {
-      if (std::ranges::count(VirtualWorkspace::list_mounted(), location) > 0) {
-        run_process({.arguments = {"sync", "--file-system", "--", location.work_tree}});
+      const VirtualWorkspace location = workspace_.locate();
+      const std::vector<std::string> paths = list_mappable_paths();
+      if (!paths.empty() && std::ranges::count(VirtualWorkspace::list_mounted(), location) > 0) {
+        ProcessOptions options{.arguments = {"sync", "--"}};
+        for (const std::string& path : paths) {
+          options.arguments.push_back(location.work_tree / path);
+        }
+        run_process(options);
       }
     } catch (const Error& error) {
       spdlog::warn("cannot write back the mapped files: {}", error.what());
     }
+    tree_file_system_->revoke_mappings();
   }
 
   // After a failure, as on a full disk, the files stay where they are until the next call.
@@ -306,6 +357,9 @@ void run_mount_process(const VirtualWorkspace& workspace, absl::FunctionRef<void
   try {
     IndexGate::suspend_index(served.get_paths());
     served.move_git_directory_out();
+    if (const VirtualWorkspace location = served.locate(); is_mount_dead(location.work_tree)) {
+      load_mount_config(location);
+    }
     Mount& mount = *new Mount(served);
     mount.start();
     report_ready();

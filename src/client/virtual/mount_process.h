@@ -5,6 +5,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <csignal>
+
 #include "client/virtual/state/layout.h"
 
 namespace weir::client {
@@ -20,8 +22,14 @@ inline constexpr char kListChangesMethod[] = "list-changes";  // As Git's fsmoni
 // These two take and return paths, each of which ends with a null byte.
 inline constexpr char kPrefetchPathsMethod[] = "prefetch-paths";
 inline constexpr char kListReadsMethod[] = "list-reads";
+// Returns, in that format, the files that may have a writable shared mapping.
+inline constexpr char kListMappableFilesMethod[] = "list-mappable-files";
 inline constexpr char kUnmountMethod[] = "unmount";  // Fails if the mount is busy.
 inline constexpr char kDetachMethod[] = "detach";    // Unmounts it in any case.
+
+// The process gets it when its daemon has died. It then saves the stores to shared mappings and
+// exits. Its dead mounts stay, so that no write goes to the bare mount point.
+inline constexpr int kDaemonDeathSignal = SIGUSR1;
 
 // Removes what a killed process has left, mounts, and calls `report_ready`. After an unmount, a
 // stop signal or the deletion of its socket it exits the process. It returns only if another

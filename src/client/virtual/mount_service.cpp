@@ -1,6 +1,7 @@
 #include "client/virtual/mount_service.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "client/daemon/daemon_client.h"
 #include "client/location/workspace_id.h"
 #include "client/virtual/mount_client.h"
+#include "client/virtual/mount_process.h"
 #include "util/child_process.h"
 #include "util/schema.h"
 #include "util/text.h"
@@ -21,6 +23,8 @@ namespace {
 // A process that crashes more often than this is left to the next command.
 constexpr int kMaxRestartCount = 5;
 constexpr std::chrono::minutes kRestartCountPeriod{1};
+// A start replays the journal, and may wait for weir.retryTimeout.
+constexpr Milliseconds kStartTimeout = std::chrono::minutes(10);
 
 // Returns when the process serves, and throws its error otherwise.
 std::unique_ptr<ChildProcess> start_mount_process(const proto::WorkspaceRequest& request) {
@@ -36,8 +40,13 @@ std::unique_ptr<ChildProcess> start_mount_process(const proto::WorkspaceRequest&
       .added_environment = {request.environment().begin(), request.environment().end()},
       .is_environment_inherited = false,
       .output_descriptor = output.get(),
-      .parent_death_signal = SIGKILL});
+      .parent_death_signal = kDaemonDeathSignal});
   output = {};
+  pollfd report_event{.fd = reports.get_descriptor(), .events = POLLIN};
+  if (TEMP_FAILURE_RETRY(::poll(&report_event, 1, static_cast<int>(kStartTimeout.count()))) == 0) {
+    throw Error(ErrorCode::unavailable, "the mount process of {} has not started within {} ms",
+                quote_text(request.work_tree()), kStartTimeout.count());
+  }
   const Bytes report = read_all(reports, kMebibyte, "the report of a mount process");
   if (report != kMountReadyReport) {
     const size_t end = report.find(' ');
@@ -130,7 +139,10 @@ void MountService::supervise(proto::WorkspaceRequest request, Supervisor& superv
   for (int restart_count = 1;; ++restart_count) {
     const Clock::time_point start = Clock::now();
     std::optional<std::stop_callback<std::function<void()>>> forward_stop;
-    forward_stop.emplace(stop_token, [pid = process->get_pid()] { ::kill(pid, SIGTERM); });
+    forward_stop.emplace(stop_token, [pid = process->get_pid()] {
+      ::kill(pid, SIGTERM);
+      ::kill(pid, SIGCONT);  // A paused process would keep the daemon from ending.
+    });
     const int exit_code = process->wait_for_exit().code;
     forward_stop.reset();
     supervisor.pid = 0;

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N61, KC11.
-# Promises V1 and V7: stock Git works in a mount and sees the true index.
+# Promise: stock Git works in a mount and sees the true index.
 # Trigger: a commit, then `weir unmount` and `weir mount` (a reboot or a restart of the mount's process does the same). The new process
 #   replaces Git's index by a generated one, which has zero stat data for every file that Git or the user has written.
 # Expected: the working tree is clean, so `git diff-index --quiet HEAD` and `git apply --index` succeed, as in a plain checkout.

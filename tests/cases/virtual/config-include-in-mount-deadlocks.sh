@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N62.
-# Promises V1 (stock Git works in a mount) and V11 (a request fails after at most weir.retryTimeout).
+# Promise: stock Git works in a mount, and a request fails after weir.retryTimeout.
 # Trigger: the repository's configuration includes a tracked file of the mount (`git config include.path "$PWD/tools/gitconfig"`)
 #   whose content has not been read yet. The mount's process runs `git config` while it holds the mutex that the read of that file needs.
 # Expected: Git and reads of other files work, or fail within weir.retryTimeout (3 s here).

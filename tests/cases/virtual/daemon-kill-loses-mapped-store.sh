@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N55.
-# Promise V8: if the daemon is killed, no written byte is lost. V5 lists mmap as supported, and no limit excepts it.
+# Promise: if the daemon is killed, no written byte is lost.
 # Trigger: a running program has stored to a shared mapping of a 100 KB file, and the daemon gets SIGKILL. The dirty page is only in the
 #   kernel's cache of the dead mount. On a local disk, the store survives the end of any process.
 # Expected: the file has the store after the next mount, or the program gets an error.

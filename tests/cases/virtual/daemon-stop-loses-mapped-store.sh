@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N55.
-# Promises V5 (mmap works), V6 (a write that succeeds is never lost) and V8 (no written byte is lost when the daemon ends).
+# Promise: a write that succeeds is never lost, also when the daemon ends.
 # Trigger: a program has stored to a shared mapping of a 60 MB tracked file, and `weir daemon stop` runs (STOP_COMMAND=unmount
 #   uses `weir unmount --force`). The mount calls syncfs(2) first, which starts the writeback of a FUSE file and does not wait for it.
 # Expected: the file has the store after the next mount, lost+found has it, or the program or the command gets an error.

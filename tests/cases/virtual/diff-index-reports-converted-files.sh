@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N61, KC11.
-# Promises V1 and V7: stock Git works in a mount and sees the true index; a sync follows the rules of a real checkout.
+# Promise: stock Git works in a mount and sees the true index; a sync follows the rules of a real checkout.
 # Trigger: a file with `eol=crlf`. The generated index has zero stat data for each converted file.
 # Expected: after a clone or a sync, `git diff-index --quiet HEAD` exits with 0, as in a workspace of real files. Build scripts use it
 #   to mark a version as dirty.

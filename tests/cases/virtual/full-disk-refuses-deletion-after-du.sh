@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N66.
-# Promise V12: on a full disk, writes fail with ENOSPC while reads and deletions continue.
+# Promise: on a full disk, writes fail with ENOSPC while reads and deletions continue.
 # Trigger: a build output fills the disk below a mount of 12,000 directories, and the user runs `du -s` to find it.
 #   Each directory that is looked up for the first time appends a journal record, which uses up the journal's reserve of 1 MiB.
 # Expected: `rm output.bin` succeeds and frees its space.

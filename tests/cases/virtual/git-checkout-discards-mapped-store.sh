@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N55.
-# Promises V1, V5 and V6: stock Git and mmap work in a mount, and a write that succeeds is never lost.
+# Promise: stock Git and mmap work in a mount, and a write that succeeds is never lost.
 # Trigger: a running program has stored to a shared mapping of a 60 MB tracked file, and the user runs `git checkout other`, which has
 #   another version of it. The fsmonitor hook calls syncfs(2), which starts the writeback of a FUSE file and does not wait for it.
 # Expected: as in a plain checkout, Git refuses to overwrite the local change.

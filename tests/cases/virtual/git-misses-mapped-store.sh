@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N55.
-# Promises V1 and V5: stock Git and mmap work in a mount. The manual says that the fsmonitor hook flushes dirty mappings.
+# Promise: stock Git and mmap work in a mount. The manual says that the fsmonitor hook flushes dirty mappings.
 # Trigger: a running program has stored to a shared mapping of a 60 MB tracked file, and the user runs `git commit -a`.
 #   The hook calls syncfs(2), which starts the writeback of a FUSE file and does not wait for it.
 # Expected: as in a plain checkout, the commit has the store.

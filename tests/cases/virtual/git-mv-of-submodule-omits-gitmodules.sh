@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N58.
-# Promises V1 and W1: stock Git works in a mount as in a plain checkout.
+# Promise: stock Git works in a mount as in a plain checkout.
 # Trigger: `git mv SUBMODULE NEW_PATH && git commit` (or `git rm SUBMODULE`). Git asks the fsmonitor hook, which `weir clone --virtual` sets
 #   and the manual says to keep, before it rewrites .gitmodules. It then takes that file for unchanged and does not stage it.
 # Expected: the commit has the moved gitlink and the new path in .gitmodules.

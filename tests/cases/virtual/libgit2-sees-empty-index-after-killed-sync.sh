@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N56, KC2.
-# Promise V7: Git sees the true index or fails, and never an empty one. (Stock Git does fail here; libgit2 and dulwich do not.)
+# Promise: Git sees the true index or fails, and never an empty one. (Stock Git does fail here; libgit2 and dulwich do not.)
 # Trigger: `weir sync` is killed between the switch of the files and the move of HEAD. `index` is then a symbolic link that gives EIO, and
 #   libgit2 and dulwich take a file that they cannot stat for absent. A tool that is built on them commits one new file.
 # Expected: the library fails, or the commit keeps the other files.

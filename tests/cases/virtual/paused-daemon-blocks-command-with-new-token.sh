@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N62.
-# Promises C1 (pauses of any length), V1 (every weir command works in a mount) and H12 (a stalled daemon causes a delay of seconds).
+# Promise: a paused daemon delays a command in a mount by seconds.
 # Trigger: the daemon is paused, its mount still serves, and a command brings a WEIR_TOKEN that the mount has not seen, as each job of a
 #   build agent does. mount_workspace() calls the daemon's renew-pins method with no timeout.
 # Expected: `weir status` works or fails within seconds, as it does for a follower or for transfer between hosts.

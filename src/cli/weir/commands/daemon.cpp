@@ -1,7 +1,9 @@
 #include "client/daemon/daemon.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
+#include <list>
 #include <nlohmann/json.hpp>
 
 #include "cli/weir/commands.h"
@@ -18,6 +20,7 @@
 #include "client/virtual/mount_service.h"
 #include "util/child_process.h"
 #include "util/memory_limit.h"
+#include "util/retry.h"
 #include "util/text.h"
 
 namespace weir::cli {
@@ -29,6 +32,12 @@ constexpr char kExamples[] =
 Examples:
   weir --json daemon status
   weir daemon stop             also unmounts every virtual workspace)";
+
+// A workspace delays the next one for at most this long.
+constexpr std::chrono::seconds kNextWorkspaceDelay{5};
+// A command that runs for this long after the last one has started is killed.
+constexpr std::chrono::minutes kWorkspaceCommandTimeout{10};
+constexpr Milliseconds kExitPollInterval{10};
 
 client::DaemonServices create_services(client::LocalServer& server) {
   client::DaemonServices services;
@@ -105,12 +114,32 @@ void run_for_each_workspace(const client::WorkspaceRegistry& registry,
                     "in it, or its pins expire",
                     quote_text(work_tree.native())));
   };
+  const File null_device = File::open("/dev/null", O_RDWR);
+  std::list<std::pair<Path, ChildProcess>> commands;
   for (const client::RegisteredWorkspace& workspace : registry.list_workspaces(report_missing)) {
-    ProcessOptions options{.arguments = arguments, .added_environment = workspace.environment};
+    ProcessOptions options{.arguments = arguments,
+                           .added_environment = workspace.environment,
+                           .input_descriptor = null_device.get_descriptor(),
+                           .output_descriptor = null_device.get_descriptor()};
     options.arguments.push_back(workspace.work_tree);
     options.added_environment.emplace_back("GIT_TERMINAL_PROMPT=0");
     ::umask(workspace.umask);
-    (run_process(options).exit.code == 0 ? completed : failed).push_back(workspace.work_tree);
+    ChildProcess& process = commands.emplace_back(workspace.work_tree, options).second;
+    poll_until([&] { return process.check_exit().has_value(); }, kNextWorkspaceDelay,
+               kExitPollInterval);
+  }
+  const Deadline deadline = get_deadline_after(kWorkspaceCommandTimeout);
+  for (auto& [work_tree, process] : commands) {
+    while (!process.check_exit() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kExitPollInterval);
+    }
+    const std::optional<ProcessExit> exit = process.check_exit();
+    if (!exit) {
+      console.get_progress().warn(fmt::format("the command for {} has not ended within {} minutes",
+                                              quote_text(work_tree.native()),
+                                              kWorkspaceCommandTimeout.count()));
+    }
+    (exit && exit->code == 0 ? completed : failed).push_back(work_tree);
   }
   if (!failed.empty()) {
     throw Error(ErrorCode::unavailable, "the errors above concern these workspaces:{}",

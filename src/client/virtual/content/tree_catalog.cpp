@@ -24,6 +24,7 @@ constexpr size_t kShardCount = 1;
 constexpr size_t kTreesPerRequest = 2048;
 constexpr size_t kParallelRequestCount = 4;
 constexpr size_t kMinSurplusTreeCount = 1000;
+constexpr uint64_t kPlaceholderSize = 1;
 
 bool is_before(const git::TreeEntry& left, const git::TreeEntry& right) {
   return git::compare_tree_entries(left, right) < 0;
@@ -74,6 +75,24 @@ void append_sizes_entry(Bytes& record, const git::ObjectId& tree, ByteView encod
 }
 
 }  // namespace
+
+// Only 256 blobs have that size.
+bool is_placeholder_size(const git::ObjectId& id, uint64_t size) {
+  if (size != kPlaceholderSize || id.is_zero()) {
+    return false;
+  }
+  static const absl::flat_hash_set<git::ObjectId> one_byte_blobs = [] {
+    absl::flat_hash_set<git::ObjectId> ids;
+    for (const auto algorithm : {git::HashAlgorithm::sha1, git::HashAlgorithm::sha256}) {
+      for (int value = 0; value <= UINT8_MAX; ++value) {
+        ids.insert(
+            git::hash_object(algorithm, git::ObjectType::blob, Bytes(1, static_cast<char>(value))));
+      }
+    }
+    return ids;
+  }();
+  return !one_byte_blobs.contains(id);
+}
 
 TreeListing::TreeListing(git::HashAlgorithm algorithm, Bytes content)
     : content_(std::move(content)) {
@@ -302,21 +321,15 @@ BlobSizes TreeCatalog::collect_sizes(const git::ObjectId& tree) {
   }
   for (size_t start = 0; start < absent.size(); start += wire::kMaxQueriedObjects) {
     const size_t count = std::min(wire::kMaxQueriedObjects, absent.size() - start);
-    wire::proto::SizesRequest request;
+    std::vector<git::ObjectId> ids;
     for (const ListedEntry* entry : std::span(absent).subspan(start, count)) {
-      request.mutable_blob_ids()->append(entry->id.get_bytes());
+      ids.push_back(entry->id);
     }
-    const auto check = [&](const wire::proto::SizesResponse& received) {
-      check_size_count(received.blob_sizes().size(), count);
-      for (int index = 0; index < received.blob_sizes_size(); ++index) {
-        check_stated_size(absent[start + index]->id, received.blob_sizes(index));
-      }
-    };
-    const wire::proto::SizesResponse response = send_request(fetcher_.get_remote(), request, check);
-    for (int index = 0; index < response.blob_sizes_size(); ++index) {
+    const std::vector<int64_t> received_sizes = request_blob_sizes(ids);
+    for (size_t index = 0; index < count; ++index) {
       // A file that has expired still needs a size, at which reading it gives the error.
-      const int64_t size = response.blob_sizes(index);
-      sizes[absent[start + index]->blob_index] = size < 0 ? 1 : size;
+      const int64_t size = received_sizes[index];
+      sizes[absent[start + index]->blob_index] = size < 0 ? kPlaceholderSize : size;
       if (size < 0) {
         const std::scoped_lock lock(mutex_);
         incomplete_trees_.insert(tree);
@@ -324,6 +337,27 @@ BlobSizes TreeCatalog::collect_sizes(const git::ObjectId& tree) {
     }
   }
   return sizes;
+}
+
+std::optional<uint64_t> TreeCatalog::fetch_blob_size(const git::ObjectId& id) {
+  if (const std::optional<git::ObjectHeader> header = objects_.try_read_header(id)) {
+    return header->size;
+  }
+  const int64_t size = run_cancellably([this, id] { return request_blob_sizes({id}).front(); });
+  return size < 0 ? std::nullopt : std::optional<uint64_t>(size);
+}
+
+std::vector<int64_t> TreeCatalog::request_blob_sizes(const std::vector<git::ObjectId>& ids) {
+  wire::proto::SizesRequest request;
+  request.set_blob_ids(wire::join_ids(ids));
+  const auto check = [&](const wire::proto::SizesResponse& received) {
+    check_size_count(received.blob_sizes().size(), ids.size());
+    for (int index = 0; index < received.blob_sizes_size(); ++index) {
+      check_stated_size(ids[index], received.blob_sizes(index));
+    }
+  };
+  const wire::proto::SizesResponse response = send_request(fetcher_.get_remote(), request, check);
+  return {response.blob_sizes().begin(), response.blob_sizes().end()};
 }
 
 void TreeCatalog::store_sizes(const std::vector<std::pair<git::ObjectId, BlobSizes>>& trees) {

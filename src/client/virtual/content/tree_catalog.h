@@ -43,6 +43,9 @@ using ListingPointer = std::shared_ptr<const TreeListing>;
 using BlobSizes = std::vector<uint64_t>;
 using SizesPointer = std::shared_ptr<const BlobSizes>;
 
+// Whether `size` stands in for that of the blob `id`, which the cluster lacked when it was asked.
+bool is_placeholder_size(const git::ObjectId& id, uint64_t size);
+
 struct ResolvedFile {
   git::ObjectId id;
   git::ObjectId tree;  // Of its directory.
@@ -74,6 +77,8 @@ class TreeCatalog {
   // empties its caches, once those trees are the majority.
   void fetch_all_sizes(const SelectedTree& selection);
   bool has_surplus_sizes() const;
+  // Asks again for the size of one blob. Returns nullopt if the cluster still lacks it.
+  std::optional<uint64_t> fetch_blob_size(const git::ObjectId& id);
 
   // Calls `visit` for each directory of `selection`, with its path and a slash, or with "".
   using DirectoryVisitor =
@@ -88,6 +93,8 @@ class TreeCatalog {
   bool try_store_local_sizes(const git::ObjectId& tree);
   // For a tree that only the local repository has.
   BlobSizes collect_sizes(const git::ObjectId& tree);
+  // The size is negative for a blob that the cluster lacks.
+  std::vector<int64_t> request_blob_sizes(const std::vector<git::ObjectId>& ids);
   void store_sizes(const std::vector<std::pair<git::ObjectId, BlobSizes>>& trees);
   void load_record(ByteView record);
 

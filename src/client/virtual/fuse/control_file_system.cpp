@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kObjectsPrefix = "/objects/";
 constexpr std::string_view kPackDirectory = "/objects/pack";
+constexpr std::string_view kUnavailableIndexName = "unavailable-index";
 constexpr size_t kFanOutDigits = 2;
 constexpr mode_t kReadPermissions = S_IRUSR | S_IRGRP | S_IROTH;
 constexpr mode_t kSearchPermissions = S_IXUSR | S_IXGRP | S_IXOTH;
@@ -82,6 +83,9 @@ int get_status(const char* c_path, struct stat* status, fuse_file_info* file) {
       status->st_mode = S_IFDIR | kReadPermissions | kSearchPermissions;
     } else if (path.substr(1) == get_index_trigger_name()) {
       status->st_mode = S_IFLNK | ACCESSPERMS;
+    } else if (path.substr(1) == kUnavailableIndexName) {
+      status->st_mode = S_IFREG | kReadPermissions;
+      status->st_size = kKibibyte;  // A reader may skip an empty file.
     } else {
       status->st_mode = S_IFREG | kReadPermissions;
       status->st_size =
@@ -90,17 +94,22 @@ int get_status(const char* c_path, struct stat* status, fuse_file_info* file) {
   });
 }
 
+// libgit2 and dulwich take a link that they cannot follow for an empty index. So after a failure it
+// leads to a file that exists, and that can be neither opened nor locked.
 int read_link(const char* /*path*/, char* buffer, size_t size) {
-  const int result = serve([&] {
-    const Path index = call_cancellably(&IndexGate::materialize_index, &get_file_system().gate,
-                                        fuse_get_context()->pid);
-    *fmt::format_to_n(buffer, size - 1, "{}", index.native()).out = '\0';
+  Path index = kUnavailableIndexName;
+  serve([&] {
+    index = call_cancellably(&IndexGate::materialize_index, &get_file_system().gate,
+                             fuse_get_context()->pid);
   });
-  // Git would take ENOENT for an empty index.
-  return result == -ENOENT ? -EIO : result;
+  *fmt::format_to_n(buffer, size - 1, "{}", index.native()).out = '\0';
+  return 0;
 }
 
 int open_file(const char* path, fuse_file_info* file) {
+  if (std::string_view(path).substr(1) == kUnavailableIndexName) {
+    return -EIO;
+  }
   return serve([&] {
     auto opened = std::make_unique<AlternateFile>(get_file(path));
     // Git maps the file, where a failure to fetch would be SIGBUS.

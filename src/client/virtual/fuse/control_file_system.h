@@ -6,8 +6,9 @@
 namespace weir::client {
 
 // What stock Git finds through the Git directory of a virtual workspace:
-//   index-----...   a symbolic link to the index, which reading the link materializes
-//   objects/        the BlobAlternate
+//   index-----...      a symbolic link to the index, which reading the link materializes
+//   unavailable-index  where that link leads if that fails; opening it gives EIO
+//   objects/           the BlobAlternate
 struct ControlFileSystem {
   IndexGate& gate;
   BlobAlternate& alternate;

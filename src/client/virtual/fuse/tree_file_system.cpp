@@ -1,8 +1,10 @@
 #include "client/virtual/fuse/tree_file_system.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "client/virtual/fuse/fuse_support.h"
+#include "client/virtual/fuse/mappable_files.h"
 #include "client/virtual/fuse/move_guard.h"
 #include "client/virtual/fuse/watcher_notifier.h"
 #include "client/virtual/state/layout.h"
@@ -15,6 +17,7 @@ struct TreeSessionState {
   const std::string parent_link_name;
   MoveGuard move_guard;
   WatcherNotifier notifier;
+  MappableFiles mappable_files;
 };
 
 namespace {
@@ -89,8 +92,8 @@ void serve_entry(fuse_req_t request, absl::FunctionRef<NodeStatus(FileTree&)> op
 void initialize(void* /*state*/, fuse_conn_info* connection) {
   connection->want |=
       connection->capable & (FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPLICIT_INVAL_DATA);
-  // Without an open request, O_TRUNC has to arrive as a change of size. An asynchronous direct
-  // read could not be interrupted.
+  // open_file() does not truncate, so O_TRUNC has to arrive as a change of size. An asynchronous
+  // direct read could not be interrupted.
   connection->want &= ~(FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                         FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_SPLICE_READ);
   connection->max_background = kMaxBackgroundRequests;
@@ -121,8 +124,9 @@ void forget_node(fuse_req_t request, fuse_ino_t id, uint64_t count) {
 
 void get_status(fuse_req_t request, fuse_ino_t id, fuse_file_info* /*file*/) {
   serve(request, [&](FileTree& tree) {
+    const bool is_cacheable = id == kParentLinkId || tree.resolve_size(id);
     const struct stat status = id == kParentLinkId ? get_parent_link().status : tree.get_status(id);
-    fuse_reply_attr(request, &status, kCacheSeconds);
+    fuse_reply_attr(request, &status, is_cacheable ? kCacheSeconds : 0);
   });
 }
 
@@ -148,7 +152,8 @@ void change_status(fuse_req_t request, fuse_ino_t id, struct stat* values, int f
                    fuse_file_info* /*file*/) {
   serve(request, [&](FileTree& tree) {
     const struct stat status = tree.change_status(id, to_status_change(*values, fields));
-    fuse_reply_attr(request, &status, kCacheSeconds);
+    // A size of 1 may be a placeholder, which get_status() resolves.
+    fuse_reply_attr(request, &status, status.st_size == 1 ? 0 : kCacheSeconds);
   });
 }
 
@@ -207,14 +212,38 @@ void rename_node(fuse_req_t request, fuse_ino_t old_directory, const char* old_n
   });
 }
 
-// The kernel then opens every file, or every directory, by itself.
+// The kernel then opens every directory by itself.
 void decline_open(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* /*file*/) {
   fuse_reply_err(request, ENOSYS);
+}
+
+// The handle is nonzero if it allows a writable shared mapping.
+void open_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
+  serve(request, [&](FileTree& /*tree*/) {
+    MappableFiles& mappable_files = get_state(request).mappable_files;
+    const bool is_mappable = (file->flags & O_ACCMODE) == O_RDWR;
+    if (is_mappable) {
+      mappable_files.add_handle(id);
+    }
+    file->fh = is_mappable ? 1 : 0;
+    file->keep_cache = 1;
+    if (fuse_reply_open(request, file) != 0 && is_mappable) {
+      mappable_files.remove_handle(id);
+    }
+  });
+}
+
+void release_file(fuse_req_t request, fuse_ino_t id, fuse_file_info* file) {
+  if (file->fh != 0) {
+    get_state(request).mappable_files.remove_handle(id);
+  }
+  fuse_reply_err(request, 0);
 }
 
 void read_file(fuse_req_t request, fuse_ino_t id, size_t size, off_t offset,
                fuse_file_info* /*file*/) {
   serve(request, [&](FileTree& tree) {
+    get_state(request).mappable_files.check_not_frozen(id);
     const Bytes data = tree.read_file(id, offset, size);
     fuse_reply_buf(request, data.data(), data.size());
   });
@@ -234,6 +263,10 @@ std::optional<std::string> replace_git_file(fuse_req_t request, fuse_ino_t id, B
 void write_file(fuse_req_t request, fuse_ino_t id, const char* data, size_t size, off_t offset,
                 fuse_file_info* file) {
   serve(request, [&](FileTree& tree) {
+    if (file->writepage == 0) {
+      // The call would put a page into the kernel's cache, where it could be mapped again.
+      get_state(request).mappable_files.check_not_frozen(id);
+    }
     const auto git_file = offset == 0 ? replace_git_file(request, id, {data, size}) : std::nullopt;
     tree.write_file(id, offset, git_file ? ByteView(*git_file) : ByteView(data, size),
                     file->writepage != 0 ? WriteOrigin::mapping : WriteOrigin::system_call);
@@ -309,9 +342,10 @@ constexpr fuse_lowlevel_ops kOperations = {
     .symlink = create_symbolic_link,
     .rename = rename_node,
     .link = link_node,
-    .open = decline_open,
+    .open = open_file,
     .read = read_file,
     .write = write_file,
+    .release = release_file,
     .fsync = sync_node,
     .opendir = decline_open,
     .readdir = list_directory<false>,
@@ -326,7 +360,7 @@ constexpr fuse_lowlevel_ops kOperations = {
 TreeFileSystem::TreeFileSystem(FileTree& tree, const std::function<Path()>& locate,
                                std::string_view source)
     : state_(*new TreeSessionState{tree, std::string(source), get_parent_link_name(source),
-                                   MoveGuard(locate)}) {
+                                   MoveGuard(locate, source)}) {
   const Path mount_point = locate();
   FuseArguments arguments(source, kTreeFileSystemType, "default_permissions");
   session_ = fuse_session_new(arguments.get(), &kOperations, sizeof(kOperations), &state_);
@@ -356,6 +390,17 @@ void TreeFileSystem::invalidate_caches(const SwitchPlan& plan) const {
   }
   for (const NodeId directory : plan.stale_directories) {
     fuse_lowlevel_notify_inval_inode(session_, directory, 0, 0);
+  }
+}
+
+std::vector<NodeId> TreeFileSystem::list_mappable_files() const {
+  return state_.mappable_files.list_files();
+}
+
+// The kernel unmaps each page, writes it if it is dirty, and waits for the reply.
+void TreeFileSystem::revoke_mappings() const {
+  for (const NodeId id : state_.mappable_files.freeze_files()) {
+    fuse_lowlevel_notify_inval_inode(session_, id, 0, 0);
   }
 }
 

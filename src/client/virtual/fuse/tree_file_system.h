@@ -11,9 +11,8 @@ struct TreeSessionState;
 
 // Shows a FileTree at a path, until it is unmounted or the process exits.
 //
-// The kernel caches names, attributes and content without a time limit, and opens files without
-// asking. So a warm read costs what it costs on a local disk, and a sync has to say what it
-// changed.
+// The kernel caches names, attributes and content without a time limit. So a warm read needs no
+// request but the open, and a sync has to say what it changed.
 //
 // The process must never use its own mount: it could not be killed while waiting for itself.
 class TreeFileSystem {
@@ -27,6 +26,12 @@ class TreeFileSystem {
   // Raises the inotify events of the plans since the last call, under the same conditions.
   // `mount_point` is where the mount is now.
   void notify_watchers(const Path& mount_point) const;
+
+  // The files that may have a writable shared mapping. Thread-safe.
+  std::vector<NodeId> list_mappable_files() const;
+  // Before the process exits: writes their dirty pages back, and removes all their pages, so that a
+  // later store raises SIGBUS instead of being lost. Call it as invalidate_caches().
+  void revoke_mappings() const;
 
  private:
   TreeSessionState& state_;  // The threads of libfuse use it until the process exits.

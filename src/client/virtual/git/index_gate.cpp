@@ -73,9 +73,8 @@ void create_trigger_link(const VirtualStatePaths& paths) {
   }
 }
 
-UntrackedCacheScope read_untracked_cache_scope(const GitDirectory& directory,
+UntrackedCacheScope read_untracked_cache_scope(const GitDirectory& directory, const Config& config,
                                                const Path& work_tree) {
-  const Config config = Config::load(directory);
   const Path user_rules =
       config.get_path("core.excludesfile").value_or(get_user_config_directory() / "git/ignore");
   std::error_code unreadable;
@@ -84,15 +83,6 @@ UntrackedCacheScope read_untracked_cache_scope(const GitDirectory& directory,
               ? read_file_if_exists(user_rules)
               : std::nullopt,
           config.get_string("status.showuntrackedfiles") == "all"};
-}
-
-// Git reads, and so downloads, every file whose time is in the same second as the index file's.
-void wait_for_next_second(FileTime time) {
-  const FileTime end = (time / kNanosecondsPerSecond + 1) * kNanosecondsPerSecond;
-  for (FileTime rest = end - get_file_clock_time(); rest > 0 && rest <= 2 * kNanosecondsPerSecond;
-       rest = end - get_file_clock_time()) {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(rest));
-  }
 }
 
 }  // namespace
@@ -315,16 +305,19 @@ void IndexGate::generate_index_file(const proto::CheckoutState& checkout, const 
     return nodes_.run_locked([this] { return nodes_.get_commit_count(); });
   };
   std::optional<StagedFile> staged;
+  const Config config = Config::load(directory_);
   const auto write_index = [&] {
+    LocalFileVerifier verifier(directory_, config, objects_, nodes_);
     staged.emplace(directory_.get_weir_directory() / "locks");
-    generate_index(nodes_, catalog_, checkout, change_log_.get_token(),
-                   read_untracked_cache_scope(directory_, workspace_.locate().work_tree),
+    generate_index(nodes_, catalog_, verifier, checkout, change_log_.get_token(),
+                   read_untracked_cache_scope(directory_, config, workspace_.locate().work_tree),
                    staged->get_file());
     staged->get_file().sync();
   };
   const uint64_t commit_count = get_commit_count();
   const FileTime start_time = get_file_clock_time();
   write_index();
+  // Git reads, and so downloads, every file whose time is in the same second as the index file's.
   wait_for_next_second(checkout.time());
   // The index shows every edit that began before this time.
   FileTime valid_time = get_file_clock_time();

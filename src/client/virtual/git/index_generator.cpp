@@ -28,7 +28,8 @@ struct DirectoryView {
     git::ObjectId blob;       // Zero unless it is a file that has its blob.
     uint32_t git_mode = 0;
     StatData stat;
-    NodeId local_file_id = 0;  // Nonzero for a file that has been written.
+    NodeId local_file_id = 0;                // Nonzero for a file that has been written.
+    std::optional<std::string> link_target;  // Of a link that has been written.
   };
 
   git::ObjectId source;
@@ -44,6 +45,28 @@ struct DirectoryView {
     return entry != entries.end() ? &entry->second : nullptr;
   }
 };
+
+DirectoryView::Child copy_file(const NodeTable& nodes, const VirtualNode& node) {
+  const bool is_local_link = S_ISLNK(node.mode) && node.object_id.is_zero();
+  return {0,
+          node.object_id,
+          node.get_git_mode(),
+          StatData::from_status(nodes.get_status(node)),
+          node.has_local_file() ? node.id : 0,
+          is_local_link ? std::optional(node.link_target) : std::nullopt};
+}
+
+// What an index entry records of its file.
+struct FileState {
+  StatData stat;                // Zeros unless the file certainly has the entry's content.
+  bool has_other_mode = false;  // Git decides by core.fileMode whether that is a change.
+};
+
+// With the size 0, Git compares the content instead of reporting a changed size.
+StatData clear_placeholder_size(StatData stat, const git::ObjectId& blob) {
+  stat.size = is_placeholder_size(blob, stat.size) ? 0 : stat.size;
+  return stat;
+}
 
 DirectoryView copy_directory(NodeTable& nodes, NodeId id) {
   return nodes.run_locked([&] {
@@ -61,9 +84,7 @@ DirectoryView copy_directory(NodeTable& nodes, NodeId id) {
         entry = {.directory_id = child->directory ? child->id : 0};
       }
       if (child != nullptr && !child->directory) {
-        entry = {0, child->object_id, child->get_git_mode(),
-                 StatData::from_status(nodes.get_status(*child)),
-                 child->has_local_file() ? child->id : 0};
+        entry = copy_file(nodes, *child);
       }
     }
     return view;
@@ -72,10 +93,11 @@ DirectoryView copy_directory(NodeTable& nodes, NodeId id) {
 
 class IndexGenerator {
  public:
-  IndexGenerator(NodeTable& nodes, TreeCatalog& catalog, const proto::CheckoutState& checkout,
-                 File& file)
+  IndexGenerator(NodeTable& nodes, TreeCatalog& catalog, LocalFileVerifier& verifier,
+                 const proto::CheckoutState& checkout, File& file)
       : nodes_(nodes),
         catalog_(catalog),
+        verifier_(verifier),
         checkout_(checkout),
         selection_(SelectedTree::decode(checkout.selection())),
         next_staged_(checkout.staged_entries().begin()),
@@ -140,11 +162,11 @@ class IndexGenerator {
         is_tree_exact &= add_subdirectory(entry, coverage, view, shown, cached, untracked);
         continue;
       }
-      const StatData stat = find_stat_data(entry, view, shown, sizes.get());
+      const FileState state = find_stat_data(entry, view, shown, sizes.get());
       if (entry.name == ".gitignore") {
         untracked.ignore_file = entry.id;
       }
-      add_tree_entry(entry, stat, /*skips_worktree=*/coverage == git::Coverage::none);
+      add_tree_entry(entry, state, /*skips_worktree=*/coverage == git::Coverage::none);
     }
     // Git's index cannot hold an empty directory.
     if (is_tree_exact && is_dirty_.size() > first_index) {
@@ -205,18 +227,14 @@ class IndexGenerator {
     });
   }
 
-  // Returns zeros unless the mount certainly shows the blob of `entry`.
-  StatData find_stat_data(const git::TreeEntry& entry, const DirectoryView& view,
-                          const ListedEntry* shown, const BlobSizes* sizes) const {
+  // `entry_` has its path.
+  FileState find_stat_data(const git::TreeEntry& entry, const DirectoryView& view,
+                           const ListedEntry* shown, const BlobSizes* sizes) {
+    if (const auto* durable = view.find_entry(entry.name)) {
+      return *durable ? compare_file(**durable, entry_.path, entry.id, entry.mode) : FileState();
+    }
     const bool is_in_source =
         shown != nullptr && entry.is_blob() && shown->id == entry.id && shown->mode == entry.mode;
-    if (const auto* durable = view.find_entry(entry.name)) {
-      const bool is_same =
-          *durable && (*durable)->git_mode == entry.mode &&
-          ((*durable)->blob == entry.id ||
-           (is_in_source && has_blob_content(**durable, entry.id, sizes->at(shown->blob_index))));
-      return is_same ? (*durable)->stat : StatData();
-    }
     if (!is_in_source) {
       return {};
     }
@@ -227,23 +245,24 @@ class IndexGenerator {
     status.st_uid = user_id_;
     status.st_gid = group_id_;
     status.st_size = static_cast<off_t>(sizes->at(shown->blob_index));
-    return StatData::from_status(status);
+    return {clear_placeholder_size(StatData::from_status(status), entry.id)};
   }
 
-  // Git would hash a committed edit too, and then write the whole index twice. A later write must
-  // change the stat data, which Git compares in whole seconds.
-  bool has_blob_content(const DirectoryView::Child& child, const git::ObjectId& id,
-                        uint64_t size) const {
-    if (child.local_file_id == 0 || child.stat.size != size ||
-        child.stat.mtime_seconds >= start_seconds_) {
-      return false;
+  // Commands such as `git diff-index` take an entry without stat data for changed.
+  FileState compare_file(const DirectoryView::Child& file, const std::string& path,
+                         const git::ObjectId& id, uint32_t mode) {
+    if ((file.git_mode & S_IFMT) != (mode & S_IFMT)) {
+      return {};
     }
-    const std::unique_ptr<StateFile> file = nodes_.get_files().try_open_file(child.local_file_id);
-    git::Hasher hasher(get_algorithm(), git::ObjectType::blob, size);
-    for (uint64_t offset = 0; file && offset < size; offset += kMebibyte) {
-      hasher.write(file->read_at(offset, std::min(kMebibyte, size - offset)));
+    if (file.blob == id) {
+      return {clear_placeholder_size(file.stat, id), file.git_mode != mode};
     }
-    return file && hasher.finish() == id;
+    const bool is_same =
+        file.link_target
+            ? git::hash_object(get_algorithm(), git::ObjectType::blob, *file.link_target) == id
+            : file.local_file_id != 0 &&
+                  verifier_.verify_file(file.local_file_id, path, file.stat, id);
+    return is_same ? FileState{file.stat, file.git_mode != mode} : FileState();
   }
 
   SizesPointer get_sizes(const git::ObjectId& tree) {
@@ -263,7 +282,7 @@ class IndexGenerator {
   }
 
   // `entry_` has its path. A staged entry at that path takes its place.
-  void add_tree_entry(const git::TreeEntry& entry, const StatData& stat, bool skips_worktree) {
+  void add_tree_entry(const git::TreeEntry& entry, const FileState& state, bool skips_worktree) {
     add_staged_entries_before(entry_.path);
     if (next_staged_ != checkout_.staged_entries().end() && next_staged_->path() == entry_.path) {
       add_staged_entry(*next_staged_++);
@@ -272,8 +291,8 @@ class IndexGenerator {
     entry_.id = entry.id;
     entry_.mode = entry.mode;
     entry_.skips_worktree = skips_worktree;
-    entry_.stat = stat;
-    add_entry(entry_);
+    entry_.stat = state.stat;
+    add_entry(entry_, state.has_other_mode);
   }
 
   // With no `path`, it adds all that remain.
@@ -289,30 +308,30 @@ class IndexGenerator {
       return;
     }
     IndexEntry entry = decode_staged_entry(staged);
-    entry.stat = find_staged_stat_data(entry);
-    add_entry(entry);
+    const FileState state = entry.is_intent_to_add ? FileState() : find_staged_stat_data(entry);
+    entry.stat = state.stat;
+    add_entry(entry, state.has_other_mode);
   }
 
   // Git would download a file that `git mv` has moved, to compare it.
-  StatData find_staged_stat_data(const IndexEntry& entry) {
-    return nodes_.run_locked([&] {
-      VirtualNode* node = nodes_.find_path(entry.path);
-      if (node == nullptr) {
-        return StatData();
+  FileState find_staged_stat_data(const IndexEntry& entry) {
+    const DirectoryView::Child file = nodes_.run_locked([&] {
+      DirectoryView::Child copy;
+      if (VirtualNode* node = nodes_.find_path(entry.path); node != nullptr && !node->directory) {
+        copy = copy_file(nodes_, *node);
+        nodes_.release_if_unused(*node);
       }
-      const bool is_same = node->object_id == entry.id && node->get_git_mode() == entry.mode;
-      const StatData stat = is_same ? StatData::from_status(nodes_.get_status(*node)) : StatData();
-      nodes_.release_if_unused(*node);
-      return stat;
+      return copy;
     });
+    return compare_file(file, entry.path, entry.id, entry.mode);
   }
 
-  void add_entry(const IndexEntry& entry) {
+  void add_entry(const IndexEntry& entry, bool has_other_mode) {
     std::pmr::monotonic_buffer_resource memory(record_buffer_.data(), record_buffer_.size());
     const IndexRecord record = IndexRecord::create(entry, memory);
     has_extended_flags_ |= record.needs_version_3();
     buffer_ += record.get_bytes();
-    is_dirty_.push_back(entry.stat == StatData());
+    is_dirty_.push_back(has_other_mode || entry.stat == StatData());
     if (is_dirty_.size() % kEntriesPerBlock == 0) {
       end_block();
     }
@@ -373,10 +392,10 @@ class IndexGenerator {
 
   NodeTable& nodes_;
   TreeCatalog& catalog_;
+  LocalFileVerifier& verifier_;
   const proto::CheckoutState& checkout_;
   const SelectedTree selection_;
   ListingReader listings_{catalog_, selection_};
-  const int64_t start_seconds_ = get_file_clock_time() / kNanosecondsPerSecond;
   const uid_t user_id_ = ::geteuid();
   const gid_t group_id_ = ::getegid();
   google::protobuf::RepeatedPtrField<proto::StagedEntry>::const_iterator next_staged_;
@@ -400,9 +419,10 @@ class IndexGenerator {
 
 }  // namespace
 
-void generate_index(NodeTable& nodes, TreeCatalog& catalog, const proto::CheckoutState& checkout,
-                    std::string_view token, const UntrackedCacheScope& scope, File& file) {
-  IndexGenerator(nodes, catalog, checkout, file).write_index(token, scope);
+void generate_index(NodeTable& nodes, TreeCatalog& catalog, LocalFileVerifier& verifier,
+                    const proto::CheckoutState& checkout, std::string_view token,
+                    const UntrackedCacheScope& scope, File& file) {
+  IndexGenerator(nodes, catalog, verifier, checkout, file).write_index(token, scope);
 }
 
 }  // namespace weir::client

@@ -104,6 +104,15 @@ void LockedWorkspace::move_git_directory_out() const {
   if (git_directory_.read_location() == outer) {
     return;
   }
+  // A Git that ran during the unmount may have created directories and files at the old path.
+  if (is_directory(symlink_status(outer)) && !exists(outer / "config") &&
+      !exists(VirtualStatePaths(outer).control)) {
+    const Path stray = get_paths().root / fmt::format("stray-{:016x}", generate_nonce());
+    move_durably(outer, stray);
+    spdlog::warn("moved {}, which is no repository, to {} in the Git directory",
+                 quote_text(outer.native()),
+                 quote_text(stray.lexically_relative(get_paths().git_dir).native()));
+  }
   if (exists(outer)) {
     throw Error(ErrorCode::conflict,
                 "{} belongs to a copy of {}, and two copies cannot be mounted in one directory; "

@@ -39,6 +39,10 @@ void check_depth(const VirtualNode* directory) {
   }
 }
 
+bool has_placeholder_size(const VirtualNode& node) {
+  return !node.directory && is_placeholder_size(node.object_id, node.size);
+}
+
 void check_name_length(std::string_view name) {
   if (name.size() > kMaxFileNameBytes) {
     throw_error_number(ENAMETOOLONG);
@@ -93,6 +97,21 @@ struct stat FileTree::get_status(NodeId id) {
     source_.record_cached_read(*blob);
   }
   return status;
+}
+
+bool FileTree::resolve_size(NodeId id) {
+  const git::ObjectId blob = nodes_.run_locked([&] {
+    const VirtualNode& node = nodes_.get_node(id);
+    return has_placeholder_size(node) ? node.object_id : git::ObjectId();
+  });
+  if (blob.is_zero()) {
+    return true;
+  }
+  const std::optional<uint64_t> size = source_.fetch_blob_size(blob);
+  if (size) {
+    nodes_.run_locked([&] { nodes_.get_node(id).size = *size; });
+  }
+  return size.has_value();
 }
 
 std::vector<NodeId> FileTree::take_read_files() {
@@ -271,7 +290,8 @@ std::vector<NodeId> FileTree::mark_changed_ancestors() {
 }
 
 NodeStatus FileTree::describe_node(const VirtualNode& node) const {
-  return {node.id, nodes_.get_status(node), !cached_files_.contains(node.id)};
+  return {node.id, nodes_.get_status(node),
+          !cached_files_.contains(node.id) && !has_placeholder_size(node)};
 }
 
 NodeStatus FileTree::add_reference(VirtualNode& node) {

@@ -45,6 +45,8 @@ class FileTree {
   std::optional<NodeStatus> look_up(NodeId directory, std::string_view name);
   void forget_node(NodeId id, uint64_t reference_count);
   struct stat get_status(NodeId id);
+  // Replaces a placeholder size by the true one. Returns false if the cluster still lacks the blob.
+  bool resolve_size(NodeId id);
   bool has_name(NodeId id, std::string_view name);
   struct statvfs get_space() const { return nodes_.get_files().get_space(); }
   struct stat change_status(NodeId id, const StatusChange& change);

@@ -15,6 +15,7 @@ constexpr size_t kMinSurplusInodeNumberCount = 100'000;
 constexpr blksize_t kPreferredBlockBytes = 128 * kKibibyte;
 constexpr uint64_t kStatBlockBytes = 512;
 constexpr uint64_t kDirectoryBaseBytes = 4096;
+constexpr uint64_t kMinFreeBytesForLookups = 4 * kMebibyte;
 
 }  // namespace
 
@@ -212,7 +213,29 @@ std::vector<NodeId> NodeTable::update_cached_modes() {
 }
 
 void NodeTable::commit(const TransactionBuilder& changes) {
-  journal_.append(changes.transaction.SerializeAsString());
+  const proto::TreeTransaction& transaction = changes.transaction;
+  TransactionBuilder directories;
+  absl::flat_hash_set<NodeId> journaled_ids;
+  // A switch relies on every directory node, also on one that it leaves as it is.
+  if (transaction.has_checkout() && transaction.checkout().generation() != checkout_.generation()) {
+    for (const NodeId id : unjournaled_directories_) {
+      add_unjournaled_directories(id, directories, journaled_ids);
+    }
+  }
+  for (const proto::NodeRecord& record : transaction.nodes()) {
+    add_unjournaled_directories(record.id(), directories, journaled_ids);
+  }
+  for (const proto::EntryRecord& record : transaction.entries()) {
+    add_unjournaled_directories(record.directory_id(), directories, journaled_ids);
+    add_unjournaled_directories(record.node_id(), directories, journaled_ids);
+  }
+  if (!journaled_ids.empty()) {
+    journal_.append(directories.transaction.SerializeAsString());
+    for (const NodeId id : journaled_ids) {
+      unjournaled_directories_.erase(id);
+    }
+  }
+  journal_.append(transaction.SerializeAsString());
   ++commit_count_;
   apply(changes.transaction);
 }
@@ -349,7 +372,14 @@ VirtualNode& NodeTable::add_source_child(VirtualNode& directory, const ListedEnt
     changes.add_node(id, inode_key, to_file_mode(entry.mode), time)
         .set_object_id(entry.is_tree() ? encode_id(entry.id) : "");
     changes.link_node(directory.id, entry.name, id);
-    journal_.append_or_defer(changes.transaction.SerializeAsString());
+    // The journal's reserve is for deletions.
+    const struct statvfs space = files_.get_space();
+    if (unjournaled_directories_.contains(directory.id) ||
+        space.f_bavail * space.f_frsize < kMinFreeBytesForLookups) {
+      unjournaled_directories_.insert(id);
+    } else {
+      journal_.append_or_defer(changes.transaction.SerializeAsString());
+    }
     apply(changes.transaction);
     --directory.write_count;  // A look-up must not change its size, which tar(1) compares.
     return get_node(id);
@@ -369,6 +399,20 @@ VirtualNode& NodeTable::add_source_child(VirtualNode& directory, const ListedEnt
   node.links.push_back({&directory, std::string(entry.name)});
   directory.directory->cached_files.emplace(entry.name, &node);
   return node;
+}
+
+void NodeTable::add_unjournaled_directories(NodeId id, TransactionBuilder& changes,
+                                            absl::flat_hash_set<NodeId>& ids) {
+  while (unjournaled_directories_.contains(id) && ids.insert(id).second) {
+    const VirtualNode* node = find_node(id);
+    if (node == nullptr || node->links.empty()) {
+      return;
+    }
+    const VirtualNode::Link& link = node->links.front();
+    changes.set_node(*node);
+    changes.link_node(link.directory->id, link.name, id);
+    id = link.directory->id;
+  }
 }
 
 void NodeTable::apply(const proto::TreeTransaction& transaction) {
@@ -477,6 +521,7 @@ void NodeTable::write_snapshot() {
   std::vector<Bytes> records = {changes.transaction.SerializeAsString()};
   encode_snapshot(root, records);
   journal_.replace(records);
+  unjournaled_directories_.clear();
   snapshot_bytes_ = journal_.get_position().size;
 }
 

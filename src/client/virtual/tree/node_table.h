@@ -121,6 +121,9 @@ class NodeTable {
                            uint32_t git_mode) const;
   void set_inode_key(VirtualNode& node, uint64_t key);
   VirtualNode& add_source_child(VirtualNode& directory, const ListedEntry& entry);
+  // Adds the records of the unjournaled directories at and above `id`, and lists those in `ids`.
+  void add_unjournaled_directories(NodeId id, TransactionBuilder& changes,
+                                   absl::flat_hash_set<NodeId>& ids);
   void apply(const proto::TreeTransaction& transaction);
   // Returns the node that had the name, or null.
   static VirtualNode* detach_child(VirtualNode& directory, const std::string& name);
@@ -141,6 +144,9 @@ class NodeTable {
   uint64_t inode_numbers_generation_ = 0;  // When they were last freed.
   proto::CheckoutState checkout_;
   ReadOnlyPolicy is_read_only_;
+  // Directories that were first looked up on a full disk. They are as their sources describe them,
+  // and get their records with the first transaction that depends on them.
+  absl::flat_hash_set<NodeId> unjournaled_directories_;
   std::vector<NodeId> files_to_remove_;
   std::vector<NodeId> files_to_sync_;
   uint64_t commit_count_ = 1;

@@ -19,6 +19,12 @@ class TreeSource {
   // Returns verified bytes, fewer than `size` only at the end of the blob.
   virtual Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) = 0;
 
+  // For a blob with a placeholder size. Returns nullopt while the cluster lacks it. It may wait for
+  // the network.
+  virtual std::optional<uint64_t> fetch_blob_size(const git::ObjectId& /*blob*/) {
+    return std::nullopt;
+  }
+
   // Notes the use of a file whose content the kernel may have cached.
   virtual void record_cached_read(const MountedBlob& /*blob*/) {}
 };
@@ -36,6 +42,9 @@ class RepositoryTreeSource final : public TreeSource {
   void fetch_sizes(const git::ObjectId& tree) override { catalog_.fetch_sizes({tree}); }
   Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) override {
     return blobs_.read_range(blob, offset, size);
+  }
+  std::optional<uint64_t> fetch_blob_size(const git::ObjectId& blob) override {
+    return catalog_.fetch_blob_size(blob);
   }
   void record_cached_read(const MountedBlob& blob) override { blobs_.record_cached_read(blob); }
 

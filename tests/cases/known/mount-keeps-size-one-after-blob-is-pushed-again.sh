@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N61, KC11.
-# KC11. Promise V2 (limit X34).
+# Promise: a mount gives the true size of a file once the cluster has it.
 # Trigger: a recovery loses the push that a mount has fetched. The mount syncs to it and lists a directory, and the commit is then pushed again.
 # Expected: stat and reads give the file's size and bytes, or an error.
 # Failure: stat gives the size 1, also after the blob is back.

@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N56, KC2.
-# KC2, second gap. Promises V6, V7, V14.
+# Promise: Git in a mount sees the true index or fails, also while an ancestor is renamed.
 # Trigger: GIT_DIR has the value of `git rev-parse --absolute-git-dir`, as in hooks and scripts. The parent directory of the mount is
 #   renamed while `git clean -fd` starts. A named pipe as its trace file only pauses Git before it reads the index.
 # Expected: tracked files and their edits stay.

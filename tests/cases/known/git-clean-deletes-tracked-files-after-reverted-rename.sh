@@ -1,6 +1,5 @@
 #!/bin/bash
-# Known issue: N56, KC2.
-# KC2, first gap. Promises V6, V7, V14.
+# Promise: Git in a mount sees the true index or fails, also while an ancestor is renamed.
 # Trigger: the parent directory of a mount is renamed while `git clean -fd` starts, and renamed back before Git removes files.
 #   Two named pipes only pause Git: its trace file before it reads the index, and an untracked .gitignore afterwards.
 # Expected: tracked files and their edits stay.
