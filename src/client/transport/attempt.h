@@ -22,6 +22,10 @@ class Remote::Attempt final : public Source {
   // `callback` runs once, inside open() or a read, soon after the attempt has lasted `delay`.
   void set_delay_callback(Milliseconds delay, std::function<void()> callback);
 
+  // What was left of the request's retry timeout when the attempt began.
+  void set_remaining_retry_time(Milliseconds time) { remaining_retry_time_ = time; }
+  Milliseconds get_remaining_retry_time() const { return remaining_retry_time_; }
+
   // Sends the request and waits for the response header. Throws the node's error, if any.
   void open(const RemoteRequest& request, Milliseconds stall_timeout);
   size_t read(MutableByteView buffer) override;
@@ -67,6 +71,7 @@ class Remote::Attempt final : public Source {
   const Clock::time_point start_time_ = Clock::now();
   std::atomic<Clock::time_point> last_progress_time_ = start_time_;
   std::atomic<Clock::time_point> last_activity_time_ = start_time_;
+  Milliseconds remaining_retry_time_ = Milliseconds::max();
   Milliseconds callback_delay_{0};
   std::function<void()> delay_callback_;
   std::stop_source stop_source_;

@@ -16,6 +16,9 @@ namespace {
 
 // A download is hedged long before its timeout. A stream is not, so it fails over sooner.
 constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
+// What a download gets once the retry timeout is used up. It is far above a node's keepalive
+// interval.
+constexpr Milliseconds kMinDownloadStallTimeout = std::chrono::seconds(5);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
@@ -307,6 +310,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     const bool is_first_choice = std::exchange(has_other_choice, false);
     Attempt attempt(*state_, *node, redirect_token,
                     is_first_choice ? kFirstChoiceConnectTimeout : policy.get_connect_timeout());
+    attempt.set_remaining_retry_time(policy.get_remaining_time());
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
       run(attempt);
@@ -334,7 +338,11 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       }
       // Behind a proxy, only the entry node need have a certificate that this client trusts.
       const bool is_other_untrusted = kind == FailureKind::untrusted && !is_entry_node;
-      policy.record_failure(*node, error, is_other_untrusted ? FailureKind::unreachable : *kind);
+      const bool may_have_stalled =
+          kind == FailureKind::failed && error.get_code() == ErrorCode::unavailable;
+      policy.record_failure(
+          *node, error, is_other_untrusted ? FailureKind::unreachable : *kind,
+          may_have_stalled ? Clock::now() - attempt.get_last_activity_time() : Clock::duration());
       if (attempt.is_queue_advancing()) {
         policy.reset_timeout();  // As with a slow download, only a stall is a reason to give up.
       }
@@ -367,7 +375,8 @@ void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, bool
                             Bytes& buffer) {
   Hedge hedge(*state_, request, primary, is_spread);
   try {
-    primary.open(request, kDownloadStallTimeout);
+    primary.open(request, std::clamp(primary.get_remaining_retry_time(), kMinDownloadStallTimeout,
+                                     kDownloadStallTimeout));
     primary.read_body(buffer);
   } catch (const Error&) {
     std::optional<Hedge::Answer> answer = hedge.take_answer();

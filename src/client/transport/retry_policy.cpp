@@ -28,7 +28,14 @@ Milliseconds RetryPolicy::get_connect_timeout() const {
   return kFirstConnectTimeout * (1 << std::min(failed_round_count_, kMaxFailedRoundCount - 1));
 }
 
-void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind kind) {
+Milliseconds RetryPolicy::get_remaining_time() const {
+  return !deadline_ || deadline_ == Deadline::max()
+             ? timeout_
+             : std::chrono::ceil<Milliseconds>(*deadline_ - Clock::now());
+}
+
+void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind kind,
+                                 Clock::duration stall_time) {
   const bool is_reachable = kind == FailureKind::failed;
   if (kind == FailureKind::untrusted) {
     trust_error_ = error;
@@ -46,7 +53,7 @@ void RetryPolicy::record_failure(NodeIndex node, const Error& error, FailureKind
   has_busy_node_ |= is_reachable && is_outage(error.get_code());
   retry_after_ = std::max<Milliseconds>(retry_after_, error.get_retry_after());
   if (!deadline_ || deadline_ == Deadline::max()) {
-    deadline_ = get_deadline_after(timeout_);
+    deadline_ = get_deadline_after(timeout_ - std::chrono::floor<Milliseconds>(stall_time));
   }
 }
 

@@ -40,7 +40,12 @@ class RetryPolicy {
   // takes seconds.
   Milliseconds get_connect_timeout() const;
 
-  void record_failure(NodeIndex node, const Error& error, FailureKind kind);
+  // What is left of the timeout.
+  Milliseconds get_remaining_time() const;
+
+  // `stall_time` is how long the node had been silent. It counts towards the timeout.
+  void record_failure(NodeIndex node, const Error& error, FailureKind kind,
+                      Clock::duration stall_time = {});
   // The timeout counts again from the next failure.
   void reset_timeout() { deadline_ = Deadline::max(); }
 
@@ -52,7 +57,7 @@ class RetryPolicy {
  private:
   Milliseconds timeout_;
   bool has_recent_contact_;
-  std::optional<Deadline> deadline_;  // Counts from the first failure.
+  std::optional<Deadline> deadline_;  // Counts from the last activity before the first failure.
   Backoff backoff_{Milliseconds(100), Milliseconds(2000)};
   std::optional<Error> error_;  // From a reachable node, if there was one in this round.
   std::optional<Error> trust_error_;

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N62.
-# Promise V11: if the server does not answer, a request fails after at most weir.retryTimeout.
+# Promise: if the server does not answer, a request fails after at most weir.retryTimeout.
 # Trigger: the only node is paused with SIGSTOP, weir.retryTimeout is 5 s, and `cat` reads a small file that is not cached.
 # Expected: EIO after about 5 s. This script allows 25 s.
 # Failure: EIO after 90 s. Each attempt waits for a stall timeout that weir.retryTimeout does not bound, and a failed read makes several.
