@@ -98,6 +98,7 @@ void LeaderTasks::announce_retention(const std::stop_token& /*stop_token*/) {
   replica_.submit(command);
 }
 
+// Every voter enforces the time limit: etcd keeps a leader whose weir-server is paused.
 void LeaderTasks::abort_stuck_sweeps(const std::stop_token& stop_token) {
   const StatePtr state = replica_.get_state();
   std::vector<RepositoryRecord> repositories = list_repositories(*state);
@@ -105,14 +106,12 @@ void LeaderTasks::abort_stuck_sweeps(const std::stop_token& stop_token) {
   if (repositories.empty()) {
     wait_for_change(*state, stop_token);
   }
-  if (!replica_.get_status().is_leader) {
-    return;
-  }
+  const bool is_leader = replica_.get_status().is_leader;
   decltype(sweep_start_times_) start_times;
   for (const RepositoryRecord& repository : repositories) {
     const std::pair sweep(repository.id, repository.epoch);
     start_times[sweep] = sweep_start_times_.try_emplace(sweep, Clock::now()).first->second;
-    if (repository.collector_id != replica_.get_instance_id() ||
+    if ((is_leader && repository.collector_id != replica_.get_instance_id()) ||
         Clock::now() - start_times[sweep] > kMaxSweepDuration) {
       replica_.submit(AbortSweep{repository.id, repository.epoch});
     }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N26.
-# Promises: C24 (three voters tolerate the loss of one), C19 (no weir command fails while a majority works), C1 (pauses of any length).
+# Promise: three voters tolerate the loss of one, and no weir command fails while a majority works.
 # Trigger: the weir-server process of the leading voter is paused, but not its etcd, during a sweep of garbage collection.
 #   The script repeats short pauses until one meets a sweep.
 # Expected: the other two voters abort the sweep, and accept pushes.
