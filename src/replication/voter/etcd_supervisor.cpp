@@ -341,8 +341,7 @@ void EtcdSupervisor::record_exit(int exit_code, std::string_view output) {
 }
 
 // A call costs etcd about 2 ms of CPU when it is idle, so any other read counts as a probe, and the
-// leader is asked for once in each term. The next read must end within an election timeout of the
-// start of the last, or EtcdClient repeats it as a proposal.
+// leader is asked for once in each term.
 void EtcdSupervisor::probe_member(const std::stop_token& stop_token) {
   const Clock::duration max_interval = options_.etcd.election_timeout * 4 / 5;
   Clock::duration interval{};
