@@ -1,0 +1,30 @@
+#!/bin/bash
+# Known issue: a voter whose configuration lists no other loses its disk and its membership file.
+# Trigger: a cluster grows from one voter to three. voter1's machine is reinstalled with its original configuration. The others'
+#   connections to it fail for the first seconds.
+# Expected: voter1 refuses requests, or serves the repository.
+# Failure: it founds a new cluster, and serves that until the others reach it.
+# Control: its configuration lists all three voters.
+. "$(dirname "$0")/lib.sh"
+start_proxied_voter
+commit_file a first
+git push -q $REMOTE main || fail_setup "no push"
+for index in 2 3; do
+  configure_voter $index 1
+  start_node voter$index
+  add_voter voter$index || fail_setup "voter$index was not added"
+done
+wait_until 40 is_healthy || fail_setup "no growth"
+kill_process voter1
+wait_until 30 read_ref ${URL[voter2]} main || fail_setup "no quorum"
+! is_control || configure_voter 1 "1 2 3" "${PROXY_SETTINGS[@]}"
+rm -rf $WORK/voter1 $WORK/voter1.run $WORK/voter1.toml.membership
+set_relay_target 0
+start_node voter1
+wait_until 15 curl -sf -m 3 $DIRECT_URL/readyz
+http_status=$(curl -s -m 15 -o /dev/null -w '%{http_code}' "$DIRECT_URL/game.git/info/refs?service=git-upload-pack")
+[ $http_status = 404 ] || report_right "status $http_status"
+commit_file a second
+is_acknowledged=false
+weir admin --url $DIRECT_URL repo create game >/dev/null && push_commit $DIRECT_URL main && is_acknowledged=true
+report_wrong "voter1 answered 404 for the repository; push of $(git rev-parse --short=8 HEAD) acknowledged: $is_acknowledged"
