@@ -7,6 +7,7 @@
 #include <list>
 
 #include "util/cache_budget.h"
+#include "util/hash_table_growth.h"
 
 namespace weir {
 
@@ -79,6 +80,7 @@ class LruCache {
       CacheBudget::Values evicted;
       const std::scoped_lock lock(mutex_);
       remove_entry(key, evicted);
+      reserve_next_slot(positions_);
       if (cost_bytes <= capacity_bytes_) {
         while (used_bytes_ + cost_bytes > capacity_bytes_) {
           remove_entry(entries_.back().key, evicted);
@@ -116,11 +118,13 @@ class LruCache {
     };
 
     void remove_entry(const Key& key, CacheBudget::Values& evicted) {
-      if (auto position = positions_.extract(key)) {
-        used_bytes_ -= position.mapped()->cost_bytes;
-        budget_.remove_used_bytes(position.mapped()->cost_bytes);
-        evicted.push_back(std::move(position.mapped()->value));
-        entries_.erase(position.mapped());
+      if (const auto position = positions_.find(key); position != positions_.end()) {
+        const auto entry = position->second;
+        evicted.push_back(std::move(entry->value));  // First, because only this can throw.
+        used_bytes_ -= entry->cost_bytes;
+        budget_.remove_used_bytes(entry->cost_bytes);
+        positions_.erase(position);
+        entries_.erase(entry);
       }
     }
 

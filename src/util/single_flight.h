@@ -6,6 +6,8 @@
 #include <future>
 #include <mutex>
 
+#include "util/hash_table_growth.h"
+
 namespace weir {
 
 // Lets concurrent callers with the same key share one computation. Thread-safe.
@@ -35,6 +37,7 @@ class SingleFlight {
       return compute();
     });
     const std::shared_future<Value> result = task.get_future().share();
+    reserve_next_slot(results_);
     results_.emplace(key, result);
     lock.unlock();
     task();

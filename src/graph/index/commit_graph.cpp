@@ -3,18 +3,21 @@
 #include <algorithm>
 #include <mutex>
 
+#include "util/hash_table_growth.h"
+
 namespace weir::graph {
 
 CommitPosition CommitGraph::append(CommitRecord record, std::span<const Change> changes) {
-  visited_path_count_ += std::ssize(changes);
   auto* const parents = std::pmr::polymorphic_allocator<CommitPosition>(&parent_arena_)
                             .allocate(record.parents.size());
   std::ranges::copy(record.parents, parents);
   record.parents = {parents, record.parents.size()};
   record.changes = changes_.append(changes);
-  records_.push_back(record);
-  const CommitPosition position = count_++;
   const std::unique_lock lock(positions_mutex_);
+  reserve_next_slot(positions_);
+  records_.append(record);
+  visited_path_count_ += std::ssize(changes);
+  const CommitPosition position = count_++;
   positions_.emplace(record.commit, position);
   return position;
 }

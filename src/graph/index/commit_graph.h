@@ -36,6 +36,7 @@ class CommitGraph {
   explicit CommitGraph(ChangeStoreOptions options = {}) : changes_(std::move(options)) {}
 
   // Copies `record` with `changes`. Its parents must be in the graph and its commit must not.
+  // After an exception the graph lacks the commit, and is otherwise unchanged.
   CommitPosition append(CommitRecord record, std::span<const Change> changes = {});
 
   std::optional<CommitPosition> find_position(Ordinal commit) const;
@@ -51,7 +52,7 @@ class CommitGraph {
  private:
   std::pmr::monotonic_buffer_resource parent_arena_;
   ChangeStore changes_;
-  tbb::concurrent_vector<CommitRecord> records_;
+  AppendOnlyArray<CommitRecord> records_;
   std::atomic<CommitPosition> count_ = 0;  // The records below it are complete.
   int64_t visited_path_count_ = 0;
   mutable std::shared_mutex positions_mutex_;

@@ -9,6 +9,7 @@
 #include "git/commit.h"
 #include "graph/index/tree_changes.h"
 #include "util/error.h"
+#include "util/hash_table_growth.h"
 #include "util/outage.h"
 #include "util/pipeline.h"
 
@@ -41,6 +42,7 @@ class CommitIndexer {
     while (!wave.empty()) {
       const size_t first = commits_.size();
       for (const Ordinal commit : wave) {
+        reserve_next_slot(indexes_);
         if (!graph_.find_position(commit) && indexes_.emplace(commit, commits_.size()).second) {
           commits_.push_back({.commit = commit});
         }

@@ -1,6 +1,7 @@
 #include "graph/index/path_table.h"
 
 #include "util/error.h"
+#include "util/hash_table_growth.h"
 
 namespace weir::graph {
 namespace {
@@ -10,7 +11,7 @@ constexpr PathId kMaxPathCount = PathId{1} << kPathIdBits;
 }  // namespace
 
 PathTable::PathTable() {
-  entries_.push_back(Entry{});
+  entries_.append({});
 }
 
 PathId PathTable::intern(PathId parent, std::string_view name, bool is_directory) {
@@ -21,10 +22,11 @@ PathId PathTable::intern(PathId parent, std::string_view name, bool is_directory
   if (path == kMaxPathCount) {
     throw Error(ErrorCode::limit_exceeded, "the history has more than {} paths", kMaxPathCount);
   }
+  reserve_next_slot(ids_);
   auto* const characters = static_cast<char*>(names_.allocate(name.size(), 1));
   const std::string_view stored_name(characters, name.copy(characters, name.size()));
   const auto depth = static_cast<uint16_t>(entries_[parent].depth + 1);
-  entries_.push_back({stored_name, parent, depth, is_directory});
+  entries_.append({stored_name, parent, depth, is_directory});
   ids_.insert(path);
   count_ = path + 1;
   return path;

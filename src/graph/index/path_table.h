@@ -1,12 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
-#include <tbb/concurrent_vector.h>
 
 #include <atomic>
 #include <memory_resource>
 #include <string>
 #include <tuple>
+
+#include "util/append_only_array.h"
 
 namespace weir::graph {
 
@@ -31,6 +32,7 @@ class PathTable {
 
   PathTable();
 
+  // An exception leaves the table unchanged.
   PathId intern(PathId parent, std::string_view name, bool is_directory);
 
   const Entry& get_entry(PathId path) const { return entries_[path]; }
@@ -55,11 +57,11 @@ class PathTable {
       return get_key(left) == get_key(right);
     }
 
-    const tbb::concurrent_vector<Entry>* entries;
+    const AppendOnlyArray<Entry>* entries;
   };
 
   std::pmr::monotonic_buffer_resource names_;
-  tbb::concurrent_vector<Entry> entries_;
+  AppendOnlyArray<Entry> entries_;
   std::atomic<PathId> count_ = 1;  // The entries below it are complete.
   absl::flat_hash_set<PathId, KeyLookup, KeyLookup> ids_{0, KeyLookup{&entries_},
                                                          KeyLookup{&entries_}};

@@ -6,6 +6,7 @@
 
 #include "graph/object_selection.h"
 #include "graph/query/object_versions.h"
+#include "support/data_limit.h"
 #include "support/error_matchers.h"
 #include "support/object_fixture.h"
 #include "util/threads.h"
@@ -210,6 +211,29 @@ TEST_F(HistoryIndexTest, DamageCostsOnlyTheBlocksFromThereOn) {
     HistoryIndex repaired(get_file_path());
     repaired.load(objects.open_reader());
     EXPECT_EQ(repaired.get_graph().get_count(), 600);
+  }
+}
+
+using PathTableTest = DataLimitTest;
+
+TEST_F(PathTableTest, AFailedAllocationLeavesTheTableUnchanged) {
+  // Each margin fails another of the table's allocations.
+  for (const uint64_t free_kibibytes : {0, 300, 900, 1500}) {
+    PathTable paths;
+    const auto intern = [&](PathId id) {
+      return paths.intern(kRootPath, std::to_string(id), false);
+    };
+    try {
+      const ScopedDataLimit limit(free_kibibytes * kKibibyte);
+      while (true) {
+        intern(paths.get_count());
+      }
+    } catch (const std::bad_alloc&) {
+      const PathId count = paths.get_count();
+      for (PathId id = 1; id < count + 100; ++id) {
+        ASSERT_EQ(intern(id), id);
+      }
+    }
   }
 }
 
