@@ -26,19 +26,27 @@ Bytes make_header(git::HashAlgorithm algorithm) {
 // A block with its length and checksum.
 struct BlockFrame {
   uint64_t checksum = 0;
-  ByteView payload;
+  std::shared_ptr<Bytes> payload;   // `block` points into it, also after a move.
   std::optional<IndexBlock> block;  // Empty if the checksum does not match.
 };
 
-std::optional<BlockFrame> take_frame(ByteView& data) {
-  if (data.size() < kFrameHeaderBytes ||
-      load_big_endian<uint64_t>(data.data()) > data.size() - kFrameHeaderBytes) {
+// Reads the frame at `offset` and advances it. A mapping would turn a read error into SIGBUS.
+std::optional<BlockFrame> read_frame(const File& file, uint64_t& offset) {
+  const uint64_t remaining_bytes = file.get_size() - offset;
+  if (remaining_bytes < kFrameHeaderBytes) {
     return std::nullopt;
   }
-  Decoder decoder(data, "history index");
+  Bytes header(kFrameHeaderBytes, '\0');
+  file.read_at(offset, header);
+  Decoder decoder(header, "history index");
   const auto size = decoder.read_fixed<uint64_t>();
-  BlockFrame frame{.checksum = decoder.read_fixed<uint64_t>(), .payload = decoder.read_raw(size)};
-  data = decoder.get_remaining();
+  if (size > remaining_bytes - kFrameHeaderBytes) {
+    return std::nullopt;
+  }
+  BlockFrame frame{.checksum = decoder.read_fixed<uint64_t>(),
+                   .payload = std::make_shared<Bytes>(size, '\0')};
+  file.read_at(offset + kFrameHeaderBytes, *frame.payload);
+  offset += kFrameHeaderBytes + size;
   return frame;
 }
 
@@ -56,36 +64,40 @@ Bytes make_frame(ByteView payload) {
 void IndexFile::load(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph) {
   try {
     if (const std::optional<File> file = File::open_if_exists(path_, O_RDONLY)) {
-      const MappedFile mapping(*file);
-      read_blocks(reader, mapping.get_data(), paths, graph);
+      read_blocks(reader, *file, paths, graph);
     }
   } catch (const Error& error) {
     spdlog::warn("history index {} will be rebuilt: {}", path_.string(), error.what());
     saved_ = {};
+    // A write to a part of an unreadable block would fail too.
+    std::error_code ignored;
+    std::filesystem::remove(path_, ignored);
   }
 }
 
-void IndexFile::read_blocks(const storage::ObjectReader& reader, ByteView data, PathTable& paths,
+void IndexFile::read_blocks(const storage::ObjectReader& reader, const File& file, PathTable& paths,
                             CommitGraph& graph) {
   const Bytes header = make_header(reader.get_algorithm());
-  if (!data.starts_with(header)) {
+  Bytes stored_header(header.size(), '\0');
+  file.read_at(0, stored_header);
+  if (stored_header != header) {
     throw Error(ErrorCode::corruption, "the header is not that of version {}", kFormatVersion);
   }
-  data.remove_prefix(header.size());
+  uint64_t read_offset = header.size();
   uint64_t valid_bytes = header.size();
   uint64_t stored_commit_count = 0;
   bool is_intact = true;
-  run_pipeline<BlockFrame>([&] { return take_frame(data); },
+  run_pipeline<BlockFrame>([&] { return read_frame(file, read_offset); },
                            [&](BlockFrame& frame) {
-                             if (compute_checksum(frame.payload) == frame.checksum) {
-                               frame.block = IndexBlock::decode(reader, frame.payload);
+                             if (compute_checksum(*frame.payload) == frame.checksum) {
+                               frame.block = IndexBlock::decode(reader, *frame.payload);
                              }
                            },
                            [&](const BlockFrame& frame) {
                              is_intact = is_intact && frame.block;
                              if (is_intact) {
                                frame.block->append_to(paths, graph);
-                               valid_bytes += kFrameHeaderBytes + frame.payload.size();
+                               valid_bytes += kFrameHeaderBytes + frame.payload->size();
                                stored_commit_count += frame.block->get_stored_commit_count();
                              }
                            });

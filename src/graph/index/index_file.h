@@ -29,7 +29,7 @@ class IndexFile {
     CommitPosition commit_count = 0;
   };
 
-  void read_blocks(const storage::ObjectReader& reader, ByteView data, PathTable& paths,
+  void read_blocks(const storage::ObjectReader& reader, const File& file, PathTable& paths,
                    CommitGraph& graph);
   void write_blocks(const storage::ObjectReader& reader, const PathTable& paths,
                     const CommitGraph& graph);

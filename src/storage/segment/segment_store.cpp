@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/segment/entry_check.h"
+#include "storage/segment/suffix_replacement.h"
 #include "util/error.h"
 #include "util/threads.h"
 
@@ -23,19 +24,14 @@ void check_entries(const File& file, const EntryTable& table, SegmentPart part) 
   }
 }
 
-// Returns whether the blob bytes of `whole` are intact too.
-bool overwrite_tail(const File& whole, const File& tail, const EntryTable& table) {
-  const SegmentInfo& info = table.get_info();
-  Bytes buffer;
-  for (uint64_t offset = info.tail_offset; offset < info.size; offset += buffer.size()) {
-    buffer.resize(std::min(info.size - offset, EntryTable::kBlockBytes));
-    tail.read_at(offset - info.tail_offset, buffer);
-    whole.write_at(offset, buffer);
-  }
-  whole.truncate(info.size);
-  whole.sync();
+// Returns whether the blob bytes at `whole_path` are intact too.
+bool overwrite_tail(const Path& whole_path, const Path& tail_path, const EntryTable& table) {
+  replace_file_suffix(whole_path, table.get_info().tail_offset, [&](Sink& output) {
+    File tail = File::open(tail_path, O_RDONLY);
+    copy_stream(tail, output);
+  });
   try {
-    check_entries(whole, table, SegmentPart::whole);
+    check_entries(File::open(whole_path, O_RDONLY), table, SegmentPart::whole);
     return true;
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
@@ -223,10 +219,8 @@ SegmentPointer SegmentStore::install_new_file(const File& staged, EntryTable tab
   const SegmentId id = table.get_info().id;
   const Path whole_path = environment_->get_path(id, SegmentPart::whole);
   bool is_intact = true;
-  if (const std::optional<File> whole = part == SegmentPart::tail && !is_being_removed(id)
-                                            ? File::open_if_exists(whole_path, O_RDWR)
-                                            : std::nullopt) {
-    is_intact = overwrite_tail(*whole, staged, table);
+  if (part == SegmentPart::tail && !is_being_removed(id) && exists(whole_path)) {
+    is_intact = overwrite_tail(whole_path, staged.get_path(), table);
     part = SegmentPart::whole;
   } else {
     rename_file(staged.get_path(), environment_->get_path(id, part));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "storage/segment/suffix_replacement.h"
 #include "util/error.h"
 
 namespace weir::storage {
@@ -65,15 +66,8 @@ bool TableCopies::try_restore_table(const SegmentId& id, const Path& path, Segme
     return false;
   }
   const SegmentInfo& info = table->get_info();
-  const File file = File::open(path, O_WRONLY);
-  uint64_t offset = info.table_offset - info.get_start_offset(part);
-  CallbackSink output([&](ByteView bytes) {
-    file.write_at(offset, bytes);
-    offset += bytes.size();
-  });
-  table->write(output);
-  file.truncate(offset);
-  file.sync();
+  replace_file_suffix(path, info.table_offset - info.get_start_offset(part),
+                      [&](Sink& output) { table->write(output); });
   return true;
 }
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N25.
-# Promise: C14, C16, O23; server.md: "An entry table is damaged at the start: it is fetched again".
+# Promise: server.md: "An entry table is damaged at the start: it is fetched again".
 # Trigger: the last block of one segment file of a stopped voter gives EIO. Both other voters have the segment. Needs root and a loop device.
 # Expected: the voter fetches the segment, and serves the repository. Until then it is not ready.
 # Failure: it writes the fetched tail into the damaged file in place. A write of part of a block must read that block first, so it fails

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N25.
-# Promise: C16 (the loss of the history index costs only time), C25, C24.
+# Promise: the loss of the history index costs only time.
 # Trigger: one block of a stopped voter's history-index file gives EIO. Needs root and a loop device.
 # Expected: the voter logs that the index will be rebuilt, and becomes ready.
 # Failure: it reads the file through mmap, and dies of SIGBUS at every start, with no line in its log that names the file.
