@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "git/ancestor_memory.h"
 #include "git/tree.h"
 #include "util/error.h"
 
@@ -30,6 +31,7 @@ class RepetitionCounter {
     uint64_t path_count = 0;
     const std::optional<Object> object = reader_.try_read(tree);
     if (object && object->type == ObjectType::tree) {
+      ancestor_memory_.enter_directory(depth, object->data.size());
       for (const TreeEntry& entry : TreeView(reader_.get_algorithm(), object->data)) {
         path_count += 1 + (entry.is_tree() ? count_paths(entry.id, depth + 1) : 0);
       }
@@ -42,6 +44,7 @@ class RepetitionCounter {
   const ObjectSource& reader_;
   absl::flat_hash_map<ObjectId, uint64_t> path_counts_;
   uint64_t repeated_path_count_ = 0;
+  AncestorMemory ancestor_memory_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "git/tree_diff.h"
 
+#include "git/ancestor_memory.h"
 #include "git/repetition_guard.h"
 
 namespace weir::git {
@@ -50,8 +51,10 @@ class RecursiveDiffer {
         diff(get_id(old_entry), get_id(new_entry), depth + 1);
       }
     };
-    diff_tree_entries(reader_.get_algorithm(), read_tree(old_tree), read_tree(new_tree),
-                      visit_entry);
+    const Bytes old_content = read_tree(old_tree);
+    const Bytes new_content = read_tree(new_tree);
+    ancestor_memory_.enter_directory(depth, old_content.size() + new_content.size());
+    diff_tree_entries(reader_.get_algorithm(), old_content, new_content, visit_entry);
   }
 
  private:
@@ -72,6 +75,7 @@ class RecursiveDiffer {
   RepetitionGuard& guard_;
   TreeChangeVisitor visit_;
   std::string path_;
+  AncestorMemory ancestor_memory_;
 };
 
 }  // namespace

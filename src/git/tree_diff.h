@@ -33,7 +33,7 @@ using TreeChangeVisitor = absl::FunctionRef<bool(const TreeChange&)>;
 // Visits every changed path below the roots, a directory before its content, with files in the
 // order of Git's index. A zero id stands for an absent tree, so a zero `old_tree` lists all of
 // `new_tree`. Throws not_found for a missing tree, and limit_exceeded past kMaxTreeDepth,
-// kMaxDirectoryPathBytes or kMaxRepeatedPathCount.
+// kMaxDirectoryPathBytes, kMaxAncestorMemoryBytes or kMaxRepeatedPathCount.
 void diff_trees(const ObjectSource& reader, const ObjectId& old_tree, const ObjectId& new_tree,
                 TreeChangeVisitor visit);
 

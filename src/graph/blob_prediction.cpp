@@ -259,6 +259,10 @@ class Prediction {
       is_after |= entry.name == name;
     }
     std::reverse(stack.begin() + static_cast<ptrdiff_t>(old_size), stack.end());
+    // The walk ends before it reaches the entries below these.
+    if (stack.size() > 2 * kMaxStepCount) {
+      stack.erase(stack.begin(), stack.end() - kMaxStepCount);
+    }
   }
 
   const storage::ObjectReader& reader_;

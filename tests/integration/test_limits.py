@@ -233,3 +233,51 @@ def test_many_small_commits_that_each_add_a_million_paths_cost_little(node, url)
     lines = [f"want {commits[-1].id}", f"have {commits[0].id}", "done"]
     pack = send_fetch(url, lines).pack
     assert int.from_bytes(pack[8:12], "big") == 2 * len(roots) + len(trees) + 1
+
+
+def make_nested_wide_trees(level_count):
+    """Returns the root and the pack entries of nested directories of 1 MB each."""
+    files = make_tree({f"f{number:06}": FILE for number in range(30_000)}).content
+    tree = make_tree({"file": FILE})
+    entries = [encode_entry("blob", FILE.content), encode_entry("tree", tree.content)]
+    base = None
+    for _ in range(level_count):
+        subtree_entry = make_tree({"a": tree}).content
+        tree = GitObject("tree", subtree_entry + files)
+        if base is None:
+            base = tree
+            entries.append(encode_entry("tree", tree.content))
+            continue
+        size = bytes([len(subtree_entry)])
+        copy = b"\xf1" + size + len(files).to_bytes(3, "little")
+        delta = encode_varint(len(tree.content)) * 2 + size + subtree_entry + copy
+        entries.append(encode_entry("ref_delta", delta, base_id=base.id))
+    return tree, entries
+
+
+def test_nested_wide_directories_are_stored_and_walks_over_them_stop(start_cluster):
+    cluster = start_cluster(voters=1)
+    node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
+    root, entries = make_nested_wide_trees(400)
+    commit = make_commit(root)
+    pack = frame_pack([encode_entry("commit", commit.content), *entries])
+
+    with cap_memory(node.pid, 2 * GIB, GIB):
+        assert send_push(url, [(ZERO_ID, commit.id, "refs/heads/main")], pack)[-1].startswith("ok ")
+        assert send_fetch(url, [f"want {commit.id}", "filter blob:none", "done"]).pack
+        request = b"\1\1" + bytes.fromhex(root.id) + b"\0\0\1"
+        response = send_request("POST", url + "/weir/v1/checkout-plan", request)
+        assert "nested directories" in response.text
+    assert node.get_metric("weir_allocation_failures_total") == 0
+
+
+@pytest.mark.skipif(is_sanitized(), reason="a sanitizer's shadow memory counts as data")
+def test_refs_that_exceed_a_share_of_the_memory_are_refused(url):
+    commit = push_change(url, "refs/heads/main", b"first")[0]
+
+    def create_refs(count):
+        updates = [(ZERO_ID, commit.id, f"refs/tags/{count}/{index}") for index in range(count)]
+        return post_push(url, encode_push(updates, encode_pack([]))).text
+
+    assert "a quarter of this node's memory limit" in create_refs(900_000)
+    assert "ok refs/tags/1000/999" in create_refs(1000)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "graph/index/path_budget.h"
 #include "util/codec.h"
 
 namespace weir::graph {
@@ -137,6 +138,7 @@ void IndexBlock::append_to(PathTable& paths, CommitGraph& graph) const {
     if (paths.intern(entry.parent, entry.name, entry.is_directory) != expected) {
       throw Error(ErrorCode::corruption, "path {} is stored twice", expected);
     }
+    graph.set_visited_path_count(graph.get_visited_path_count() + get_name_cost(entry.name));
   }
 
   size_t parents_begin = 0;

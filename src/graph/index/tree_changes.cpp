@@ -20,6 +20,14 @@ constexpr int64_t kPathsPerReservation = 64;
 // A directory of this size costs more to read than one path, which matters if it repeats.
 constexpr size_t kMinWideDirectoryBytes = 4 * kKibibyte;
 constexpr size_t kTypicalEntryBytes = 32;
+// Work that adds no path is measured in scanned bytes of trees. This many cost one path.
+constexpr uint64_t kScannedBytesPerPath = 4 * kKibibyte;
+// The cost of an entry that differs but adds no path, such as a removed one.
+constexpr uint64_t kScannedBytesPerDifference = 512;
+// The cost of reading a tree, besides its size.
+constexpr uint64_t kScannedBytesPerRead = 256;
+// The first comparison of a tree may scan this many times its size for free.
+constexpr uint64_t kFreeScanFactor = 8;
 
 using OrdinalList = absl::InlinedVector<Ordinal, 2>;
 
@@ -27,6 +35,15 @@ using OrdinalList = absl::InlinedVector<Ordinal, 2>;
 struct ChangedEntry {
   git::TreeEntry entry;
   OrdinalList old_objects;  // What those bases have there, if it is of the same type.
+};
+
+// A ChangedEntry that does not point into its directory's content.
+struct PendingEntry {
+  Ordinal object;
+  uint32_t name_offset;  // In TreeChanges::names.
+  uint32_t name_size;
+  bool is_tree;
+  OrdinalList old_objects;
 };
 
 // Both lists point into one directory's content, in its order.
@@ -52,93 +69,143 @@ class ChangeFinder {
 
   std::optional<TreeChanges> find_changes(Ordinal tree, std::span<const Ordinal> base_trees) {
     changes_.items.push_back({.object = tree, .is_tree = true});
-    if (!compare_directory(0, base_trees, 0)) {
-      return std::nullopt;
-    }
+    compare_directory(0, base_trees, 0);
     mark_moved_items();
-    return std::move(changes_);
+    return is_past_limit_ ? std::nullopt : std::optional(std::move(changes_));
   }
 
  private:
-  // Appends the changes below the item at `index`. Returns false past a limit.
-  bool compare_directory(uint32_t index, std::span<const Ordinal> base_trees, size_t path_size) {
+  // Appends the changes below the item at `index`. All that the recursion holds has been charged.
+  void compare_directory(uint32_t index, std::span<const Ordinal> base_trees, size_t path_size) {
     const TreeChanges::Item directory = changes_.items[index];
-    if (directory.depth >= git::kMaxTreeDepth || path_size > git::kMaxDirectoryPathBytes) {
-      return false;
+    is_past_limit_ |=
+        directory.depth >= git::kMaxTreeDepth || path_size > git::kMaxDirectoryPathBytes;
+    for (const PendingEntry& entry : list_pending_entries(directory.object, base_trees)) {
+      if (is_past_limit_) {
+        return;
+      }
+      const auto entry_index = static_cast<uint32_t>(changes_.items.size());
+      changes_.items.push_back({
+          .object = entry.object,
+          .parent_index = index,
+          .name_offset = entry.name_offset,
+          .name_size = entry.name_size,
+          .depth = static_cast<uint16_t>(directory.depth + 1),
+          .is_tree = entry.is_tree,
+      });
+      has_new_path_ |= entry.old_objects.empty();
+      if (entry.is_tree) {
+        compare_directory(entry_index, entry.old_objects, path_size + entry.name_size + 1);
+      }
     }
-    const storage::ContentPointer content = reader_.read_content(directory.object);
-    if (content->size() >= kMinWideDirectoryBytes &&
-        !wide_directories_.insert(directory.object).second &&
-        !try_spend(content->size() / kTypicalEntryBytes)) {
-      return false;
+  }
+
+  std::vector<PendingEntry> list_pending_entries(Ordinal tree,
+                                                 std::span<const Ordinal> base_trees) {
+    if (!try_charge_comparison(tree, base_trees)) {
+      return {};
     }
+    const storage::ContentPointer content = reader_.read_content(tree);
     std::vector<ChangedEntry> changes = list_changes(
         base_trees.empty() ? ByteView() : ByteView(*reader_.read_content(base_trees.front())),
         *content);
     for (const Ordinal base_tree : base_trees | std::views::drop(1)) {
-      changes = intersect_changes(std::move(changes),
-                                  list_changes(*reader_.read_content(base_tree), *content));
+      if (is_past_limit_) {
+        return {};
+      }
+      const std::vector<ChangedEntry> others =
+          list_changes(*reader_.read_content(base_tree), *content);
+      const size_t listed_count = changes.size() + others.size();
+      changes = intersect_changes(std::move(changes), others);
+      release_entries(listed_count - changes.size());
     }
-    return std::ranges::all_of(changes, [&](const ChangedEntry& change) {
-      return add_entry(index, change.entry, change.old_objects, path_size);
-    });
+    std::vector<PendingEntry> entries;
+    entries.reserve(is_past_limit_ ? 0 : changes.size());
+    for (ChangedEntry& change : changes) {
+      const std::string_view name = change.entry.name;
+      is_past_limit_ |= changes_.names.size() > kMaxNameBytes;
+      if (!try_spend(get_name_cost(name))) {
+        return {};
+      }
+      entries.push_back({reader_.get_ordinal(change.entry.id),
+                         static_cast<uint32_t>(changes_.names.size()),
+                         static_cast<uint32_t>(name.size()), change.entry.is_tree(),
+                         std::move(change.old_objects)});
+      changes_.names += name;
+    }
+    return entries;
   }
 
-  // The result is in the order of `content`, and points into it.
+  // Called before the trees are read, so that a comparison past the budget costs nothing.
+  bool try_charge_comparison(Ordinal tree, std::span<const Ordinal> base_trees) {
+    const uint64_t size = reader_.get_size(tree);
+    const bool is_wide = size >= kMinWideDirectoryBytes;
+    if (is_wide && !wide_directories_.insert(tree).second) {
+      try_spend(static_cast<int64_t>(size / kTypicalEntryBytes));
+    }
+    uint64_t scanned_bytes = size;
+    for (const Ordinal base_tree : base_trees) {
+      scanned_bytes += kScannedBytesPerRead + reader_.get_size(base_tree);
+    }
+    const uint64_t free_bytes =
+        kFreeScanFactor *
+        (is_wide && budget_.record_comparison(tree) ? size : kMinWideDirectoryBytes);
+    return try_charge_scan(scanned_bytes - std::min(scanned_bytes, free_bytes));
+  }
+
+  // The result is in the order of `content`, and points into it. Each entry has cost one path.
   std::vector<ChangedEntry> list_changes(ByteView base_content, ByteView content) {
     std::vector<ChangedEntry> changes;
     const auto visit = [&](const git::TreeEntry* old_entry, const git::TreeEntry* new_entry) {
+      const bool is_new = old_entry == nullptr || old_entry->is_gitlink();
       if (new_entry == nullptr) {
         record_removal(*old_entry);
-        return;
-      }
-      if (new_entry->is_gitlink()) {
-        return;
-      }
-      if (old_entry == nullptr || old_entry->is_gitlink()) {
-        changes.push_back({*new_entry});
-      } else if (old_entry->id != new_entry->id) {
-        changes.push_back({*new_entry, {reader_.get_ordinal(old_entry->id)}});
+      } else if (new_entry->is_gitlink() || (!is_new && old_entry->id == new_entry->id)) {
+        try_charge_scan(kScannedBytesPerDifference);
+      } else if (try_charge_entry()) {
+        changes.push_back(
+            {*new_entry, is_new ? OrdinalList() : OrdinalList{reader_.get_ordinal(old_entry->id)}});
       }
     };
     git::diff_tree_entries(algorithm_, base_content, content, visit);
     return changes;
   }
 
-  bool add_entry(uint32_t parent_index, const git::TreeEntry& entry, const OrdinalList& old_objects,
-                 size_t parent_path_size) {
-    const auto index = static_cast<uint32_t>(changes_.items.size());
-    if (index == kMaxTreeChangeCount || changes_.names.size() > kMaxNameBytes || !try_spend(1)) {
-      return false;
-    }
-    changes_.items.push_back({
-        .object = reader_.get_ordinal(entry.id),
-        .parent_index = parent_index,
-        .name_offset = static_cast<uint32_t>(changes_.names.size()),
-        .name_size = static_cast<uint32_t>(entry.name.size()),
-        .depth = static_cast<uint16_t>(changes_.items[parent_index].depth + 1),
-        .is_tree = entry.is_tree(),
-    });
-    changes_.names += entry.name;
-    has_new_path_ |= old_objects.empty();
-    return !entry.is_tree() ||
-           compare_directory(index, old_objects, parent_path_size + entry.name.size() + 1);
+  bool try_charge_entry() {
+    is_past_limit_ |= ++entry_count_ >= kMaxTreeChangeCount;
+    return try_spend(1);
   }
 
-  bool try_spend(int64_t path_count) {
-    if (reserved_path_count_ < path_count) {
-      const int64_t count = std::max(path_count, kPathsPerReservation);
-      if (!budget_.try_spend(count)) {
-        return false;
-      }
-      reserved_path_count_ += count;
+  // For listed entries that do not become items.
+  void release_entries(size_t count) {
+    if (!is_past_limit_) {
+      entry_count_ -= count;
+      reserved_path_count_ += static_cast<int64_t>(count);
+      try_charge_scan(count * kScannedBytesPerDifference);
     }
-    reserved_path_count_ -= path_count;
-    return true;
+  }
+
+  bool try_charge_scan(uint64_t byte_count) {
+    uncharged_bytes_ += byte_count;
+    const auto path_count = static_cast<int64_t>(uncharged_bytes_ / kScannedBytesPerPath);
+    uncharged_bytes_ %= kScannedBytesPerPath;
+    return try_spend(path_count);
+  }
+
+  // After one failure, every call fails.
+  bool try_spend(int64_t path_count) {
+    if (!is_past_limit_ && reserved_path_count_ < path_count) {
+      const int64_t count = std::max(path_count, kPathsPerReservation);
+      is_past_limit_ = !budget_.try_spend(count);
+      reserved_path_count_ += is_past_limit_ ? 0 : count;
+    }
+    reserved_path_count_ -= is_past_limit_ ? 0 : path_count;
+    return !is_past_limit_;
   }
 
   void record_removal(const git::TreeEntry& entry) {
-    if (!entry.is_gitlink() && removed_entries_.size() < kMaxTreeChangeCount) {
+    if (try_charge_scan(kScannedBytesPerDifference) && !entry.is_gitlink() &&
+        removed_entries_.size() < kMaxTreeChangeCount) {
       removed_entries_.emplace_back(reader_.get_ordinal(entry.id), entry.is_tree());
     }
   }
@@ -149,10 +216,13 @@ class ChangeFinder {
       return;
     }
     absl::flat_hash_set<Ordinal> removed_objects;
-    while (!removed_entries_.empty() && removed_objects.size() < kMaxTreeChangeCount) {
+    while (!is_past_limit_ && !removed_entries_.empty() &&
+           removed_objects.size() < kMaxTreeChangeCount) {
       const auto [object, is_tree] = removed_entries_.back();
       removed_entries_.pop_back();
-      if (removed_objects.insert(object).second && is_tree) {
+      reserve_next_slot(removed_objects);
+      if (removed_objects.insert(object).second && is_tree &&
+          try_charge_scan(kScannedBytesPerRead + reader_.get_size(object))) {
         const storage::ContentPointer content = reader_.read_content(object);
         for (const git::TreeEntry& entry : git::TreeView(algorithm_, *content)) {
           record_removal(entry);
@@ -168,6 +238,9 @@ class ChangeFinder {
   const git::HashAlgorithm algorithm_;
   PathBudget& budget_;
   int64_t reserved_path_count_ = 0;  // Taken from `budget_` and not yet used.
+  uint64_t uncharged_bytes_ = 0;     // Scanned bytes that do not yet add up to a path.
+  size_t entry_count_ = 0;           // The items, and the listed entries that may become items.
+  bool is_past_limit_ = false;
   absl::flat_hash_set<Ordinal> wide_directories_;
   TreeChanges changes_;
   std::vector<std::pair<Ordinal, bool>> removed_entries_;  // The object, and whether it is a tree.

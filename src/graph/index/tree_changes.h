@@ -37,7 +37,7 @@ struct TreeChanges {
 
 // Reads only the directories that differ from every base. Returns nullopt past kMaxTreeChangeCount,
 // git::kMaxTreeDepth or git::kMaxDirectoryPathBytes, if `budget` runs out, or if a directory is
-// unreadable. The paths that it visited stay spent either way.
+// unreadable. Its memory and time are charged to `budget`, and stay spent either way.
 std::optional<TreeChanges> compute_tree_changes(const storage::ObjectReader& reader,
                                                 storage::Ordinal tree,
                                                 std::span<const storage::Ordinal> base_trees,

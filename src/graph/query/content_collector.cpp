@@ -83,10 +83,11 @@ void ContentCollector::add_trees(std::span<const Ordinal> requested_trees,
   }
   const bool depends_on_prefix = rule_.sparse && keeps_blobs_;
   absl::flat_hash_set<Ordinal> visited;
+  storage::ObjectSet queued_trees;  // A level can name one subtree millions of times.
   for (uint64_t depth = 0; keeps_depth(depth) && !(level.empty() && next_level.empty()); ++depth) {
     for (const Directory& directory : level) {
       if (depends_on_prefix || visited.insert(directory.tree).second) {
-        add_entries(directory, next_level);
+        add_entries(directory, next_level, queued_trees);
       }
     }
     level = std::exchange(next_level, {});
@@ -94,7 +95,8 @@ void ContentCollector::add_trees(std::span<const Ordinal> requested_trees,
 }
 
 void ContentCollector::add_entries(const Directory& directory,
-                                   std::vector<Directory>& subdirectories) {
+                                   std::vector<Directory>& subdirectories,
+                                   storage::ObjectSet& queued_trees) {
   const storage::ContentPointer content = reader_.read_content(directory.tree);
   std::vector<git::ObjectId> blob_ids;
   for (const git::TreeEntry& entry : git::TreeView(reader_.get_algorithm(), *content)) {
@@ -116,7 +118,9 @@ void ContentCollector::add_entries(const Directory& directory,
       continue;
     }
     const Ordinal tree = reader_.get_ordinal(entry.id);
-    subdirectories.push_back({tree, path.empty() ? path : path + '/', is_selected});
+    if (!path.empty() || queued_trees.addChecked(tree)) {
+      subdirectories.push_back({tree, path.empty() ? path : path + '/', is_selected});
+    }
     if (keeps_trees_) {
       trees_.add(tree);
     }

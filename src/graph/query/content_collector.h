@@ -53,7 +53,8 @@ class ContentCollector {
   }
   bool keeps_kind(bool is_tree) const { return is_tree ? keeps_trees_ : keeps_blobs_; }
   void add_object(Ordinal object, bool is_tree) { (is_tree ? trees_ : blobs_).add(object); }
-  void add_entries(const Directory& directory, std::vector<Directory>& subdirectories);
+  void add_entries(const Directory& directory, std::vector<Directory>& subdirectories,
+                   storage::ObjectSet& queued_trees);
   void charge_sparse_path(std::string_view path, bool is_directory);
 
   const storage::ObjectReader& reader_;

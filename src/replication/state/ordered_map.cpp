@@ -10,6 +10,12 @@ constexpr size_t kMaxLeafSize = 512;
 
 }  // namespace
 
+uint64_t OrderedMap::Entry::get_memory_bytes() const {
+  // The entry, its reference counts, its slot in a leaf and the headers of three allocations.
+  constexpr uint64_t kOverheadBytes = 160;
+  return kOverheadBytes + key.size() + value.size();
+}
+
 class OrderedMap::Cursor {
  public:
   explicit Cursor(const OrderedMap& map) : leaves_(map.leaves_) {}
@@ -92,6 +98,7 @@ void OrderedMap::visit_changes_since(const OrderedMap& previous, ChangeVisitor v
 
 OrderedMap OrderedMap::copy_prefix(ByteView prefix) const {
   OrderedMap copy;
+  copy.memory_bytes_ = memory_bytes_;
   if (!leaves_.empty()) {
     const auto first = leaves_.begin() + find_leaf_index(prefix);
     copy.leaves_.assign(first,
@@ -104,6 +111,7 @@ OrderedMap OrderedMap::copy_prefix(ByteView prefix) const {
 
 void OrderedMap::put(Bytes key, Bytes value) {
   auto entry = std::make_shared<const Entry>(Entry{std::move(key), std::move(value)});
+  memory_bytes_ += entry->get_memory_bytes();
   if (leaves_.empty()) {
     leaves_.push_back(std::make_shared<Leaf>(1, std::move(entry)));
     return;
@@ -112,6 +120,7 @@ void OrderedMap::put(Bytes key, Bytes value) {
   Leaf& leaf = get_writable_leaf(leaf_index);
   const size_t index = find_entry_index(leaf, entry->key);
   if (index < leaf.size() && leaf[index]->key == entry->key) {
+    memory_bytes_ -= leaf[index]->get_memory_bytes();
     leaf[index] = std::move(entry);
     return;
   }
@@ -130,7 +139,9 @@ void OrderedMap::erase(ByteView key) {
   }
   const size_t leaf_index = find_leaf_index(key);
   Leaf& leaf = get_writable_leaf(leaf_index);
-  leaf.erase(leaf.begin() + find_entry_index(leaf, key));
+  const size_t index = find_entry_index(leaf, key);
+  memory_bytes_ -= leaf[index]->get_memory_bytes();
+  leaf.erase(leaf.begin() + index);
   if (leaf.empty()) {
     leaves_.erase(leaves_.begin() + leaf_index);
     return;

@@ -33,6 +33,9 @@ class OrderedMap {
   // Returns a copy with every key that starts with `prefix`, and perhaps some of their neighbours.
   OrderedMap copy_prefix(ByteView prefix) const;
 
+  // An estimate that counts shared entries in full. The result of copy_prefix() overstates it.
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
+
   void put(Bytes key, Bytes value);
   void erase(ByteView key);
 
@@ -40,6 +43,8 @@ class OrderedMap {
   struct Entry {
     Bytes key;
     Bytes value;
+
+    uint64_t get_memory_bytes() const;
   };
   using Leaf = std::vector<std::shared_ptr<const Entry>>;
   class Cursor;
@@ -51,6 +56,7 @@ class OrderedMap {
   Leaf& get_writable_leaf(size_t leaf_index);
 
   std::vector<std::shared_ptr<Leaf>> leaves_;  // In key order. No leaf is empty.
+  uint64_t memory_bytes_ = 0;
 };
 
 }  // namespace weir::replication

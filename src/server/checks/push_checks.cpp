@@ -3,6 +3,7 @@
 #include "replication/model/refs.h"
 #include "server/checks/path_check.h"
 #include "server/checks/rule_check.h"
+#include "server/checks/state_size_check.h"
 #include "util/clock.h"
 
 namespace weir::server {
@@ -20,6 +21,7 @@ void PushChecks::check_updates(std::span<CheckedUpdate> updates) {
       checked.refusal = check_protection(context_, checked.update, options_.is_import);
     }
   }
+  check_state_size(context_.state, updates);
   if (!options_.is_import) {
     check_file_sizes(context_, updates);
   }

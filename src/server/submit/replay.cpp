@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "git/ancestor_memory.h"
 #include "git/tree_diff.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -35,7 +36,8 @@ class TreeReplay {
   git::ObjectId merge_directory(const git::ObjectId& old_tree, const git::ObjectId& new_tree,
                                 const git::ObjectId& onto, const std::string& prefix) {
     git::check_directory_path(prefix);
-    git::check_tree_depth(std::ranges::count(prefix, '/'));
+    const size_t depth = std::ranges::count(prefix, '/');
+    git::check_tree_depth(depth);
     if (++directory_count_ > kMaxMergedDirectoryCount) {
       throw Error(ErrorCode::limit_exceeded, "a commit changes more than {} directories",
                   kMaxMergedDirectoryCount);
@@ -59,6 +61,9 @@ class TreeReplay {
         entries.push_back(entry);
       }
     }
+    ancestor_memory_.enter_directory(
+        depth, old_content.size() + new_content.size() + onto_content.size() +
+                   (changes.size() * sizeof(EntryChange)) + (entries.size() * sizeof(TreeEntry)));
     for (const auto& [name, change] : changes) {
       if (const OptionalEntry entry = merge_entry(change, prefix + std::string(name))) {
         entries.push_back(*entry);
@@ -129,6 +134,7 @@ class TreeReplay {
   ReplayConflicts& conflicts_;
   const git::ObjectId zero_id_;
   size_t directory_count_ = 0;
+  git::AncestorMemory ancestor_memory_;
 };
 
 // Up to and including the line feed of the last header.

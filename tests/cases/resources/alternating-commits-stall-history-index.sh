@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N18.
-# Promise: B5, C6, C16, O27 ("at a cost that follows its object count"), O19.
+# Promise: a history is served at a cost that follows its object count.
 # Trigger: one push of 4 MB, within every limit: 20,000 commits that alternate between a tree of 500,000 files and a tree of one.
 # Expected: the push is refused, or later commits can be fetched, and the node is ready after a restart.
 # Failure: the push is acknowledged in a second. The history indexer then holds its lock while it compares 10^10 tree entries,

@@ -56,6 +56,7 @@ std::shared_ptr<const DirectoryDiff> TreeDiffer::get_diff(const TreePair& trees,
     diff = std::make_shared<const DirectoryDiff>(compute_diff(trees));
     cache_.diffs.insert({repository_, trees}, diff, estimate_bytes(*diff));
   }
+  ancestor_memory_.enter_directory(depth, estimate_bytes(*diff));
   return diff;
 }
 
@@ -93,6 +94,8 @@ DirectoryDiff TreeDiffer::compute_diff(const TreePair& trees) const {
               {target->id, base_id, reader_.get_size(reader_.get_ordinal(target->id))});
         }
       });
+  diff.blobs.shrink_to_fit();
+  diff.directories.shrink_to_fit();
   return diff;
 }
 

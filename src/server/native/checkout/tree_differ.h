@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "git/ancestor_memory.h"
 #include "replication/model/repositories.h"
 #include "storage/object_reader.h"
 #include "util/lru_cache.h"
@@ -79,7 +80,7 @@ class TreeDiffer {
              DiffCache& cache)
       : repository_(repository), reader_(reader), cache_(cache) {}
 
-  // `depth` is the nesting of the directory below the start of the walk.
+  // `depth` is the nesting of the directory below the start of the walk, which is depth-first.
   std::shared_ptr<const DirectoryDiff> get_diff(const TreePair& trees, size_t depth);
   // Counts the changes at every level below `trees`.
   ChangeTotals get_totals(const TreePair& trees, size_t depth);
@@ -92,6 +93,7 @@ class TreeDiffer {
   const storage::ObjectReader& reader_;
   DiffCache& cache_;
   uint64_t visited_count_ = 0;
+  git::AncestorMemory ancestor_memory_;
 };
 
 }  // namespace weir::server
