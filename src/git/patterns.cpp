@@ -4,12 +4,16 @@
 #include <array>
 #include <cctype>
 
+#include "util/cancellation_check.h"
 #include "util/text.h"
 
 namespace weir::git {
 namespace {
 
 constexpr size_t kNone = std::string_view::npos;
+// Work between two cancellation checks: this many patterns, or one element of a longer glob.
+constexpr size_t kPatternsPerCancellationCheck = 32;
+constexpr size_t kMaxUncheckedGlobBytes = 4096;
 
 // Returns nullopt for an unknown class.
 std::optional<bool> is_in_class(std::string_view name, unsigned char character) {
@@ -126,6 +130,9 @@ bool match_glob(std::string_view glob, std::string_view text) {
   std::optional<MatchState> after_star;
   std::optional<MatchState> after_double_star;
   while (!state.glob.empty() || !state.text.empty()) {
+    if (glob.size() > kMaxUncheckedGlobBytes) {
+      CancellationCheck::throw_if_cancelled();
+    }
     if (state.glob.starts_with('*')) {
       const bool starts_component =
           state.glob.data() == glob.data() || state.glob.data()[-1] == '/';
@@ -201,7 +208,11 @@ PatternList PatternList::parse(std::string_view text) {
 }
 
 std::optional<bool> PatternList::match(std::string_view path, bool is_directory) const {
+  CancellationCheck::throw_if_cancelled();
   for (auto pattern = patterns_.rbegin(); pattern != patterns_.rend(); ++pattern) {
+    if ((pattern - patterns_.rbegin() + 1) % kPatternsPerCancellationCheck == 0) {
+      CancellationCheck::throw_if_cancelled();
+    }
     if (pattern->matches(path, is_directory)) {
       return !pattern->is_negated();
     }

@@ -41,7 +41,8 @@ class PatternList {
   static PatternList parse(std::string_view text);
 
   // The last matching pattern decides: true if it is plain, false if it is negated. Returns nullopt
-  // if none matches; a sparse filter then uses the result of the parent directory.
+  // if none matches; a sparse filter then uses the result of the parent directory. It throws if
+  // this thread's CancellationCheck does.
   std::optional<bool> match(std::string_view path, bool is_directory) const;
 
   // Whether `sparse:oid` keeps the blob at `path`: the result of match() for the path itself or

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <fstream>
 #include <new>
+#include <thread>
 
 #include "util/file.h"
 #include "util/threads.h"
@@ -15,9 +16,38 @@ namespace weir {
 namespace {
 
 constexpr int kMinMappedBlockBytes = 4 * kMebibyte;
+constexpr std::chrono::seconds kAllocationTimeout{2};
+constexpr std::chrono::seconds kCommittedAllocationTimeout{30};
+constexpr Milliseconds kAllocationRetryInterval{20};
 
 std::atomic<uint64_t> allocation_failure_count = 0;
 std::atomic<Clock::time_point> last_allocation_failure_time;
+std::atomic<Deadline> committed_wait_end_time = Deadline::min();
+thread_local int committed_scope_count = 0;
+
+// operator new calls it after each failed attempt, and tries again if it returns.
+void handle_allocation_failure() {
+  // It is not told of a success, so failures that are this close count as one shortage.
+  constexpr std::chrono::seconds kMaxFailureGap{1};
+  thread_local Deadline shortage_start_time;
+  thread_local Deadline shortage_end_time = Deadline::min();
+
+  const Clock::time_point now = Clock::now();
+  last_allocation_failure_time = now;
+  if (now > std::exchange(shortage_end_time, now + kMaxFailureGap)) {
+    shortage_start_time = now;
+    ++allocation_failure_count;
+  }
+  const bool is_committed = committed_scope_count > 0;
+  if (now - shortage_start_time >=
+      (is_committed ? kCommittedAllocationTimeout : kAllocationTimeout)) {
+    throw std::bad_alloc();
+  }
+  if (is_committed) {
+    committed_wait_end_time = now + (5 * kAllocationRetryInterval);
+  }
+  std::this_thread::sleep_for(kAllocationRetryInterval);
+}
 
 // A group is also bound by the limits of its ancestors.
 uint64_t read_hierarchy_limit_bytes(const Path& root, Path group, std::string_view file_name) {
@@ -73,15 +103,23 @@ uint64_t read_memory_limit_bytes() {
 }
 
 void record_allocation_failures() {
-  std::set_new_handler([] {
-    last_allocation_failure_time = Clock::now();
-    ++allocation_failure_count;
-    throw std::bad_alloc();
-  });
+  std::set_new_handler(handle_allocation_failure);
 }
 
 AllocationFailures get_allocation_failures() {
   return {allocation_failure_count, last_allocation_failure_time};
+}
+
+CommittedWorkScope::CommittedWorkScope() {
+  ++committed_scope_count;
+}
+
+CommittedWorkScope::~CommittedWorkScope() {
+  --committed_scope_count;
+}
+
+bool is_committed_work_waiting() {
+  return Clock::now() < committed_wait_end_time.load();
 }
 
 }  // namespace weir

@@ -24,8 +24,21 @@ struct AllocationFailures {
   Clock::time_point last_time;  // Valid unless `count` is zero.
 };
 
-// Makes operator new record each failure before it throws std::bad_alloc, wherever that is caught.
+// Makes operator new record each failure, and retry for 2 s before it throws std::bad_alloc. Most
+// shortages end as other requests do, and not every library survives the exception.
 void record_allocation_failures();
 AllocationFailures get_allocation_failures();
+
+// While it exists, the thread that constructed it retries a failed allocation for 30 s. It is for
+// work that can no longer be refused.
+class CommittedWorkScope {
+ public:
+  CommittedWorkScope();
+  CommittedWorkScope(CommittedWorkScope&&) = delete;
+  ~CommittedWorkScope();
+};
+
+// Whether a thread in a CommittedWorkScope is waiting for memory, which new work must leave to it.
+bool is_committed_work_waiting();
 
 }  // namespace weir

@@ -9,8 +9,6 @@
 #include <list>
 #include <utility>
 
-#include "util/worker_thread.h"
-
 namespace weir {
 
 size_t get_core_count() {
@@ -55,7 +53,7 @@ PeriodicTask::PeriodicTask(std::string name, Clock::duration interval, Task task
     : name_(std::move(name)),
       interval_(interval),
       task_(std::move(task)),
-      thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+      thread_([this] { run(stop_source_.get_token()); }) {}
 
 void PeriodicTask::wake() {
   const std::scoped_lock lock(mutex_);

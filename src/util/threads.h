@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "util/clock.h"
+#include "util/worker_thread.h"
 
 namespace weir {
 
@@ -35,6 +36,7 @@ class PeriodicTask {
   using Task = std::function<void(const std::stop_token&)>;
 
   PeriodicTask(std::string name, Clock::duration interval, Task task);
+  ~PeriodicTask() { stop_source_.request_stop(); }
 
   // Thread-safe. A wake() during a call causes one more call.
   void wake();
@@ -48,7 +50,8 @@ class PeriodicTask {
   std::mutex mutex_;
   std::condition_variable_any woken_;
   bool is_woken_ = false;
-  std::jthread thread_;
+  std::stop_source stop_source_;
+  WorkerThread thread_;
 };
 
 }  // namespace weir

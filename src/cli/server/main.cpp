@@ -43,6 +43,7 @@ void run_node(const Path& config_path) {
   limit_allocator_retention();
   server::configure_logging(config.log, config.replica.self.name);
   catch_stop_signals();
+  start_tbb_workers();
   while (!wait_for_stop_signal(Milliseconds(0))) {
     server::Node node(config);
     while (!node.has_left_history() && !wait_for_stop_signal(kHistoryPollInterval)) {

@@ -13,10 +13,16 @@ bool WorkQueue::try_add_task(Task task) {
   if (tasks_.size() >= max_queued_count_) {
     return false;
   }
-  tasks_.push_back(std::move(task));
-  if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { run_tasks(); });
+  if (tasks_.size() >= idle_thread_count_ && threads_.size() < max_thread_count_) {
+    try {
+      threads_.emplace_back([this] { run_tasks(); });
+    } catch (const std::exception&) {
+      if (threads_.empty()) {
+        return false;
+      }
+    }
   }
+  tasks_.push_back(std::move(task));
   changed_.notify_one();
   return true;
 }

@@ -3,9 +3,10 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <list>
 #include <mutex>
-#include <thread>
-#include <vector>
+
+#include "util/worker_thread.h"
 
 namespace weir::server {
 
@@ -19,7 +20,8 @@ class WorkQueue {
       : max_thread_count_(max_thread_count), max_queued_count_(max_queued_count) {}
   ~WorkQueue();
 
-  // Returns false if the queue is full. `task` must not throw.
+  // Returns false, and drops `task`, if the queue is full or has no thread and cannot start one.
+  // `task` must not throw.
   [[nodiscard]] bool try_add_task(Task task);
 
  private:
@@ -32,7 +34,7 @@ class WorkQueue {
   std::deque<Task> tasks_;
   size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
-  std::vector<std::jthread> threads_;
+  std::list<WorkerThread> threads_;
 };
 
 }  // namespace weir::server

@@ -20,8 +20,10 @@ constexpr uint64_t kMemoryPerBodyByte = 4;
 // A handler that streams its body holds no more than this much of it.
 constexpr uint64_t kMaxStreamedBodyBytes = 4 * kMebibyte;
 constexpr uint64_t kReservationStepBytes = kMebibyte;
-// A bulk response holds a window of entries and a send buffer.
-constexpr uint64_t kMemoryPerBulkResponse = 4 * kMebibyte;
+// A bulk response holds its largest entry, a window of reencoded entries and a send buffer.
+constexpr uint64_t kMemoryPerBulkResponse = 16 * kMebibyte;
+// The size of the largest small pack.
+constexpr uint64_t kMemoryPerSmallResponse = 4 * kMebibyte;
 // A long transfer counts as this old, so it cannot starve the syncs that start later.
 constexpr std::chrono::seconds kMaxSeniority{15};
 // A push or a ref read cannot be recognized before its TLS handshake, so bulk requests leave the
@@ -51,10 +53,14 @@ std::string_view to_string(CostClass cost_class) {
 // take the threads of another.
 AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
   const size_t bulk_count =
-      std::clamp<size_t>(compute_default_budget() / kMemoryPerBulkResponse, 16, 1024);
+      std::clamp<size_t>(compute_default_budget() / kMemoryPerBulkResponse, 4, 1024);
+  const size_t small_count =
+      std::clamp<size_t>(compute_default_budget() / kMemoryPerSmallResponse, 16, 1024);
   return {{{
       // Small requests and pushes mostly wait for the log, so many of them run at once.
-      {.max_running_count = 512, .max_admitted_count = 1024, .max_queued_count = 1024},
+      {.max_running_count = 512,
+       .max_admitted_count = small_count,
+       .max_queued_count = 2048 - small_count},
       {.max_running_count = 256, .max_admitted_count = 256, .max_queued_count = 1024},
       {.max_running_count = 8 * core_count,
        .max_admitted_count = bulk_count,
@@ -128,6 +134,19 @@ void AdmissionController::RequestScope::reserve_body_memory(uint64_t total_bytes
   }
 }
 
+AdmissionController::Ticket::Ticket(AdmissionQueue& queue, AdmissionQueue::Slot slot,
+                                    CostClass cost_class)
+    : queue_(queue), slot_(slot) {
+  if ((cost_class == CostClass::bulk || cost_class == CostClass::push) &&
+      is_committed_work_waiting()) {
+    queue_.release(slot_);
+    throw Error(ErrorCode::overloaded, "the server is out of memory");
+  }
+  if (cost_class == CostClass::bulk || cost_class == CostClass::small) {
+    committed_.emplace();
+  }
+}
+
 AdmissionController::AdmissionController(const AdmissionOptions& options)
     : max_request_count_(options.max_request_count),
       memory_(options.request_memory_bytes > 0 ? options.request_memory_bytes
@@ -149,7 +168,7 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
   AdmissionQueue& queue = *queues_[static_cast<size_t>(cost_class)];
   const RequestScope* const scope = RequestScope::current_;
   if (scope == nullptr) {
-    return {queue, queue.acquire(node_requester, policy)};
+    return {queue, queue.acquire(node_requester, policy), cost_class};
   }
   if (cost_class == CostClass::bulk) {
     net::HandshakeQueue::get_instance().wait_until_empty(get_deadline_after(kMaxHandshakeWait));
@@ -161,8 +180,10 @@ AdmissionController::Ticket AdmissionController::admit(CostClass cost_class,
     }
   };
   try {
-    return {queue, queue.acquire(scope->requester_,
-                                 {policy.deadline, check_client, policy.has_keepalives})};
+    return {
+        queue,
+        queue.acquire(scope->requester_, {policy.deadline, check_client, policy.has_keepalives}),
+        cost_class};
   } catch (const Error& error) {
     if (cost_class == CostClass::bulk && error.get_code() == ErrorCode::overloaded &&
         queue.is_advancing()) {

@@ -12,6 +12,8 @@
 #include "server/http/outage_wait.h"
 #include "server/http/request_memory.h"
 #include "util/blocking.h"
+#include "util/cancellation_check.h"
+#include "util/memory_limit.h"
 #include "util/threads.h"
 
 namespace weir::server {
@@ -65,6 +67,7 @@ class AdmissionController {
     AdmissionController& admission_;
     net::Response& response_;
     OutageWait outage_wait_;
+    CancellationCheck cancellation_{[this] { response_.check_client_connected(); }};
     const Requester requester_;
     RequestMemory::Reservation memory_;
     uint64_t kept_bytes_ = 0;
@@ -81,20 +84,21 @@ class AdmissionController {
 
    private:
     friend class AdmissionController;
-    Ticket(AdmissionQueue& queue, AdmissionQueue::Slot slot) : queue_(queue), slot_(slot) {}
+    Ticket(AdmissionQueue& queue, AdmissionQueue::Slot slot, CostClass cost_class);
 
     void handle_block() override { queue_.suspend(); }
     void handle_unblock() override { queue_.resume(); }
 
     AdmissionQueue& queue_;
     const AdmissionQueue::Slot slot_;
+    std::optional<CommittedWorkScope> committed_;  // For a read, whose response must not be cut.
   };
 
   explicit AdmissionController(const AdmissionOptions& options);
 
-  // Throws overloaded, with a retry hint, if the queue is full or the policy's deadline passes,
-  // and unavailable if the request's client leaves meanwhile. The refusal of a bulk request has
-  // net::kQueueAdvancingHeader while others are being admitted.
+  // Throws overloaded, with a retry hint, if the queue is full, the policy's deadline passes or an
+  // admitted read waits for memory, and unavailable if the request's client leaves meanwhile. The
+  // refusal of a bulk request has net::kQueueAdvancingHeader while others are being admitted.
   [[nodiscard]] Ticket admit(CostClass cost_class, const QueuePolicy& policy = {});
 
   // Whether so many bulk requests are in progress that one more would mostly wait, for a core or

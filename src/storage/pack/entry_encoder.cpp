@@ -239,7 +239,10 @@ size_t EntryEncoder::count_block_steps(const Segment& segment, std::span<const S
 bool EntryEncoder::try_read_block(const Segment& segment, std::span<const Step> steps) {
   const EntryRange block{steps.front().index, steps.back().index + 1};
   const uint64_t block_size = segment.get_table().get_stored_size(block);
-  block_buffer_.resize(std::max(block_buffer_.size(), block_size));
+  if (block_buffer_.size() < block_size) {
+    Bytes().swap(block_buffer_);  // Growing it would double its capacity.
+    block_buffer_.resize(block_size);
+  }
   EntryIndex failed_index = block.begin;
   try {
     segment.salvage_entries(block, {block_buffer_.data(), block_size},

@@ -2,7 +2,7 @@
 # Promise: "a rejected update never takes effect".
 # Trigger: a voter is near its memory limit (RLIMIT_DATA), and an allocation fails after a push has been committed to the log. To make that
 #   repeatable, the push has a long report: one valid ref and 20,000 whose names are too long. The script tries several amounts of free
-#   memory. Pushes of one ref meet it too under the load of overload-aborts-node.sh, but rarely.
+#   memory. Pushes of one ref meet it too under an overload, but rarely.
 # Expected: a push that gets status 429 has changed nothing.
 # Failure: it gets 429 "the server is out of memory" with Retry-After, and its branch exists.
 . "$(dirname "$0")/lib.sh"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N28, KS30.
-# Promise: C21, C19, O19; limits.md: "a sparse:oid pattern file: 16 MiB".
+# Promise: work ends when its client leaves; limits.md: "a sparse:oid pattern file: 16 MiB".
 # Trigger: 16 clones with --filter=sparse:oid=main:list.txt, where that file has 15 MB, in a repository of 100,000 paths. It needs only
 #   read scope, and such a file in the repository. Each client leaves after 8 s. The node has two cores, and so 16
 #   running bulk slots.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N24.
-# Promise: O23, O26, B9 (a node that is short of memory refuses work and reports it).
+# Promise: a node that is short of memory refuses work and reports it.
 # Trigger: a voter on a machine with many cores (seen with 32) is 40 MiB below its memory limit (RLIMIT_DATA), when a push of 180,000
 #   small files reaches another voter.
 # Expected: the voter is slow or not ready until memory is free, and keeps running.

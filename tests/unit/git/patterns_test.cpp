@@ -8,6 +8,7 @@
 #include "git/sparse_profile.h"
 #include "support/error_matchers.h"
 #include "support/stock_git.h"
+#include "util/cancellation_check.h"
 #include "util/text.h"
 
 namespace weir::git {
@@ -114,6 +115,14 @@ TEST(SparseProfileTest, WritesTheSameFileAsStockGit) {
   git.run({"sparse-checkout", "set", "--cone", "a/b/c", "a/d", "e f"});
   EXPECT_EQ(SparseProfile::from_directories({"e f", "a/d", "a/b/c"}).to_sparse_checkout(),
             read_file(directory.get_path() / ".git/info/sparse-checkout"));
+}
+
+TEST(PatternListTest, MatchingEndsWhenTheWorkIsCancelled) {
+  const PatternList patterns = PatternList::parse("*.txt\n");
+  const CancellationCheck cancellation([] { throw Error(ErrorCode::unavailable, "cancelled"); });
+  EXPECT_THAT([&] { patterns.match("file", false); }, ThrowsError(ErrorCode::unavailable));
+  EXPECT_THAT([] { match_glob(std::string(5000, '?'), "file"); },
+              ThrowsError(ErrorCode::unavailable));
 }
 
 }  // namespace

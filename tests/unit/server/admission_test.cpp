@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "support/data_limit.h"
 #include "support/error_matchers.h"
 
 namespace weir::server {
@@ -68,6 +69,48 @@ TEST_F(AdmissionTest, FailedKeepaliveLeavesTheQueue) {
   EXPECT_THAT([&] { std::ignore = admission_.admit(CostClass::bulk, policy); },
               ThrowsError(ErrorCode::unavailable));
   EXPECT_EQ(get_queued_count(), 0);
+}
+
+TEST_F(AdmissionTest, TheDefaultSlotsFitTheMemoryLimit) {
+  if (kIsSanitized) {
+    GTEST_SKIP() << "a sanitizer's shadow memory counts as data";
+  }
+  const ScopedDataLimit limit(kGibibyte);
+  const AdmissionOptions options = AdmissionOptions::make_default(32);
+  const auto get_slot_count = [&](CostClass cost_class) {
+    return options.limits[static_cast<size_t>(cost_class)].max_admitted_count;
+  };
+  EXPECT_LE(get_slot_count(CostClass::bulk) * 16 * kMebibyte, read_memory_limit_bytes() / 4);
+  EXPECT_LE(get_slot_count(CostClass::small) * 4 * kMebibyte, read_memory_limit_bytes() / 4);
+}
+
+TEST_F(AdmissionTest, NewTransfersAreRefusedWhileAnAdmittedOneWaitsForMemory) {
+  if (kIsSanitized) {
+    GTEST_SKIP() << "a sanitizer's allocator aborts instead of failing";
+  }
+  record_allocation_failures();
+  std::optional<ScopedDataLimit> limit(std::in_place, 128 * kMebibyte);
+  std::future<void> transfer = std::async(std::launch::async, [this] {
+    const auto ticket = admission_.admit(CostClass::bulk);
+    ::operator delete(::operator new(kGibibyte));
+  });
+  bool is_refused = false;
+  while (!is_refused && transfer.wait_for(Milliseconds(1)) == std::future_status::timeout) {
+    try {
+      admit_without_waiting(CostClass::push);
+    } catch (const Error& error) {
+      is_refused = error.get_code() == ErrorCode::overloaded;
+    }
+  }
+  limit.reset();
+  EXPECT_TRUE(is_refused);
+  EXPECT_NO_THROW(transfer.get());
+  EXPECT_EQ(admission_.get_statistics(CostClass::push).admitted_count, 0);
+  while (is_committed_work_waiting()) {
+    std::this_thread::yield();
+  }
+  EXPECT_NO_THROW(admit_without_waiting(CostClass::push));
+  std::set_new_handler(nullptr);
 }
 
 }  // namespace

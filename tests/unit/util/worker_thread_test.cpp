@@ -1,10 +1,9 @@
 #include <gtest/gtest.h>
 
-#include <fstream>
 #include <latch>
-#include <string>
+#include <list>
 
-#include "util/bytes.h"
+#include "support/data_limit.h"
 #include "util/ordered_stages.h"
 #include "util/threads.h"
 
@@ -15,31 +14,7 @@ constexpr size_t kThreadCount = 64;
 // Stacks that count as data would take 8 MiB each.
 constexpr uint64_t kMaxDataBytes = kThreadCount * 4 * kMebibyte;
 
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr bool kIsSanitized = true;
-#elif defined(__has_feature)
-constexpr bool kIsSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
-#else
-constexpr bool kIsSanitized = false;
-#endif
-
-class WorkerThreadTest : public testing::Test {
-  void SetUp() override {
-    if (kIsSanitized) {
-      GTEST_SKIP() << "a sanitizer's shadow memory counts as data";
-    }
-  }
-};
-
-// Returns what counts against RLIMIT_DATA.
-uint64_t read_data_bytes() {
-  std::ifstream status("/proc/self/status");
-  for (std::string word; status >> word && word != "VmData:";) {
-  }
-  uint64_t kibibytes = 0;
-  status >> kibibytes;
-  return kibibytes * kKibibyte;
-}
+using WorkerThreadTest = DataLimitTest;
 
 TEST_F(WorkerThreadTest, StacksOfRunOnThreadsDoNotCountAsData) {
   const uint64_t initial_bytes = read_data_bytes();
@@ -57,6 +32,15 @@ TEST_F(WorkerThreadTest, StacksOfRunOnThreadsDoNotCountAsData) {
 TEST_F(WorkerThreadTest, StacksOfOrderedStagesDoNotCountAsData) {
   const uint64_t initial_bytes = read_data_bytes();
   const OrderedStages stages(kThreadCount, [](size_t) {}, {});
+  EXPECT_LT(read_data_bytes(), initial_bytes + kMaxDataBytes);
+}
+
+TEST_F(WorkerThreadTest, StacksOfPeriodicTasksDoNotCountAsData) {
+  const uint64_t initial_bytes = read_data_bytes();
+  std::list<PeriodicTask> tasks;
+  while (tasks.size() < kThreadCount) {
+    tasks.emplace_back("idle", std::chrono::hours(1), [](const std::stop_token&) {});
+  }
   EXPECT_LT(read_data_bytes(), initial_bytes + kMaxDataBytes);
 }
 

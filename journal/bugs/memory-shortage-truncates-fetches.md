@@ -1,0 +1,22 @@
+# A shortage of memory truncated admitted packs
+
+Found by a model that had not written the code, testing overload. With 1 GiB and 80 clones, about half of the packs ended in the middle, with no message.
+
+There were three causes. A bulk slot was counted as 4 MiB, but its block buffer alone reached 8 MiB, because it doubled as it grew. The stacks of an idle node's threads counted against `RLIMIT_DATA`. And a failed allocation threw at once,
+although other responses were about to free memory.
+
+## Fix
+
+- A bulk slot counts 16 MiB, and a small one 4 MiB, which is the largest small pack. Each class gets a quarter of the limit. This part also holds under a control group, where no allocation fails.
+- Periodic tasks run on `WorkerThread`, whose stack does not count as data. A voter that has just started now has 90 MB of data, and had 310 MB.
+- The block buffer is allocated at its exact size.
+- `operator new` retries: for 30 s on a thread that holds a slot of a read, and 2 s elsewhere. While such a read waits, new bulk requests and pushes are refused with a retry hint, so the freed memory goes to it.
+
+Rejected: admission by measured use. `VmData` keeps the high-water mark of each malloc arena, so a node would look full long after the load. Asking the response whether it has started, from the handler of `operator new`: that takes a mutex
+which the failing thread may hold. So the slot decides.
+
+Not solved: a response is still cut if no memory is freed for 30 s, or if `malloc` fails inside a C library.
+
+Cost: a node has a quarter of its former bulk slots below 16 GiB, and fewer than 1,024 below 64 GiB. Below 16 GiB it also has fewer small slots. The other requests queue.
+
+Tests: `memory_limit_test.cpp`, `admission_test.cpp`.
