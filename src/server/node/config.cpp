@@ -240,6 +240,16 @@ void read_logging(ConfigTable& table, LogOptions& options) {
           {{"debug", LogLevel::debug}, {"info", LogLevel::info}, {"warning", LogLevel::warning}}));
 }
 
+// OpenSSL skips the mark, but etcd then finds no PEM block in the file.
+void check_no_byte_order_mark(const ConfigTable& table, const std::string& key, const Path& path) {
+  const Bytes text = read_file_if_exists(path).value_or("");
+  if (strip_byte_order_mark(text).size() != text.size()) {
+    table.fail(key, fmt::format("{} starts with a byte order mark, which etcd cannot read; save it "
+                                "without one",
+                                quote_text(path.string())));
+  }
+}
+
 // One scheme applies to the whole cluster, so no node can be reached around its TLS.
 void read_tls(ConfigTable& table, NodeConfig& config) {
   net::TlsCredentials& tls = config.replica.tls;
@@ -254,6 +264,11 @@ void read_tls(ConfigTable& table, NodeConfig& config) {
   if (tls.has_certificate()) {
     table.require_key("tls.key");
     table.require_key("tls.ca");
+  }
+  if (tls.has_certificate() && config.replica.self.role == replication::Role::voter) {
+    check_no_byte_order_mark(table, "tls.certificate", tls.certificate_file);
+    check_no_byte_order_mark(table, "tls.key", tls.key_file);
+    check_no_byte_order_mark(table, "tls.ca", tls.ca_file);
   }
   const std::string_view scheme = tls.has_certificate() ? "https://" : "http://";
   std::vector<Member> members = config.replica.initial_voters;
