@@ -9,7 +9,7 @@ import pytest
 from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit
 from support.packs import push_change
-from support.releases import FIRST_RELEASE_DIRECTORY, RELEASE_DIRECTORY
+from support.releases import FIRST_RELEASE_DIRECTORY, ROLLING_RELEASES
 from support.releases import needs_first_release, needs_release, use_release
 from test_backup import MAIN, create_backup, run_backup
 
@@ -23,7 +23,7 @@ def source(start_cluster):
     "release",
     [
         pytest.param(FIRST_RELEASE_DIRECTORY, marks=needs_first_release, id="0.1.0"),
-        pytest.param(RELEASE_DIRECTORY, marks=needs_release, id="0.2.0"),
+        *ROLLING_RELEASES,
     ],
 )
 def test_a_backup_of_an_earlier_release_is_verified_restored_and_continued(

@@ -6,9 +6,10 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.programs import run_command, run_weir
 from support.releases import (
-    FIRST_RELEASE_DIRECTORY, RELEASE_DIRECTORY, needs_first_release, needs_release, use_release
+    FIRST_RELEASE_DIRECTORY, ROLLING_RELEASES, needs_first_release, needs_release, use_release
 )
 from support.users import HERO, User
 from support.waiting import wait_until
@@ -127,13 +128,15 @@ class Pusher:
         wait_until(lambda: len(self.acknowledged) >= count, "further pushes")
 
 
-@needs_release
-def test_rolling_upgrade_under_load_keeps_data_and_old_clients(start_cluster, git, tmp_path):
+@pytest.mark.parametrize("release", ROLLING_RELEASES)
+def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
+    start_cluster, git, tmp_path, release
+):
     def run_old_weir(*arguments, **options):
-        environment = {"PATH": f"{RELEASE_DIRECTORY}:{os.environ['PATH']}"}
-        return run_command([f"{RELEASE_DIRECTORY}/weir", *arguments], env=environment, **options)
+        environment = {"PATH": f"{release}:{os.environ['PATH']}"}
+        return run_command([f"{release}/weir", *arguments], env=environment, **options)
 
-    with use_release():
+    with use_release(release):
         cluster = start_cluster(voters=3, edges=1)
     name = cluster.create_repository(allows_any_path=False)
     urls = [node.get_repository_url(name) for node in cluster.nodes]

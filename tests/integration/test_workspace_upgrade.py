@@ -1,4 +1,4 @@
-"""Workspaces and mounts that the previous release made open with their edits."""
+"""Workspaces and mounts that an earlier release made open with their edits."""
 
 import json
 import os
@@ -6,22 +6,24 @@ import os
 import pytest
 from support.mounts import list_mount_points
 from support.programs import run_command, run_weir
-from support.releases import RELEASE_DIRECTORY, needs_release
+from support.releases import ROLLING_RELEASES
 from support.workspaces import Workspace
 
-pytestmark = [needs_release, pytest.mark.usefixtures("daemon")]
+pytestmark = [
+    pytest.mark.parametrize("release", ROLLING_RELEASES), pytest.mark.usefixtures("daemon")
+]
 
 
-def run_release(*arguments, **options):
-    environment = {"PATH": f"{RELEASE_DIRECTORY}:{os.environ['PATH']}"}
-    return run_command([f"{RELEASE_DIRECTORY}/weir", *arguments], env=environment, **options)
+def run_release(release, *arguments, **options):
+    environment = {"PATH": f"{release}:{os.environ['PATH']}"}
+    return run_command([f"{release}/weir", *arguments], env=environment, **options)
 
 
-def create_release_workspace(origin, *options):
+def create_release_workspace(release, origin, *options):
     """It has a local commit, a staged file, an edit, a rename and an untracked file."""
     origin.commit({"edited": "base", "old-name": "renamed", "version": "1", "unread": "content"})
     workspace = Workspace(origin.git, origin.directory / "game")
-    run_release("clone", origin.url, workspace.path, *options)
+    run_release(release, "clone", origin.url, workspace.path, *options)
     workspace.run("branch", "local", workspace.commit_files({"committed": "local commit"}))
     workspace.run("reset", "-q", "--hard", "origin/main")
     for name in ("edited", "staged", "untracked"):
@@ -29,7 +31,7 @@ def create_release_workspace(origin, *options):
     (workspace.path / "old-name").rename(workspace.path / "new-name")
     workspace.run("add", "staged")
     origin.commit({"version": "2"})
-    run_release("sync", cwd=workspace.path)
+    run_release(release, "sync", cwd=workspace.path)
     return workspace
 
 
@@ -44,8 +46,8 @@ def check_work_survives_a_sync(origin, workspace):
     assert workspace.get_output("show", "local:committed") == "local commit"
 
 
-def test_real_workspace(origin):
-    workspace = create_release_workspace(origin)
+def test_real_workspace(origin, release):
+    workspace = create_release_workspace(release, origin)
     result = run_weir("--json", "daemon", "renew-pins")
     assert json.loads(result.stdout)["workspaces"] == [str(workspace.path)]
     check_work_survives_a_sync(origin, workspace)
@@ -53,8 +55,10 @@ def test_real_workspace(origin):
 
 @pytest.mark.parametrize("is_index_pending", [True, False])
 @pytest.mark.parametrize("state", ["mounted", "unmounted", "dead", "rebooted"])
-def test_virtual_workspace(origin, daemon, git, tmp_path, state, is_index_pending):
-    workspace = create_release_workspace(origin, "--virtual", "--output-directory", "build")
+def test_virtual_workspace(origin, daemon, git, tmp_path, state, is_index_pending, release):
+    workspace = create_release_workspace(
+        release, origin, "--virtual", "--output-directory", "build"
+    )
     (workspace.path / "build/output").write_text("built")
     if not is_index_pending:
         workspace.run("status")

@@ -25,6 +25,11 @@ needs_third_release = pytest.mark.skipif(
     not os.path.exists(f"{THIRD_RELEASE_DIRECTORY}/weir-server"),
     reason="release 0.3.0 is not built",
 )
+# The releases from which a cluster upgrades one node at a time.
+ROLLING_RELEASES = [
+    pytest.param(RELEASE_DIRECTORY, marks=needs_release, id="0.2.0"),
+    pytest.param(THIRD_RELEASE_DIRECTORY, marks=needs_third_release, id="0.3.0"),
+]
 
 
 @contextlib.contextmanager
