@@ -224,8 +224,17 @@ CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
         repository, fetcher, {{branch_, peel_to_commit(repository, fetcher, *target_)}},
         {.selection = options_.selection, .flush_mode = result_.flush_marker->get_mode()});
   }
-  // The branch may have been rewritten since an interrupted clone checked it out.
+  // The tag may have moved since an interrupted clone, or the name may mean another ref now.
   const Head head = repository.read_head();
+  if (target_ && (!branch_ || head.branch != branch_)) {
+    const Head target{branch_, peel_to_commit(repository, fetcher, *target_)};
+    if (head != target) {
+      return check_out(repository, fetcher,
+                       {target, branch_ ? repository.get_refs().resolve(*branch_) : std::nullopt},
+                       {.selection = options_.selection});
+    }
+  }
+  // The branch may have been rewritten since an interrupted clone checked it out.
   if (target_ && branch_ && head.branch == branch_ &&
       PromisorObjects(repository.get_objects()).contains(*head.commit)) {
     return check_out(repository, fetcher,

@@ -1,6 +1,7 @@
 #include "client/commands/fetch.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/commands/fetch_settings.h"
 #include "client/fetch/checked_fetch.h"
@@ -49,23 +50,16 @@ class FetchAttempt {
     result_.retention = listing.retention;
     result_.object_count = fetch_commits();
     reject_forced_updates();
-    record_promises(listing_time + listing.retention.count());
+    expiry_time_ = listing_time + listing.retention.count();
+    record_promises();
   }
 
   // Returns false, with nothing changed, if another process has changed one of the refs.
   bool try_update_refs(std::string_view reflog_message) {
-    const git::ObjectId zero_id(repository_.get_algorithm());
-    std::vector<LocalRefUpdate> updates;
-    updates.reserve(result_.changes.size());
-    for (const RefChange& change : result_.changes) {
-      updates.push_back(
-          {change.name, change.new_id.value_or(zero_id), change.old_id.value_or(zero_id)});
-    }
     check_branches_unused();  // Stock Git may have run during the download.
     flush_git_writes(repository_.get_directory());
     try {
-      refs_.update(updates, reflog_message);
-      return true;
+      update_unblocked_refs(reflog_message);
     } catch (const Error& error) {
       const auto is_unchanged = [&](const RefChange& change) {
         return refs_.resolve(change.name) == change.old_id;
@@ -76,6 +70,11 @@ class FetchAttempt {
       }
       return false;
     }
+    if (!old_tag_promises_.empty()) {
+      old_tag_promises_.clear();
+      record_promises();
+    }
+    return true;
   }
 
   void write_special_refs(const wire::RefList& listing) const {
@@ -97,6 +96,53 @@ class FetchAttempt {
   }
 
  private:
+  void update_refs(std::string_view reflog_message) const {
+    const git::ObjectId zero_id(repository_.get_algorithm());
+    std::vector<LocalRefUpdate> updates;
+    updates.reserve(result_.changes.size());
+    for (const RefChange& change : result_.changes) {
+      updates.push_back(
+          {change.name, change.new_id.value_or(zero_id), change.old_id.value_or(zero_id)});
+    }
+    refs_.update(updates, reflog_message);
+  }
+
+  // As in Git, a new ref that cannot exist beside a local one does not hold back the others.
+  void update_unblocked_refs(std::string_view reflog_message) {
+    try {
+      update_refs(reflog_message);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::conflict || !reject_blocked_refs()) {
+        throw;
+      }
+      update_refs(reflog_message);
+    }
+  }
+
+  // Returns whether there was any.
+  bool reject_blocked_refs() {
+    std::set<std::string> deleted_names;
+    for (const RefChange& change : result_.changes) {
+      if (!change.new_id) {
+        deleted_names.insert(change.name);
+      }
+    }
+    const auto reject_if_blocked = [&](const RefChange& change) {
+      for (const LocalRef& other :
+           change.old_id ? std::vector<LocalRef>() : refs_.list_blocking_refs(change.name)) {
+        if (!deleted_names.contains(other.name)) {
+          fetcher_.get_progress().warn(
+              fmt::format("cannot create {} while {} exists; rename or delete the second",
+                          quote_text(change.name), quote_text(other.name)));
+          result_.rejected_names.push_back(change.name);
+          return true;
+        }
+      }
+      return false;
+    };
+    return std::erase_if(result_.changes, reject_if_blocked) > 0;
+  }
+
   void read_local_refs() {
     if (scope_.ref_names) {
       for (const std::string& remote_name : *scope_.ref_names) {
@@ -138,11 +184,15 @@ class FetchAttempt {
       const std::optional<git::ObjectId> old_id = find_id(local_ids_, ref.local_name);
       const bool is_forced = ref.is_forced || scope_.is_forced;
       const bool is_tag = ref.local_name.starts_with(kTagPrefix);
-      if (old_id && old_id != id && is_tag && !is_forced && !is_remote_tag(ref, *old_id)) {
-        fetcher_.get_progress().warn(
-            fmt::format("keeping the local tag {}, which differs from the remote's",
-                        quote_text(ref.local_name)));
-        continue;
+      if (old_id && old_id != id && is_tag) {
+        if (const Promise* promise = find_tag_promise(ref, *old_id)) {
+          old_tag_promises_.push_back(*promise);
+        } else if (!is_forced) {
+          fetcher_.get_progress().warn(
+              fmt::format("keeping the local tag {}, which differs from the remote's",
+                          quote_text(ref.local_name)));
+          continue;
+        }
       }
       promised_refs_.push_back(ref.source);
       result_.current_tips.push_back(id);
@@ -191,14 +241,15 @@ class FetchAttempt {
   }
 
   // Git records nothing about a lightweight tag that it has fetched, so that counts as local.
-  bool is_remote_tag(const FetchedRef& ref, const git::ObjectId& id) {
-    if (!promised_ids_) {
-      promised_ids_.emplace();
-      for (const Promise& promise : read_promises(repository_.get_directory())) {
-        promised_ids_->emplace(promise.ref, promise.tip);
-      }
+  const Promise* find_tag_promise(const FetchedRef& ref, const git::ObjectId& id) {
+    if (!old_promises_) {
+      old_promises_ = read_promises(repository_.get_directory());
+      std::ranges::sort(*old_promises_, {}, &Promise::ref);
     }
-    return find_id(*promised_ids_, ref.source->name) == id;
+    const auto promises =
+        std::ranges::equal_range(*old_promises_, ref.source->name, {}, &Promise::ref);
+    const auto promise = std::ranges::find(promises, id, &Promise::tip);
+    return promise == promises.end() ? nullptr : &*promise;
   }
 
   uint64_t fetch_commits() {
@@ -270,14 +321,14 @@ class FetchAttempt {
   }
 
   // Replaces the promises of the refs in the scope.
-  void record_promises(int64_t expiry_time) {
+  void record_promises() {
     const std::string& remote = repository_.get_remote_name();
     const std::string filter = repository_.get_filter();
     sort_and_deduplicate(promised_refs_);
-    std::vector<Promise> current;
-    current.reserve(promised_refs_.size());
+    std::vector<Promise> current = old_tag_promises_;
+    current.reserve(current.size() + promised_refs_.size());
     for (const wire::Ref* ref : promised_refs_) {
-      current.push_back({remote, ref->name, ref->id, filter, expiry_time});
+      current.push_back({remote, ref->name, ref->id, filter, expiry_time_});
     }
     if (!scope_.ref_names) {
       const std::vector<std::string> kept_names = list_unlisted_upstreams();
@@ -328,7 +379,11 @@ class FetchAttempt {
   const FetchScope& scope_;
   const FetchRules rules_;
   IdsByName local_ids_;
-  std::optional<IdsByName> promised_ids_;  // By the remote's name. Read on first use.
+  std::optional<std::vector<Promise>> old_promises_;  // Sorted by ref. Read on first use.
+  // Those of the present values of the tags that move. They stay until the tags have moved, since
+  // a fetch that is repeated after an interruption would otherwise take the tags for local ones.
+  std::vector<Promise> old_tag_promises_;
+  int64_t expiry_time_ = 0;
   FetchPlan plan_;
   CommitRequest request_;
   std::vector<const wire::Ref*> promised_refs_;

@@ -25,7 +25,7 @@ struct RefChange {
 struct FetchResult {
   std::vector<RefChange> changes;
   // Local refs that keep their value, because it is no ancestor of the remote's and their refspec
-  // has no '+'.
+  // has no '+', and new refs that cannot exist beside a local one.
   std::vector<std::string> rejected_names;
   uint64_t object_count = 0;
   std::vector<git::ObjectId> current_tips;  // The values of the refs in the scope.

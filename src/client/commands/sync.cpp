@@ -8,7 +8,6 @@
 #include "client/workspace/checkout/preparation.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
-#include "client/workspace/history/special_refs.h"
 #include "client/workspace/history/tracking.h"
 #include "git/object_walk.h"
 #include "util/text.h"
@@ -24,17 +23,6 @@ void check_merge_settings(const LocalRepository& repository, const std::string& 
       options.find("--squash") != std::string::npos) {
     throw Error(ErrorCode::invalid_input, "weir sync does not support {}; use 'git pull'",
                 verifies ? "merge.verifySignatures" : "this value of branch.NAME.mergeOptions");
-  }
-}
-
-void set_upstream_of_new_branch(const LocalRepository& repository, const std::string& branch) {
-  const Config& config = repository.get_config();
-  const std::string mode = config.get_string("branch.autoSetupMerge").value_or("true");
-  if (try_parse_config_bool(mode) != false && mode != "inherit" &&
-      find_upstream(repository, branch) == branch &&
-      !is_excluded(read_fetch_refspecs(repository), branch)) {
-    update_config(repository.get_directory(),
-                  get_upstream_settings(config, repository.get_remote_name(), branch));
   }
 }
 
@@ -96,12 +84,6 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
                                                    .clean_mode = options.clean_mode,
                                                    .flush_mode = options.flush_mode,
                                                    .initial_dirty_bytes = initial_dirty_bytes});
-  if (branch && !target.branch_base) {
-    set_upstream_of_new_branch(repository, *branch);
-  }
-  if (moves_branch) {
-    write_orig_head(repository, *target.branch_base);
-  }
   warn_of_abandoned_commits(repository, fetcher.get_progress(), result);
   run_due_maintenance(repository, fetcher);
   return {std::move(result), matches_remote};

@@ -261,9 +261,11 @@ class TargetFinder {
   git::ObjectId fast_forward(const git::ObjectId& local, const git::ObjectId& upstream) const {
     const ReplacingReader commits(repository_, repository_.get_objects());
     Divergence divergence = find_divergence(commits, {&local, 1}, {&upstream, 1});
-    // A shallow workspace may lack the commits between the two.
-    if (!divergence.only_left.empty() && !divergence.only_right.empty() && fetched_ &&
-        repository_.is_shallow() && is_from_remote(local)) {
+    // A shallow workspace may lack the commits between the two. An interrupted fetch may also have
+    // stored them, and left the boundary that hides them from Git.
+    if (!divergence.only_right.empty() && fetched_ && repository_.is_shallow() &&
+        (!divergence.only_left.empty() || has_boundary_commit(divergence.only_right)) &&
+        is_from_remote(local)) {
       fetcher_.fetch_commits(
           {.wants = {upstream}, .local_tips = {local, upstream}, .bases = {local}});
       divergence = find_divergence(commits, {&local, 1}, {&upstream, 1});
@@ -288,6 +290,13 @@ class TargetFinder {
     warn(fmt::format("{} stays ahead of {}, by {} commit{}", quote_branch(), describe_upstream(),
                      commit_count, commit_count == 1 ? "" : "s"));
     return local;
+  }
+
+  bool has_boundary_commit(const std::vector<git::ObjectId>& commits) const {
+    const std::vector<git::ObjectId> boundary = read_shallow_boundary(repository_.get_directory());
+    return std::ranges::any_of(commits, [&](const git::ObjectId& id) {
+      return std::ranges::binary_search(boundary, id) && has_parents(repository_.get_objects(), id);
+    });
   }
 
   // Whether one of `commits` is an earlier value of the upstream.

@@ -18,6 +18,7 @@
 #include "client/virtual/tree/local_files.h"
 #include "client/workspace/checkout/deferred_signals.h"
 #include "client/workspace/checkout/move_head.h"
+#include "client/workspace/checkout/nested_repositories.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/checkout/preparation.h"
 #include "client/workspace/files/file_comparison.h"
@@ -117,7 +118,7 @@ class TreeSwitch {
   }
 
   // The caller holds Git's index lock.
-  proto::SwitchResponse run() {
+  proto::SwitchResponse run(CleanMode clean_mode) {
     flush_mapped_files(repository_.get_directory().work_tree);
     check_no_mount_changed();
     carry_index();
@@ -133,7 +134,7 @@ class TreeSwitch {
         throw Error(ErrorCode::conflict, "nothing was changed, because {} keeps changing",
                     quote_text(response.undecided(0).change().path()));
       }
-      decide_paths(response);
+      decide_paths(response, clean_mode != CleanMode::none);
     }
   }
 
@@ -241,8 +242,9 @@ class TreeSwitch {
     }
   }
 
-  // A forced switch keeps a file that is already right, so that builds need not repeat.
-  void decide_paths(const proto::SwitchResponse& response) {
+  // A forced switch keeps a file that is already right, so that builds need not repeat. Unless it
+  // `cleans`, it also keeps a submodule outside the profile, and deletes no repository.
+  void decide_paths(const proto::SwitchResponse& response, bool cleans) {
     const Attributes present_attributes(
         directory_.attribute_settings, [this](const std::string& path) { return read_text(path); });
     const FileComparator comparator =
@@ -258,11 +260,15 @@ class TreeSwitch {
           decode_version(intent_.is_forced ? change.new_file() : change.old_file());
       const bool is_expected = expected && has_version(comparator, local, *expected);
       // A forced switch asks about a node with the right blob only if that needs a conversion.
-      if (intent_.is_forced && is_expected && !local.has_blob_id()) {
+      if (intent_.is_forced &&
+          ((is_expected && !local.has_blob_id()) || (!cleans && is_sparse_submodule(local)))) {
         request_.add_kept_paths(path);
       } else if (intent_.is_forced) {
         mounts.check_none_above(path);
         mounts.check_none_at_or_below(path);
+        if (!cleans && S_ISDIR(local.mode())) {
+          set_nested_repositories_aside(repository_.get_directory(), path, fetcher_.get_progress());
+        }
         *request_.add_discarded() = local;
         converted_.add_path(path);
       } else if (is_expected || has_new_version(local)) {
@@ -273,6 +279,14 @@ class TreeSwitch {
     }
     throw_if_conflicts(std::move(conflicts));
     converted_.write_files(paths_.incoming, request_);
+  }
+
+  bool is_sparse_submodule(const proto::LocalPath& local) {
+    if (!S_ISDIR(local.mode()) || decode_version(local.change().new_file())) {
+      return false;
+    }
+    const std::optional<git::PathEntry> entry = new_paths_.find_leaf(local.change().path());
+    return entry && entry->mode == git::kModeGitlink;
   }
 
   // Whether the local file already has the target's version, so that replacing it loses nothing.
@@ -405,7 +419,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     check_state_unchanged(repository_, intent, sparse_settings);
     flush_git_writes(directory);
     add_mounted_commit(repository_, *target.head.commit);
-    response = tree_switch.run();
+    response = tree_switch.run(options.clean_mode);
     if (options.is_forced) {
       discard_operations_in_progress(directory);
     }

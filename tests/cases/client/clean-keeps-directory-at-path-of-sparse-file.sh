@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N60.
-# Promise: W14, W13 (after "sync --force --clean --clean-ignored" the files are those of a fresh clone, whatever the last job left).
+# Promise: after "sync --force --clean --clean-ignored" the files are those of a fresh clone, whatever the last job left.
 # Trigger: a job writes tools/sdk/output.o. In the commit, tools/sdk is a symbolic link outside the profile. The control writes tools/other/output.o.
 # Expected: the forced sync removes the untracked file.
 # Failure: it exits with 0 and the file stays, also in later syncs. "git status" shows tools/sdk as deleted, and "weir verify --clean" exits with 3.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N57.
-# Promise: W6, B8 (the completion of a checkout keeps what was staged since, and leaves a consistent workspace).
+# Promise: the completion of a checkout keeps what was staged since, and leaves a consistent workspace.
 # Trigger: a sync whose commit adds docs/index fails on a write error, which releases index.lock. The user stages a file "docs".
 #          "weir status" then completes the checkout. In the control the staged file is "notes".
 # Expected: a valid index, or a refusal.

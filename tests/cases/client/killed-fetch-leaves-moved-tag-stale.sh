@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N57.
-# Promise: W3, B8 (the repeated command succeeds after SIGKILL), and commands.md: "A tag follows the server if weir fetched its old value".
+# Promise: the repeated command succeeds after SIGKILL, and commands.md: "A tag follows the server if weir fetched its old value".
 # Trigger: the server's tag "nightly" has moved, and "weir sync nightly" is killed before it updates the local tag.
 #          With FAULT=lock there is no kill: a "weir fetch" fails once on a lock file of Git.
 # Expected: the repeated "weir fetch" moves the tag, and "weir sync nightly" checks out its new value.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N57.
-# Promise: W3, W19 (the repeated command gives the uninterrupted result; a sync of a branch fetches all of its new commits).
+# Promise: the repeated command gives the uninterrupted result; a sync of a branch fetches all of its new commits.
 # Trigger: a shallow workspace has a second branch, release, at an old commit, and has been forced to a far descendant by its id. "weir sync release" is killed
 #          after it has stored the commits between them and before it updates .git/shallow, and is repeated.
 # Expected: Git finds the old value of release in the history of the new one.

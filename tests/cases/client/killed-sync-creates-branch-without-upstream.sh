@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N57.
-# Promise: W3, W1, W12 (the repeated command gives the result of an uninterrupted one, which is that of "git checkout").
+# Promise: the repeated command gives the result of an uninterrupted one, which is that of "git checkout".
 # Trigger: "weir sync release", for a branch that only the server has, is killed while it writes files, and is repeated.
 # Expected: the new local branch follows origin/release.
 # Failure: it has no upstream, so "git pull" fails, and a later sync exits with 0 instead of 4 after the server has deleted the branch.

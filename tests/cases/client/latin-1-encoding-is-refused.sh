@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N69.
-# Promise: W16 (files get the bytes that Git writes for working-tree-encoding).
+# Promise: files get the bytes that Git writes for working-tree-encoding.
 # Trigger: the attribute working-tree-encoding=latin-1, a name that Git maps to ISO-8859-1. The control uses the latter name.
 # Expected: the clone has the bytes of Git's checkout.
 # Failure: "weir clone" exits with 2, as does every sync that writes such a file, forced or not.

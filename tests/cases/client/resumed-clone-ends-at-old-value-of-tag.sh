@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N57.
-# Promise: W4, W3, W12 (a repeated clone resumes; a command that does not end at the server's value reports it).
+# Promise: a repeated clone resumes; a command that does not end at the server's value reports it.
 # Trigger: "weir clone --branch nightly", for a tag, is killed between its checkout and the rename of its directory.
 #          The tag moves, and the clone is repeated. The control has no first clone.
 # Expected: HEAD and the files are those of the tag, or the command fails.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N60.
-# Promise: W1, W17 (a sync gives the result of its Git counterpart).
+# Promise: a sync gives the result of its Git counterpart.
 # Trigger: tools/sdk/ has an ignored build output when the user narrows the profile to src, so the directory stays. A later commit
 #          replaces it by a symbolic link, and the user runs "weir sync". The control uses Git for the narrowing and the pull.
 # Expected: "git status" is clean, or the sync refuses or warns.

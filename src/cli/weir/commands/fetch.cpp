@@ -34,7 +34,7 @@ void run_fetch(const Arguments& arguments, Console& console) {
   if (!result.rejected_names.empty()) {
     throw Error(ErrorCode::conflict,
                 "these refs keep their value, because the update is no fast-forward and their "
-                "refspec has no '+':{}",
+                "refspec has no '+', or because another ref is in the way:{}",
                 client::format_list(result.rejected_names));
   }
 

@@ -56,7 +56,8 @@ struct Name {
   // The subtrees, even if they are outside the cones.
   EntryVersion old_tree;
   EntryVersion new_tree;
-  EntryVersion new_source;  // What the directory's new source shows.
+  EntryVersion new_source;        // What the directory's new source shows.
+  bool has_skipped_blob = false;  // The new tree has a file or a link here, outside its cone.
   // At most one of these three is set.
   bool is_removed = false;
   VirtualNode* node = nullptr;  // The durable entry.
@@ -256,6 +257,8 @@ class SwitchPlanner {
                     const EntryVersion& new_version) const {
     entry.old_tree = old_version.get_tree();
     entry.new_tree = new_version.get_tree();
+    entry.has_skipped_blob = new_version.get_file().exists() && !new_version.is_submodule() &&
+                             !new_version.is_checked_out();
     if (const auto change = index_changes_.find(entry.path); change != index_changes_.end()) {
       entry.old_file = to_version(change->second->old_file());
       entry.new_file = to_version(change->second->new_file());
@@ -337,7 +340,8 @@ class SwitchPlanner {
     }
     const bool is_in_the_way = writes_file(entry) && !entry.new_file.is_submodule();
     const bool loses_submodule = entry.removes_file() && entry.old_file.is_submodule();
-    if (is_forced_ && (is_in_the_way || loses_submodule)) {
+    if (is_forced_ && (is_in_the_way || entry.has_skipped_blob ||
+                       (loses_submodule && !kept_.contains(entry.path)))) {
       return is_discarded(entry) ? replace_name(entry) : ask_caller(entry);
     }
     const bool has_work_below = has_index_changes || entry.new_tree.is_checked_out() ||
@@ -380,9 +384,9 @@ class SwitchPlanner {
     const VirtualNode* node = nodes_.find_child(*entry.directory, entry.name);
     if (!node->is_durable) {
       plan_.changes.set_node_durably(*node);
-    } else if (is_forced_ && entry.new_file.exists() && S_ISREG(node->mode)) {
+    } else if (is_forced_ && entry.new_file.exists() && (S_ISREG(node->mode) || node->directory)) {
       if (proto::NodeRecord record = node->to_record();
-          reset_mode(record, entry.path, node->get_git_mode())) {
+          reset_mode(record, entry.path, node->directory ? git::kModeTree : node->get_git_mode())) {
         *plan_.changes.transaction.add_nodes() = std::move(record);
       }
     }

@@ -6,6 +6,7 @@
 #include <iconv.h>
 
 #include <algorithm>
+#include <array>
 
 namespace weir::client {
 namespace {
@@ -81,9 +82,14 @@ Bytes replace_idents(ByteView content, std::string_view replacement, bool keeps_
   return output.append(content);
 }
 
+// Git accepts one name that the C library lacks.
+const char* get_iconv_name(const std::string& encoding) {
+  return absl::EqualsIgnoreCase(encoding, "latin-1") ? "ISO-8859-1" : encoding.c_str();
+}
+
 // Returns nullopt if the encodings are unknown or `content` is invalid. Git then keeps the bytes.
 std::optional<Bytes> transcode(ByteView content, const std::string& from, const std::string& to) {
-  const iconv_t converter = ::iconv_open(to.c_str(), from.c_str());
+  const iconv_t converter = ::iconv_open(get_iconv_name(to), get_iconv_name(from));
   if (reinterpret_cast<intptr_t>(converter) == -1) {
     return std::nullopt;
   }
@@ -103,10 +109,14 @@ std::optional<Bytes> transcode(ByteView content, const std::string& from, const 
 }
 
 // Git adds the names UTF-16LE-BOM and UTF-16BE-BOM to those of the C library.
-constexpr char kByteOrderMarkSuffix[] = "-BOM";
+bool has_byte_order_mark(const std::string& encoding) {
+  return std::ranges::any_of(
+      std::array{"UTF-16LE-BOM", "UTF-16BE-BOM", "UTF16LE-BOM", "UTF16BE-BOM"},
+      [&](const char* name) { return absl::EqualsIgnoreCase(encoding, name); });
+}
 
 std::optional<Bytes> encode_text(ByteView content, const std::string& encoding) {
-  if (!absl::EndsWithIgnoreCase(encoding, kByteOrderMarkSuffix)) {
+  if (!has_byte_order_mark(encoding)) {
     return transcode(content, "UTF-8", encoding);
   }
   return transcode(Bytes("\xef\xbb\xbf").append(content), "UTF-8",
@@ -114,8 +124,7 @@ std::optional<Bytes> encode_text(ByteView content, const std::string& encoding) 
 }
 
 std::optional<Bytes> decode_text(ByteView content, const std::string& encoding) {
-  const bool has_mark = absl::EndsWithIgnoreCase(encoding, kByteOrderMarkSuffix);
-  return transcode(content, has_mark ? "UTF-16" : encoding, "UTF-8");
+  return transcode(content, has_byte_order_mark(encoding) ? "UTF-16" : encoding, "UTF-8");
 }
 
 // The result of a sequence of steps, each of which may leave the content unchanged.

@@ -16,6 +16,7 @@
 #include "client/workspace/checkout/file_writer.h"
 #include "client/workspace/checkout/inspection.h"
 #include "client/workspace/checkout/intent.h"
+#include "client/workspace/checkout/nested_repositories.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/checkout/preflight.h"
 #include "client/workspace/checkout/preparation.h"
@@ -89,7 +90,8 @@ class Checkout {
         options_(get_plan_options()),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}
 
-  CheckoutResult run(ByteView sparse_settings) {
+  CheckoutResult run(ByteView sparse_settings, CleanMode clean_mode) {
+    cleans_ = clean_mode != CleanMode::none;
     // The download runs without the index lock, so Git stays usable during it.
     const StatData index_identity = get_file_identity(repository_.get_index_path());
     prepare();
@@ -102,6 +104,7 @@ class Checkout {
         create_context(intent_.is_forced ? LocalWorkPolicy::discard : LocalWorkPolicy::protect);
     inspect(context);
     if (intent_.is_forced) {
+      keep_discarded_repositories();
       discard_operations_in_progress(directory_);
       intent_.old_index_checksum = compute_index_checksum(repository_);
     }
@@ -143,7 +146,9 @@ class Checkout {
     lock_index();
     abandoned.is_recovery_ = true;
     abandoned.read_index().get();
+    abandoned.options_.lists_adopted_staged_paths = true;
     abandoned.create_plan();
+    options_.kept_staged_paths = abandoned.plan_.adopted_staged_paths;
     old_index_ = abandoned.plan_.index;
     options_.head_tree = abandoned.target_tree_;
     run_with_repair([this] { plan_and_fetch(); });
@@ -290,6 +295,10 @@ class Checkout {
       options.is_present = [this](std::string_view path) {
         return tree_.root.get_status_below(path).has_value();
       };
+      options.is_directory = [this](std::string_view path) {
+        const std::optional<struct stat> status = tree_.root.get_status_below(path);
+        return status && S_ISDIR(status->st_mode);
+      };
     }
     // With no index, as after `git clone --no-checkout`, nothing is checked out or staged.
     if (intent_.old_head.commit && std::filesystem::exists(repository_.get_index_path())) {
@@ -306,7 +315,8 @@ class Checkout {
             tree_.get_checkout_attributes(plan_.index, old_index_),
             policy,
             !keeps_blobs_,
-            !intent_.old_head.commit};
+            !intent_.old_head.commit,
+            cleans_};
   }
 
   // Returns the list for a message, or nothing.
@@ -337,6 +347,15 @@ class Checkout {
     check_no_mount_changed();
     run_with_repair([this] { check_blobs(tree_, plan_.changes, is_streamed_); });
     progress_.finish_phase("inspect");
+  }
+
+  // Only a clean deletes a nested repository.
+  void keep_discarded_repositories() const {
+    for (const FileChange& change : plan_.changes) {
+      if (change.disk_state == DiskState::discarded && !cleans_) {
+        set_nested_repositories_aside(directory_, change.get_path(), progress_);
+      }
+    }
   }
 
   void inspect_after_interruption(const CheckoutContext& context) {
@@ -481,6 +500,7 @@ class Checkout {
   EncodedIndex old_index_;
   WorkingTreePlan plan_;
   std::vector<AttributeChange> attribute_changes_;
+  bool cleans_ = false;
   bool is_recovery_ = false;
   bool is_streamed_ = false;  // Files are written as their blobs arrive.
 };
@@ -516,7 +536,7 @@ CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
   try {
     return Checkout(repository, fetcher, intent, tree, cone, options.flush_mode,
                     options.initial_dirty_bytes)
-        .run(sparse_settings);
+        .run(sparse_settings, options.clean_mode);
   } catch (const AbandonedCheckoutError& error) {
     undo_checkout(repository, fetcher, read_intent(repository.get_directory()).value());
     throw Error(error.get_code(), "the checkout was undone, because {}", error.what());

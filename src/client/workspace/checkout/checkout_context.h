@@ -23,6 +23,7 @@ struct CheckoutContext {
   const LocalWorkPolicy policy;
   const bool may_recover_online;  // The user has chosen not to keep blobs.
   const bool is_first_checkout;   // No file of a commit is checked out yet.
+  const bool cleans;              // The untracked files and repositories are removed afterwards.
 
   bool protects_saves() const { return policy != LocalWorkPolicy::discard && !is_first_checkout; }
   bool follows_interruption() const {

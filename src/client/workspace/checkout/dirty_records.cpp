@@ -46,6 +46,9 @@ void reset_directory_permissions(const Directory& root, EncodedIndex& index) {
 // Another hard link may be outside the workspace, and locks define the mode of a lockable file.
 bool reset_file_permissions(const Directory& directory, const char* name, const struct stat& status,
                             const IndexRecord& record, const Attributes& attributes) {
+  if (record.get_mode() == git::kModeGitlink) {
+    return S_ISDIR(status.st_mode) && reset_permissions(directory, name, status, ACCESSPERMS);
+  }
   const mode_t permissions = record.get_mode() == git::kModeExecutable ? ACCESSPERMS : DEFFILEMODE;
   return S_ISREG(record.get_mode()) && S_ISREG(status.st_mode) && status.st_nlink == 1 &&
          (status.st_mode & ALLPERMS) != apply_umask(permissions) &&
@@ -87,6 +90,21 @@ bool may_have_other_conversion(const WorkingDirectory& tree, const Attributes& a
          header->size != static_cast<uint64_t>(entry.status.st_size);
 }
 
+bool is_unfiltered(const WorkingDirectory& tree, const Attributes& attributes,
+                   const DiskEntry& entry, const IndexRecord& record) {
+  // If the blob is not stored, a file above the maximum size of a Git LFS pointer is not read.
+  constexpr uint64_t kMaxPointerBytes = kKibibyte;
+  if (!S_ISREG(record.get_mode()) || !S_ISREG(entry.status.st_mode) ||
+      !tree.filters.has_any_smudge_command() ||
+      !tree.filters.has_smudge_command(attributes.get_conversion(entry.path).filter_driver)) {
+    return false;
+  }
+  const auto size = static_cast<uint64_t>(entry.status.st_size);
+  const auto header = tree.objects.try_read_header(record.get_id());
+  return (header ? header->size == size : size <= kMaxPointerBytes) &&
+         has_stored_bytes(entry, record.get_id());
+}
+
 }  // namespace
 
 void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
@@ -103,6 +121,9 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
   std::vector<std::pair<IndexRecord*, StatData>> stale;
   const std::vector<bool> is_stamped = read_exact_stamp(git_directory, tree, index);
   const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
+    if (options.marks_unfiltered_files && is_unfiltered(tree, attributes, entry, record)) {
+      return false;
+    }
     if (!options.trusts_stat_data) {
       return has_version_on_disk(comparator, entry, record);
     }

@@ -10,6 +10,9 @@ struct DirtyCheckOptions {
   bool assumes_unchanged = false;  // The assume-unchanged bit of the records that are not dirty.
   bool trusts_stat_data = true;    // If false, every file is read from the disk.
   bool resets_permissions = true;  // Of the tracked files and directories, before the comparison.
+  // Also marks each file of a filter driver that holds its blob as stored, as after a checkout that
+  // has skipped the driver. Only running the driver tells whether that content is right.
+  bool marks_unfiltered_files = true;
 };
 
 // Marks as dirty each record of `index` that is unmerged, or whose file is absent or differs from

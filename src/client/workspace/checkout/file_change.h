@@ -24,6 +24,9 @@ enum class DiskState : uint8_t {
 struct FileChange {
   std::optional<IndexRecord> old_record;  // Unset if the path is not checked out.
   std::optional<IndexRecord> new_record;  // Unset if it is not to be checked out.
+  // For a removal: the mode of the entry that the new index has at the path, outside the profile,
+  // or 0 if it has none.
+  uint32_t skipped_mode = 0;
 
   // Set when the blob arrives.
   std::optional<uint64_t> new_size;  // Of the blob. check_blobs() sets it for a stored one.
@@ -51,6 +54,8 @@ struct FileChange {
   const char* get_name() const { return get_base_name(get_path()).data(); }
   bool is_removal() const { return !new_record; }
   bool writes_blob() const { return new_record && new_record->get_mode() != git::kModeGitlink; }
+  // Git would show that entry as deleted if a directory stayed at its path.
+  bool has_skipped_blob() const { return skipped_mode != 0 && skipped_mode != git::kModeGitlink; }
   // For open(2), which applies the umask.
   mode_t get_new_permissions() const {
     const mode_t permissions = new_record->get_mode() == git::kModeExecutable ? 0777 : 0666;

@@ -1,5 +1,7 @@
 #include "client/workspace/checkout/file_plan.h"
 
+#include <algorithm>
+
 #include "client/store/paths.h"
 #include "util/text.h"
 
@@ -28,7 +30,10 @@ FilePlan plan_file(const PlanOptions& options, const FileLocation& location,
   const bool is_intent_to_add = old_record && old_record->is_intent_to_add();
   const bool has_staged_change =
       !options.is_forced && (is_intent_to_add || (staged != file.head && staged != file.target));
-  const bool keeps_staged = has_staged_change || (!options.is_forced && file.head == file.target);
+  const auto get_path = [&] { return std::string(location.prefix).append(file.name); };
+  const bool keeps_staged = has_staged_change || (!options.is_forced && file.head == file.target) ||
+                            (!options.kept_staged_paths.empty() &&
+                             std::ranges::binary_search(options.kept_staged_paths, get_path()));
   const Version result = keeps_staged ? staged : file.target;
   const bool is_changed = result != staged || (old_record && old_record->is_dirty());
 
@@ -44,6 +49,7 @@ FilePlan plan_file(const PlanOptions& options, const FileLocation& location,
                 .equals_target = result == file.target && !(keeps_staged && is_intent_to_add)};
   plan.loses_staged_change =
       has_staged_change && (file.head != file.target || (was_checked_out && !is_checked_out));
+  plan.adopts_staged_change = !options.is_forced && staged != file.head && staged == file.target;
   if (plan.loses_staged_change || (!is_changed && is_checked_out == was_checked_out)) {
     return plan;
   }
@@ -52,7 +58,7 @@ FilePlan plan_file(const PlanOptions& options, const FileLocation& location,
   if (result) {
     const bool stays_skipped = was_skipped && !options.is_sparse && !options.reapplies_profile;
     plan.record =
-        IndexRecord::create({.path = std::string(location.prefix).append(file.name),
+        IndexRecord::create({.path = get_path(),
                              .id = result->id,
                              .mode = result->mode,
                              .skips_worktree = !is_checked_out || stays_skipped,
@@ -65,11 +71,16 @@ FilePlan plan_file(const PlanOptions& options, const FileLocation& location,
   if (was_checked_out || is_checked_out) {
     plan.change = {.old_record = was_checked_out ? old_record : std::nullopt,
                    .new_record = is_checked_out ? plan.record : std::nullopt};
-  } else if (options.is_forced && !old_record && result && location.may_be_present &&
-             options.is_present(plan.record->get_path())) {
-    // Git would show the untracked file as an edit of the target's.
+  } else if (!old_record && result && location.may_be_present &&
+             (options.is_forced ? options.is_present(plan.record->get_path())
+                                : result->mode != git::kModeGitlink &&
+                                      options.is_directory(plan.record->get_path()))) {
+    // Git would show the untracked entry as an edit or a deletion of the target's file.
     plan.change = {.old_record = plan.record};
     plan.change->old_record->mark_dirty();
+  }
+  if (plan.change && result && !is_checked_out) {
+    plan.change->skipped_mode = result->mode;
   }
   return plan;
 }

@@ -11,7 +11,9 @@ struct FilePlan {
   std::optional<IndexRecord> record;  // In the new index.
   std::optional<FileChange> change;
   bool equals_target = true;
-  bool loses_staged_change = false;  // `record` then keeps that change.
+  bool loses_staged_change = false;
+  bool adopts_staged_change = false;  // The index already differs from HEAD as the target does.  //
+                                      // `record` then keeps that change.
 };
 
 struct FileLocation {

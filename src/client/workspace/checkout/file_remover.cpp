@@ -36,7 +36,7 @@ void remove_emptied_directories(const Directory& root, std::span<const FileChang
 
 void FileRemover::remove_files(std::span<FileChange> changes) const {
   const Directory& root = context_.tree.root;
-  for_each_batch(changes, &FileChange::is_removal, [&](const DirectoryBatch<FileChange>& batch) {
+  const auto remove_batch = [&](const DirectoryBatch<FileChange>& batch) {
     const std::optional<Directory> directory = root.open_below(batch.prefix);
     if (!directory) {
       return;
@@ -49,7 +49,19 @@ void FileRemover::remove_files(std::span<FileChange> changes) const {
         directory->remove_empty_directory(change->get_name());
       }
     }
-  });
+  };
+  // These come last, because other removals may lie below them.
+  const auto may_remove_directory = [](const FileChange& change) {
+    return change.has_skipped_blob() &&
+           (change.disk_state == DiskState::directory || change.disk_state == DiskState::discarded);
+  };
+  for_each_batch(
+      changes,
+      [&](const FileChange& change) {
+        return change.is_removal() && !may_remove_directory(change);
+      },
+      remove_batch);
+  for_each_batch(changes, may_remove_directory, remove_batch);
   remove_emptied_directories(root, changes);
 }
 

@@ -154,15 +154,17 @@ class Inspector {
             context_.tree.objects.contains(change.old_record->get_id()));
   }
 
-  // A directory is in the way only of a file or a link. A forced checkout also removes the files of
-  // a submodule that is one no longer.
+  // A directory is in the way only of a file or a link, also of one outside the profile. A forced
+  // checkout also removes the files of a submodule that is one no longer.
   DiskState inspect_directory(const FileChange& change) {
+    const bool is_in_the_way = change.writes_blob() || change.has_skipped_blob();
     if (is_forced()) {
-      const bool was_submodule =
-          change.is_removal() && change.old_record->get_mode() == git::kModeGitlink;
-      return change.writes_blob() || was_submodule ? DiskState::discarded : DiskState::absent;
+      const bool loses_submodule = change.is_removal() &&
+                                   change.old_record->get_mode() == git::kModeGitlink &&
+                                   (change.skipped_mode != git::kModeGitlink || context_.cleans);
+      return is_in_the_way || loses_submodule ? DiskState::discarded : DiskState::absent;
     }
-    if (!change.writes_blob()) {
+    if (!is_in_the_way) {
       return DiskState::absent;
     }
     return find_untracked_files(change.get_path()) ? DiskState::foreign : DiskState::directory;

@@ -104,6 +104,8 @@ class IndexPlanner {
     for (DirectoryNode* node : nodes_) {
       copy_to_output(*node);
     }
+    omit_blocked_entries();
+    std::ranges::sort(plan_.adopted_staged_paths);
     return std::move(plan_);
   }
 
@@ -138,10 +140,10 @@ class IndexPlanner {
 
     const bool was_collapsed = records.size() == 1 && records.front().get_path() == node.prefix;
     const Version old_tree = was_collapsed ? records.front().get_version() : Version();
-    const bool is_unstaged = options_.is_forced || old_tree == node.head || old_tree == node.target;
-    const bool has_no_file = records.empty() ? !(options_.is_forced && node.may_be_present)
-                                             : was_collapsed && !node.may_be_present;
-    if (node.may_collapse && has_no_file && is_unstaged) {
+    const bool is_unstaged = options_.is_forced || old_tree == node.head ||
+                             (old_tree == node.target && !options_.lists_adopted_staged_paths);
+    const bool has_no_file = (records.empty() || was_collapsed) && !node.may_be_present;
+    if (node.may_collapse && has_no_file && is_unstaged && !has_kept_staged_path(node.prefix)) {
       return;
     }
     if (was_collapsed) {
@@ -150,6 +152,11 @@ class IndexPlanner {
       node.old_records = node.expanded_records;
     }
     merge_directory(node, is_included, memory);
+  }
+
+  bool has_kept_staged_path(const std::string& prefix) const {
+    const auto path = std::ranges::lower_bound(options_.kept_staged_paths, prefix);
+    return path != options_.kept_staged_paths.end() && path->starts_with(prefix);
   }
 
   // Whether `record` is to be expanded, or lies in a directory that may collapse.
@@ -189,6 +196,10 @@ class IndexPlanner {
       node.equals_target &= file.equals_target;
       if (file.loses_staged_change) {
         add_conflict(node.prefix + std::string(entry.name));
+      }
+      if (file.adopts_staged_change && options_.lists_adopted_staged_paths) {
+        const std::scoped_lock lock(mutex_);
+        plan_.adopted_staged_paths.push_back(node.prefix + std::string(entry.name));
       }
       if (file.record) {
         node.records.push_back(*file.record);
@@ -233,7 +244,9 @@ class IndexPlanner {
       }
       if (child.record_count > 0 && child.has_file_of_same_name) {
         // Only a staged path can be a file where the target has a directory, or the reverse.
-        add_conflict(std::string(strip_trailing_slash(child.prefix)));
+        const std::string path(strip_trailing_slash(child.prefix));
+        add_conflict(path);
+        blocked_paths_.push_back(child.old_records.empty() ? child.prefix : path);
       }
     }
     node.cache_tree.sort_children();
@@ -302,6 +315,24 @@ class IndexPlanner {
     node.changes = std::vector<FileChange>();
   }
 
+  // The completion of an interrupted checkout writes the index in spite of conflicts.
+  void omit_blocked_entries() {
+    if (blocked_paths_.empty()) {
+      return;
+    }
+    const auto is_blocked = [this](const IndexRecord& record) {
+      return std::ranges::any_of(blocked_paths_, [&](const std::string& path) {
+        return path.ends_with('/') ? record.get_path().starts_with(path)
+                                   : record.get_path() == path;
+      });
+    };
+    std::erase_if(plan_.index.records, is_blocked);
+    std::erase_if(plan_.changes, [&](const FileChange& change) {
+      return is_blocked(change.new_record ? *change.new_record : *change.old_record);
+    });
+    plan_.index.cache_tree = {};
+  }
+
   void add_conflict(std::string path) {
     const std::scoped_lock lock(mutex_);
     plan_.conflicts.push_back({std::move(path), ConflictKind::staged});
@@ -332,6 +363,8 @@ class IndexPlanner {
   std::vector<DirectoryNode*> nodes_;  // In breadth-first order.
   std::mutex mutex_;                   // Guards `plan_` during the merge.
   WorkingTreePlan plan_;
+  // The target's files, and prefixes of its directories, whose name a staged entry has taken.
+  std::vector<std::string> blocked_paths_;
 };
 
 }  // namespace

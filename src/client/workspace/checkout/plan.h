@@ -27,13 +27,23 @@ struct PlanOptions {
   // Whether the working tree has an entry at a path that the index skips. Git then treats the path
   // as checked out. Thread-safe.
   std::function<bool(std::string_view path)> is_present = [](std::string_view) { return false; };
+  // Whether that entry is a directory. Thread-safe.
+  std::function<bool(std::string_view path)> is_directory = [](std::string_view) { return false; };
+
+  // These two let an undo restore the index, and not only the tree of HEAD.
+  bool lists_adopted_staged_paths = false;
+  // Sorted paths whose state in the index stays, although it is that of `head_tree`.
+  std::span<const std::string> kept_staged_paths;
 };
 
 struct WorkingTreePlan {
   EncodedIndex index;               // After the checkout. Records to be written have no stat data.
   std::vector<FileChange> changes;  // Sorted by path.
-  // Staged changes that the checkout would lose. `index` keeps them.
+  // Staged changes that the checkout would lose. `index` keeps them, and lacks those entries of
+  // the target that cannot exist beside them.
   std::vector<Conflict> conflicts;
+  // If the options ask for them: the sorted paths whose staged change equals the target's.
+  std::vector<std::string> adopted_staged_paths;
   // Trees that are needed and absent. If there are any, the other fields are meaningless.
   std::vector<git::ObjectId> missing_trees;
 };

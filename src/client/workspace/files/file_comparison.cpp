@@ -101,6 +101,12 @@ bool FileComparator::has_converted_content(const File& file, uint64_t size, cons
   return (blob && is_source(*blob)) || (match_ == ContentMatch::exact && is_source(content));
 }
 
+bool has_stored_bytes(const DiskEntry& entry, const git::ObjectId& id) {
+  const std::optional<File> file = entry.directory.open_file(entry.name, O_RDONLY);
+  const auto size = static_cast<uint64_t>(entry.status.st_size);
+  return file && hash_file(*file, size, {id.get_algorithm(), git::ObjectType::blob, size}) == id;
+}
+
 bool is_stored_unconverted(const File& file, const Conversion& conversion) {
   return conversion.filter_driver.empty() && has_no_builtin_conversion(file, conversion);
 }

@@ -47,6 +47,9 @@ class FileComparator {
   const ContentMatch match_;
 };
 
+// Whether the regular file `entry` has exactly the bytes of blob `id`, with no conversion.
+bool has_stored_bytes(const DiskEntry& entry, const git::ObjectId& id);
+
 // Whether `git add` certainly stores the bytes of `file` as they are. It reads at most its start.
 bool is_stored_unconverted(const File& file, const Conversion& conversion);
 
