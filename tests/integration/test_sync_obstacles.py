@@ -1,7 +1,13 @@
 """What a sync keeps of the repositories, directories and staged changes that are in its way."""
 
 import pytest
-from support.workspaces import SPARSE_INDEX_ENVIRONMENT, Workspace, make_link, make_submodule
+from support.workspaces import (
+    SPARSE_INDEX_ENVIRONMENT,
+    Origin,
+    Workspace,
+    make_link,
+    make_submodule,
+)
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -134,3 +140,17 @@ def test_a_completed_checkout_keeps_a_staged_directory_at_a_new_file(origin):
     assert workspace.resolve_revision("ORIG_HEAD") == old_commit
     assert workspace.get_output("ls-files", "docs") == "docs/index"
     workspace.run("commit", "-qm", "Mine")
+
+
+def test_a_sync_follows_a_new_relative_url_of_a_submodule(git, cluster, origin, library, tmp_path):
+    def format_modules(url):
+        return f'[submodule "lib"]\npath = lib\nurl = ../{url.rsplit("/", 1)[1]}\n'
+
+    origin.commit({".gitmodules": format_modules(library.url)})
+    workspace = origin.clone("--recurse-submodules")
+    (tmp_path / "successor").mkdir()
+    successor = Origin(git, tmp_path / "successor", cluster.get_url(cluster.create_repository()))
+    gitlink = make_submodule(successor.commit({"file": "successor"}))
+    origin.commit({".gitmodules": format_modules(successor.url), "lib": gitlink})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert workspace.get_output("config", "submodule.lib.url") == successor.url

@@ -178,12 +178,13 @@ std::vector<AddedFile> add_paths(LocalRepository& repository, const AddOptions& 
   stager.store_blobs(paths);
   stager.update_index();
 
-  GitResult result = run_git_add(options, {{"add"}});
+  GitResult result =
+      run_git_add(options, {.arguments = {"add"}, .added_environment = {"LANGUAGE=C"}});
   absl::StripAsciiWhitespace(&result.error_output);
   const std::string messages = escape_lines(result.error_output);
   if (result.exit_code != 0) {
-    throw Error(ErrorCode::invalid_input, "'git add' exited with status {}: {}", result.exit_code,
-                messages);
+    throw Error(result.reports_full_disk() ? ErrorCode::io_failure : ErrorCode::invalid_input,
+                "'git add' exited with status {}: {}", result.exit_code, messages);
   }
   if (!messages.empty()) {
     progress.warn(messages);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/fetch/object_fetcher.h"
 #include "client/remote_helper/setup.h"
 #include "client/store/git_command.h"
 #include "client/workspace/history/tracking.h"
@@ -50,8 +51,34 @@ std::optional<std::string> find_source_ref(const LocalRepository& repository,
   return std::nullopt;
 }
 
-PushRefspec parse_refspec(const LocalRepository& repository, const std::string& text,
-                          bool deletes) {
+// A clone by stock Git has no helper configured.
+std::vector<std::string> list_helper_options(const LocalRepository& repository,
+                                             const std::string& remote) {
+  std::vector<std::string> arguments;
+  if (remote == repository.get_remote_name() && !repository.get_remote_setting("vcs") &&
+      repository.get_remote_url().starts_with("http")) {
+    for (const ConfigChange& setting : get_workspace_settings(repository.get_config(), remote)) {
+      arguments.insert(arguments.end(), {"-c", setting.key + '=' + setting.values.front()});
+    }
+  }
+  return arguments;
+}
+
+// True also if the remote does not answer. The push then reports the cause.
+bool may_have_tag(const LocalRepository& repository, const std::string& remote,
+                  const std::string& name) {
+  constexpr int kNoMatchExitCode = 2;
+  GitCommand command{list_helper_options(repository, remote)};
+  const std::vector<std::string> push_urls =
+      repository.get_config().get_all(fmt::format("remote.{}.pushurl", remote));
+  command.arguments.insert(command.arguments.end(), {"ls-remote", "--exit-code", "--tags", "--",
+                                                     push_urls.empty() ? remote : push_urls.front(),
+                                                     std::string(kTagPrefix) + name});
+  return try_run_git_with_token(repository, command).exit_code != kNoMatchExitCode;
+}
+
+PushRefspec parse_refspec(const LocalRepository& repository, const std::string& remote,
+                          const std::string& text, bool deletes) {
   if (deletes) {
     return {.text = text, .destination = text};
   }
@@ -78,7 +105,8 @@ PushRefspec parse_refspec(const LocalRepository& repository, const std::string& 
                 quote_text(refspec.source), escape_text(refspec.source));
   }
   // Git refuses to guess the kind of a new ref whose source is no ref.
-  if (!refspec.destination.starts_with("refs/")) {
+  if (!refspec.destination.starts_with("refs/") &&
+      !may_have_tag(repository, remote, refspec.destination)) {
     refspec.text.insert(colon + 1, kBranchPrefix);
   }
   return refspec;
@@ -117,16 +145,9 @@ std::vector<std::string> list_ref_prefixes(const LocalRepository& repository,
 
 std::vector<std::string> list_git_options(const LocalRepository& repository,
                                           const std::string& remote, const PushCommand& command) {
-  std::vector<std::string> arguments;
+  std::vector<std::string> arguments = list_helper_options(repository, remote);
   if (!repository.get_config().get_string("push.default")) {
-    arguments = {"-c", "push.default=current"};
-  }
-  // A clone by stock Git has no helper configured.
-  if (remote == repository.get_remote_name() && !repository.get_remote_setting("vcs") &&
-      repository.get_remote_url().starts_with("http")) {
-    for (const ConfigChange& setting : get_workspace_settings(repository.get_config(), remote)) {
-      arguments.insert(arguments.end(), {"-c", setting.key + '=' + setting.values.front()});
-    }
+    arguments.insert(arguments.end(), {"-c", "push.default=current"});
   }
   arguments.insert(arguments.end(), {"push", "--porcelain"});
   for (const auto& [is_set, option] : {std::pair(command.deletes, "--delete"),
@@ -231,7 +252,7 @@ PushSummary push(const LocalRepository& repository, const PushCommand& command) 
   git_push.arguments.insert(git_push.arguments.end(), {"--", remote});
   std::vector<PushRefspec> refspecs;
   for (const std::string& text : texts) {
-    refspecs.push_back(parse_refspec(repository, text, command.deletes));
+    refspecs.push_back(parse_refspec(repository, remote, text, command.deletes));
     git_push.arguments.push_back(refspecs.back().text);
   }
   const PushExchange exchange(repository.get_directory(),

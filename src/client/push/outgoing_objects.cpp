@@ -51,13 +51,15 @@ class OutgoingWalk {
     return std::move(candidates_);
   }
 
+  std::map<ObjectId, std::string> take_absent_paths() { return std::move(absent_paths_); }
+
  private:
   void add_tip(ObjectId id, std::vector<ObjectId>& tip_commits) {
     while (const std::optional<git::ObjectHeader> header = store_.try_read_header(id)) {
       if (header->type == ObjectType::commit) {
         tip_commits.push_back(id);
       } else if (header->type == ObjectType::tree) {
-        add_tree(id, {}, 0);
+        add_tree(id, {}, "", 0);
       } else if (add_candidate(id, std::nullopt) && header->type == ObjectType::tag) {
         id = git::parse_tag(store_.get_algorithm(), store_.read(id, ObjectType::tag)).target;
         continue;
@@ -138,12 +140,13 @@ class OutgoingWalk {
       }
     }
     add_candidate(id, std::nullopt);
-    add_tree(links.tree, parent_trees, 0);
+    add_tree(links.tree, parent_trees, "", 0);
   }
 
   // Adds what tree `id` has and none of `old_trees` has at the same path.
-  void add_tree(const ObjectId& id, const std::vector<ObjectId>& old_trees, size_t depth) {
-    if (!add_changed(id, old_trees)) {
+  void add_tree(const ObjectId& id, const std::vector<ObjectId>& old_trees,
+                const std::string& prefix, size_t depth) {
+    if (!add_changed(id, old_trees, prefix, "")) {
       return;
     }
     git::check_tree_depth(depth);
@@ -161,9 +164,9 @@ class OutgoingWalk {
       const std::vector<ObjectId>& old_ids =
           old_versions[{std::string(entry.name), entry.is_tree()}];
       if (entry.is_tree()) {
-        add_tree(entry.id, old_ids, depth + 1);
+        add_tree(entry.id, old_ids, fmt::format("{}{}/", prefix, entry.name), depth + 1);
       } else if (entry.is_blob()) {
-        add_changed(entry.id, old_ids);
+        add_changed(entry.id, old_ids, prefix, entry.name);
       }
     }
   }
@@ -172,9 +175,15 @@ class OutgoingWalk {
     return store_.contains(id) ? store_.read(id, ObjectType::tree) : Bytes();
   }
 
-  bool add_changed(const ObjectId& id, const std::vector<ObjectId>& old_ids) {
-    return std::ranges::find(old_ids, id) == old_ids.end() &&
-           add_candidate(id, old_ids.empty() ? std::nullopt : std::optional(old_ids.front()));
+  bool add_changed(const ObjectId& id, const std::vector<ObjectId>& old_ids,
+                   std::string_view prefix, std::string_view name) {
+    if (std::ranges::find(old_ids, id) != old_ids.end()) {
+      return false;
+    }
+    if (!store_.contains(id) && id != empty_tree_id_) {
+      absent_paths_.try_emplace(id, fmt::format("{}{}", prefix, name));
+    }
+    return add_candidate(id, old_ids.empty() ? std::nullopt : std::optional(old_ids.front()));
   }
 
   bool add_candidate(const ObjectId& id, const std::optional<ObjectId>& base_id) {
@@ -193,6 +202,7 @@ class OutgoingWalk {
   absl::flat_hash_map<ObjectId, std::unique_ptr<CommitLinks>> commits_;
   IdSet candidate_ids_;
   std::vector<OutgoingObject> candidates_;
+  std::map<ObjectId, std::string> absent_paths_;
 };
 
 std::optional<Bytes> try_encode_delta(const ObjectStore& store, const ObjectId& base_id,
@@ -259,13 +269,14 @@ std::vector<std::span<const OutgoingObject>> split_into_tasks(
 
 OutgoingObjects find_outgoing_objects(Remote& remote, const ObjectStore& store,
                                       std::span<const ObjectId> tips) {
-  const std::vector<OutgoingObject> candidates = OutgoingWalk(remote, store).run(tips);
+  OutgoingWalk walk(remote, store);
+  const std::vector<OutgoingObject> candidates = walk.run(tips);
   std::vector<ObjectId> ids(candidates.size());
   std::ranges::transform(candidates, ids.begin(), &OutgoingObject::id);
   ids = find_missing_ids(remote, ids);
   const IdSet missing_ids(ids.begin(), ids.end());
 
-  OutgoingObjects outgoing;
+  OutgoingObjects outgoing{.absent_paths = walk.take_absent_paths()};
   for (const OutgoingObject& candidate : candidates) {
     if (!missing_ids.contains(candidate.id)) {
       continue;

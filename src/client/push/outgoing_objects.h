@@ -4,6 +4,7 @@
 
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "client/store/object_store.h"
@@ -22,6 +23,8 @@ struct OutgoingObject {
 struct OutgoingObjects {
   std::vector<OutgoingObject> small_objects;  // They travel in a pack.
   std::vector<wire::LargeBlob> large_blobs;   // They travel as chunks.
+  // The path of each tree and blob that the new commits add, and that is not stored.
+  std::map<git::ObjectId, std::string> absent_paths;
 };
 
 // Returns the local objects that `tips` reach and that the cluster lacks.

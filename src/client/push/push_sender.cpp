@@ -5,6 +5,7 @@
 #include "client/large_files/upload.h"
 #include "client/push/other_promisors.h"
 #include "client/push/receive_pack_client.h"
+#include "client/store/paths.h"
 
 namespace weir::client {
 namespace {
@@ -21,6 +22,18 @@ class PushSender {
         options_(options),
         result_(result) {}
 
+  void send_and_explain_failure() {
+    try {
+      send_with_retries();
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::conflict) {
+        check_no_object_expired();
+      }
+      throw;
+    }
+  }
+
+ private:
   // Garbage collection can delete an object between the query that finds it and the update that
   // needs it, and a voter can fail while it stores the pack. Another attempt sends what is missing.
   // Its pack is not thin, because a delta's base may be in an object store that is down.
@@ -39,13 +52,32 @@ class PushSender {
         });
   }
 
- private:
+  void check_no_object_expired() const {
+    std::vector<git::ObjectId> ids;
+    ids.reserve(absent_paths_.size());
+    for (const auto& [id, path] : absent_paths_) {
+      ids.push_back(id);
+    }
+    std::vector<std::string> paths;
+    for (const git::ObjectId& id : find_missing_ids(remote_, ids)) {
+      paths.push_back(absent_paths_.at(id));
+    }
+    if (!paths.empty()) {
+      std::ranges::sort(paths);
+      throw Error(ErrorCode::expired,
+                  "the push needs these paths, which this workspace never fetched and the server "
+                  "no longer has; rebase the commits onto a branch that it has:{}",
+                  format_list(paths));
+    }
+  }
+
   // Uploads the large blobs, and returns the objects that are left for the pack.
   std::vector<OutgoingObject> upload_objects() {
     std::vector<git::ObjectId> tips(updates_.size());
     std::ranges::transform(updates_, tips.begin(), &RefPush::new_id);
     fetch_from_other_promisors(repository_, remote_, tips);
     OutgoingObjects outgoing = find_outgoing_objects(remote_, repository_.get_objects(), tips);
+    absent_paths_ = std::move(outgoing.absent_paths);
     result_.large_blob_count = outgoing.large_blobs.size();
     result_.object_count = outgoing.small_objects.size() + outgoing.large_blobs.size();
     fetcher_.get_progress().add_expected(TransferPhase::upload, result_.object_count);
@@ -60,6 +92,7 @@ class PushSender {
   const std::span<RefPush* const> updates_;
   const PushOptions& options_;
   PushResult& result_;
+  std::map<git::ObjectId, std::string> absent_paths_;  // Of the last attempt.
 };
 
 // An atomic push fails as a whole.
@@ -88,7 +121,7 @@ void send_pending_refs(LocalRepository& repository, ObjectFetcher& fetcher,
     }
   }
   if (!updates.empty()) {
-    PushSender(repository, fetcher, updates, options, result).send_with_retries();
+    PushSender(repository, fetcher, updates, options, result).send_and_explain_failure();
   }
 }
 

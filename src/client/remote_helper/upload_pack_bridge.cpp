@@ -17,6 +17,7 @@
 #include "git/filter.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
+#include "util/text.h"
 #include "wire/protocol.h"
 
 namespace weir::client {
@@ -40,6 +41,19 @@ bool omits_trees(std::string_view spec) {
   const git::ObjectFilter filter =
       spec.empty() ? git::ObjectFilter() : git::ObjectFilter::parse(spec);
   return filter.tree_depth_limit || !filter.keeps_type(git::ObjectType::tree);
+}
+
+// The server reports a failure there once it has begun its response, as while a request is queued.
+void throw_if_error_band(ByteView response) {
+  MemorySource source(response);
+  git::PacketReader reader(source);
+  for (git::Packet packet = reader.read_packet(); packet.type != git::PacketType::end_of_input;
+       packet = reader.read_packet()) {
+    if (packet.payload.starts_with(static_cast<char>(git::Band::error))) {
+      throw Error(ErrorCode::unavailable, "remote error: {}",
+                  escape_text(packet.get_line().substr(1)));
+    }
+  }
 }
 
 }  // namespace
@@ -181,7 +195,8 @@ bool UploadPackBridge::try_fetch_natively(const Request& request) {
     return false;
   }
   std::vector<git::ObjectId> wants = request.wants;
-  if (is_lazy_fetch(request)) {
+  const bool is_lazy = is_lazy_fetch(request);
+  if (is_lazy) {
     // Git 2.56 also asks for the blobs that a running merge has just written.
     std::erase_if(wants, std::bind_front(&UploadPackBridge::has_blob_or_tree, this));
     if (!wants.empty()) {
@@ -196,7 +211,11 @@ bool UploadPackBridge::try_fetch_natively(const Request& request) {
   if (!request.boundary.empty()) {
     return false;
   }
-  fetch_commits(std::move(wants), request);
+  // Git does not tell the helper of --refetch. It only offers no commit.
+  fetcher_.fetch_commits(CommitRequest{.wants = std::move(wants),
+                                       .remote_tips = list_remote_tips(repository_),
+                                       .local_tips = request.haves,
+                                       .is_refetch = request.haves.empty() && !is_lazy});
   return true;
 }
 
@@ -214,17 +233,6 @@ bool UploadPackBridge::has_blob_or_tree(const git::ObjectId& id) const {
   const ObjectStore& objects = repository_.get_objects();
   const auto header = objects.contains(id) ? objects.try_read_header(id) : std::nullopt;
   return header && (header->type == git::ObjectType::blob || header->type == git::ObjectType::tree);
-}
-
-void UploadPackBridge::fetch_commits(std::vector<git::ObjectId> wants, const Request& request) {
-  const bool is_refetch =
-      request.haves.empty() && std::ranges::any_of(wants, [&](const git::ObjectId& id) {
-        return repository_.get_objects().contains(id);
-      });
-  fetcher_.fetch_commits(CommitRequest{.wants = std::move(wants),
-                                       .remote_tips = list_remote_tips(repository_),
-                                       .local_tips = request.haves,
-                                       .is_refetch = is_refetch});
 }
 
 void UploadPackBridge::write_empty_pack(const Request& request) {
@@ -297,6 +305,7 @@ void UploadPackBridge::forward(const Request& request) {
       {.endpoint = "git-upload-pack", .body = *encoded, .is_git_service = true}, [&](Source& body) {
         copy_stream(body,
                     response.emplace(File::create_anonymous(repository_.get_directory().git_dir)));
+        throw_if_error_band(MappedFile(*response).get_data());
       });
   output_.write(MappedFile(*response).get_data());
 }

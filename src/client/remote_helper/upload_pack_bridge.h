@@ -33,7 +33,6 @@ class UploadPackBridge {
   bool try_fetch_natively(const Request& request);
   bool is_lazy_fetch(const Request& request) const;
   bool has_blob_or_tree(const git::ObjectId& id) const;
-  void fetch_commits(std::vector<git::ObjectId> wants, const Request& request);
   void write_empty_pack(const Request& request);
   void copy_pushed_haves(std::vector<git::ObjectId> haves);
   // Returns nullopt if the server cannot be asked, since no have is left for a negotiation.

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 
 #include "util/child_process.h"
 #include "util/error.h"
@@ -27,6 +28,12 @@ Bytes take_output(GitResult result, const GitCommand& command) {
 
 std::string GitResult::describe_errors() const {
   return escape_lines(error_output.substr(0, error_output.find_last_not_of('\n') + 1));
+}
+
+bool GitResult::reports_full_disk() const {
+  return std::ranges::any_of(
+      std::array{": No space left on device", ": Disk quota exceeded", ". Out of diskspace"},
+      [this](const char* text) { return error_output.find(text) != Bytes::npos; });
 }
 
 GitResult try_run_git(const Path& directory, const GitCommand& command) {

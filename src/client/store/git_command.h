@@ -21,6 +21,8 @@ struct GitResult {
 
   // `error_output`, fit for an error message.
   std::string describe_errors() const;
+  // Whether `error_output`, which is in English, reports a full disk or an exceeded quota.
+  bool reports_full_disk() const;
 };
 
 // Runs `command` in `directory`, or in the current one if that is empty. Throws invalid_input only

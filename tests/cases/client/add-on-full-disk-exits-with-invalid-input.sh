@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N68.
-# Promise: W31 (exit code 9 for a local I/O failure, such as a full disk; 2 means that repeating cannot help). Needs root, for a loop device.
+# Promise: exit code 9 for a local I/O failure, such as a full disk; 2 means that repeating cannot help. Needs root, for a loop device.
 # Trigger: "weir add" of a 1 MiB file on a full disk.
 # Expected: exit code 9, as for a file above 4 MiB.
 # Failure: exit code 2 ("invalid_input").

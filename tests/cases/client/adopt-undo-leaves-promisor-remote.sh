@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N69.
-# Promise: W25 ("weir adopt --undo" reverses the adoption).
+# Promise: "weir adopt --undo" reverses the adoption.
 # Trigger: "weir adopt" and at once "weir adopt --undo" in a full clone. The control runs only the undo.
 # Expected: the configuration is that of before.
 # Failure: four of the five keys stay, among them remote.origin.promisor, which makes Git treat the clone as partial.

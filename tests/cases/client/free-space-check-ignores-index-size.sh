@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N67.
-# Promise: W6 (no file changes until there is enough disk space). Needs root, for a loop device.
+# Promise: no file changes until there is enough disk space. Needs root, for a loop device.
 # Trigger: the free space is larger than the changed files plus 256 KiB, and smaller than the index (12,000 files, 1 MB).
 #          With CAUSE=directories the commit adds 1,000 directories instead, and with CAUSE=encoding a UTF-16 file.
 # Expected: the sync succeeds, or exits with 9 and changes no file.

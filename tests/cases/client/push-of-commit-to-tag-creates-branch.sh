@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N59.
-# Promise: W1 ("weir push" gives the result of "git push").
+# Promise: "weir push" gives the result of "git push".
 # Trigger: "weir push -f origin COMMIT:nightly", where the server has the tag "nightly". The control runs "git push".
 # Expected: the tag moves, as with Git, or the command fails.
 # Failure: it exits with 0, the tag stays, and a branch "nightly" appears. "weir sync nightly" then exits with 2 for everyone.

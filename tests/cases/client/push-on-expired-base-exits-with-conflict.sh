@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N68.
-# Promise: W29, W31 (after expiry, a command that needs an absent blob exits with 5 and lists the paths).
+# Promise: after expiry, a command that needs an absent blob exits with 5 and lists the paths.
 # Trigger: "weir push" of a branch whose base has expired and has a file outside the profile. The control keeps the base's branch.
 # Expected: exit code 5, with the path art/base.txt.
 # Failure: exit code 3 ("conflict"), and a message with only the ids of a tree and a blob.

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N59.
-# Promise: W1 (a Git command in a workspace has Git's result), G3.
+# Promise: a Git command in a workspace has Git's result.
 # Trigger: the user removes the filter and runs `git fetch --refetch`, after somebody has pushed to each fetched branch.
 # Expected: every blob of the history is present afterwards, as in a plain partial clone, or the fetch fails.
 # Failure: the helper sends haves and fetches only the new commit. Git exits with 0, and the older blobs stay absent.

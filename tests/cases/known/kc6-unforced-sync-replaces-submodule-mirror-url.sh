@@ -1,6 +1,4 @@
 #!/bin/bash
-# Known issue: KC6.
-# KC6. Promise W20.
 # Trigger: the user has configured a mirror as a submodule's URL. The mirror is behind when an unforced sync needs a new commit.
 # Expected: the configured URL stays, whether or not the sync succeeds.
 # Failure: the sync replaces it with that of .gitmodules, with a warning.

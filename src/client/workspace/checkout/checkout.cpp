@@ -345,7 +345,7 @@ class Checkout {
       refuse_to_overwrite(conflicts);
     }
     check_no_mount_changed();
-    run_with_repair([this] { check_blobs(tree_, plan_.changes, is_streamed_); });
+    run_with_repair([&] { check_blobs(context, plan_.changes, plan_.index, is_streamed_); });
     progress_.finish_phase("inspect");
   }
 

@@ -14,9 +14,11 @@ namespace weir::client {
 namespace {
 
 constexpr uint64_t kBlockBytes = 4 * kKibibyte;
-// For the index, the refs and new directories.
+// For the refs, and for directories that grow.
 constexpr uint64_t kReservedBytes = 256 * kKibibyte;
-constexpr uint64_t kIndexEntryBytes = 128;
+constexpr uint64_t kDirectoryEntryBytes = 128;
+// Bounds what `ident`, CRLF and UTF-32 together make of a byte.
+constexpr uint64_t kMaxConversionFactor = 64;
 constexpr size_t kChangesPerThread = 2048;
 
 uint64_t round_up_to_block(uint64_t size) {
@@ -65,6 +67,42 @@ uint64_t get_blob_size(const ObjectStore& objects, const FileChange& change) {
   return header->size;
 }
 
+// The old file stays until the new one is complete.
+uint64_t measure_index(const EncodedIndex& index) {
+  uint64_t size = 0;
+  for (const IndexRecord& record : index.records) {
+    size += record.get_bytes().size();
+  }
+  constexpr uint64_t kRecordBytesPerExtensionByte = 4;  // For the padding and the tree cache.
+  return size + size / kRecordBytesPerExtensionByte + index.format.untracked_cache.size();
+}
+
+uint64_t count_new_directories(const Directory& root, std::span<FileChange> changes) {
+  const auto is_new_path = [](const FileChange& change) {
+    return !change.is_removal() && change.disk_state == DiskState::absent;
+  };
+  return std::ranges::count_if(list_ancestors(changes, is_new_path), [&](std::string_view prefix) {
+    return !root.open_below(prefix).has_value();
+  });
+}
+
+// Returns the space that the converted files take beyond that of their blobs.
+uint64_t measure_conversions(const CheckoutContext& context, std::span<FileChange> changes) {
+  std::atomic<uint64_t> added_bytes = 0;
+  run_on_threads(changes.size(), get_core_count(), [&](size_t index) {
+    const FileChange& change = changes[index];
+    if (change.is_converted && change.new_size &&
+        context.tree.objects.contains(change.new_record->get_id())) {
+      uint64_t size = 0;
+      CallbackSink counter([&](ByteView data) { size += data.size(); });
+      write_converted_blob(context.tree.objects, change.new_record->get_id(),
+                           context.new_attributes.get_conversion(change.get_path()), counter);
+      added_bytes += round_up_to_block(size) - round_up_to_block(std::min(size, *change.new_size));
+    }
+  });
+  return added_bytes;
+}
+
 }  // namespace
 
 void apply_attributes(const CheckoutContext& context, const LockablePolicy& lockable,
@@ -103,8 +141,13 @@ void apply_attributes(const CheckoutContext& context, const LockablePolicy& lock
   }
 }
 
-void check_blobs(const WorkingDirectory& tree, std::span<FileChange> changes,
-                 bool allows_absent_blobs) {
+void check_blobs(const CheckoutContext& context, std::span<FileChange> changes,
+                 const EncodedIndex& new_index, bool allows_absent_blobs) {
+  if (changes.empty()) {
+    return;
+  }
+  const WorkingDirectory& tree = context.tree;
+  std::atomic<uint64_t> converted_bytes = 0;
   std::atomic<uint64_t> added_bytes = 0;
   std::atomic<uint64_t> removed_bytes = 0;
   const size_t thread_count = choose_thread_count(changes.size(), kChangesPerThread);
@@ -124,13 +167,18 @@ void check_blobs(const WorkingDirectory& tree, std::span<FileChange> changes,
       check_link_target(tree.objects, change, size);
     }
     const uint64_t growth = round_up_to_block(size) - round_up_to_block(std::min(old_size, size));
-    added_bytes += (change.new_file ? 0 : growth) + kIndexEntryBytes;
+    added_bytes += (change.new_file ? 0 : growth) + kDirectoryEntryBytes;
+    converted_bytes += change.is_converted ? size : 0;
   });
+  added_bytes += measure_index(new_index) + count_new_directories(tree.root, changes) * kBlockBytes;
+  const uint64_t free_bytes = tree.root.get_free_bytes();
+  if (added_bytes + kReservedBytes + converted_bytes * kMaxConversionFactor > free_bytes) {
+    added_bytes += measure_conversions(context, changes);
+  }
   // Removals come first, so their space is available to the writes.
   const uint64_t needed_bytes =
       added_bytes - std::min<uint64_t>(added_bytes, removed_bytes) + kReservedBytes;
-  const uint64_t free_bytes = tree.root.get_free_bytes();
-  if (!changes.empty() && needed_bytes > free_bytes) {
+  if (needed_bytes > free_bytes) {
     throw Error(ErrorCode::io_failure,
                 "no space left on device: the checkout needs {} and {} is free",
                 format_byte_count(needed_bytes), format_byte_count(free_bytes));

@@ -14,8 +14,9 @@ void apply_attributes(const CheckoutContext& context, const LockablePolicy& lock
                       std::span<FileChange> changes, Progress& progress);
 
 // Sets the `new_size` of each change. Throws invalid_input for an invalid link target, and
-// io_failure for too little disk space. It cannot check the blobs that are yet to be fetched.
-void check_blobs(const WorkingDirectory& tree, std::span<FileChange> changes,
-                 bool allows_absent_blobs);
+// io_failure for too little disk space for the files and for `new_index`. It cannot check the blobs
+// that are yet to be fetched, or the output of filter drivers.
+void check_blobs(const CheckoutContext& context, std::span<FileChange> changes,
+                 const EncodedIndex& new_index, bool allows_absent_blobs);
 
 }  // namespace weir::client
