@@ -284,6 +284,22 @@ def test_file_system_exercisers(workspace):
     assert workspace.get_git_status() == ["A  staged"]
 
 
+def test_read_fails_if_the_credential_helper_needs_the_same_file(git, start_cluster, tmp_path):
+    secure = SecureCluster(start_cluster(voters=1, has_authentication=True))
+    token = secure.create_token("--write", "game")
+    environment = secure.make_environment(token)
+    source = git.init(tmp_path / "source")
+    source.commit_files(FILES)
+    source.run("push", "-q", secure.get_url("game", token), "main", env=environment)
+    path = tmp_path / "workspace"
+    run_weir("clone", "--virtual", secure.cluster.get_url("game"), path, env=environment)
+    git.open(path).run("config", "credential.helper", f"!cat {path}/dir0/file #")
+    (path / "dir0/file").stat()
+    secure.run_admin("token", "revoke", token)
+    result = run_command(["cat", path / "dir0/file"], check=False)
+    assert "Input/output error" in result.stderr
+
+
 def test_mount_asks_the_helpers_when_its_token_is_revoked(git, start_cluster, tmp_path):
     secure = SecureCluster(start_cluster(voters=1, has_authentication=True))
     revoked_token, helper_token = (secure.create_token("--write", "game") for _ in range(2))

@@ -2,14 +2,24 @@
 
 #include <absl/strings/str_split.h>
 
+#include <atomic>
+
 #include "net/http.h"
 #include "util/child_process.h"
 
 namespace weir::client {
 namespace {
 
+constexpr char kHelperTimeout[] = "30s";
+
+std::atomic<bool> has_helper_timeout = false;
+
 ProcessResult run_git_credential(const Path& git_dir, const std::string& action, ByteView input) {
   ProcessOptions options{.arguments = {"git", "credential", action}};
+  if (has_helper_timeout) {
+    // timeout(1) kills the whole process group, and so the helpers too.
+    options.arguments.insert(options.arguments.begin(), {"timeout", "-s", "KILL", kHelperTimeout});
+  }
   if (!git_dir.empty()) {
     options.added_environment.push_back("GIT_DIR=" + git_dir.native());
   }
@@ -17,6 +27,10 @@ ProcessResult run_git_credential(const Path& git_dir, const std::string& action,
 }
 
 }  // namespace
+
+void enable_credential_helper_timeout() {
+  has_helper_timeout = true;
+}
 
 std::optional<GitCredential> GitCredential::fill(const Path& git_dir,
                                                  std::string_view description) {

@@ -32,4 +32,8 @@ class GitCredential {
   Bytes attributes_;
 };
 
+// For the process of a mount, which cannot prompt: a helper may read a file of that mount, whose
+// download waits for the helper. From now on, Git and its helpers are killed after 30 seconds.
+void enable_credential_helper_timeout();
+
 }  // namespace weir::client

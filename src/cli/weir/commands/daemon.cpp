@@ -8,6 +8,7 @@
 
 #include "cli/weir/commands.h"
 #include "client/auth/git_authenticator.h"
+#include "client/auth/git_credential.h"
 #include "client/daemon/daemon_client.h"
 #include "client/daemon/workspace_registry.h"
 #include "client/following/follow_service.h"
@@ -59,6 +60,7 @@ void serve_mount(const Path& work_tree, mode_t umask) {
   ::umask(umask);
   limit_allocator_retention();
   client::enable_credential_renewal();
+  client::enable_credential_helper_timeout();
   try {
     const auto workspace = client::VirtualWorkspace::find_at(work_tree);
     if (!workspace) {
