@@ -10,7 +10,7 @@ The daemon's death now sends `SIGUSR1`, after which the process does the same an
 
 | Option | Verdict |
 |---|---|
-| `SIGTERM` at the daemon's death | It unmounts, so later writes would go to the bare mount point. The kernel also sends the signal once for each thread of the daemon, and the second one killed the process. The handler of `SIGTERM` now stays too, since a service manager and the daemon each send one |
+| `SIGTERM` at the daemon's death | It unmounts, so later writes would go to the bare mount point. The kernel also sends the signal once for each thread of the daemon, and the second one would kill the process (by reading). The handler of `SIGTERM` now stays too, since a service manager and the daemon each send one |
 | Invalidate the pages for each hook | It drops the cache, and a process that is killed while it waits for its own mount never ends. At a stop a child does the first, long writeback for that reason |
 | Scan `/proc/*/maps` | It misses other PID namespaces |
 | `direct_io` | It breaks shared mappings |

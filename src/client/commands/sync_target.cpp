@@ -10,6 +10,7 @@
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
+#include "client/virtual/mount_client.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/history/divergence.h"
 #include "client/workspace/history/replacements.h"
@@ -61,7 +62,10 @@ class TargetFinder {
  private:
   SyncTarget resolve_target() {
     if (revision_ == "HEAD" && head_.commit) {
-      fetch_commit(*head_.commit);
+      // The repair of a damaged mount must also restore a commit that has not been pushed.
+      if (!options_.is_forced || !is_mount_salvaged(repository_.get_directory())) {
+        fetch_commit(*head_.commit);
+      }
       return {{head_, head_.branch ? head_.commit : std::nullopt}};
     }
     if (name_ == "HEAD" || name_ == "@" || git::ObjectId::try_parse_hex(name_)) {

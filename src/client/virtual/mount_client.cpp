@@ -14,8 +14,10 @@
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/mount_process.h"
+#include "client/virtual/state/virtual.pb.h"
 #include "client/virtual/submodule_links.h"
 #include "util/retry.h"
+#include "util/schema.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -171,6 +173,15 @@ bool recover_workspace(const Path& path) {
   check_not_copy_of_mount(path);
   const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find(path);
   return workspace && mount_workspace(*workspace);
+}
+
+bool is_mount_salvaged(const GitDirectory& directory) {
+  if (!is_virtual_workspace(directory)) {
+    return false;
+  }
+  const auto status =
+      parse_message<proto::MountStatus>(call_mount_process(directory.git_dir, kMountStatusMethod));
+  return !status.checkout().salvage_directory().empty();
 }
 
 Bytes call_mount_process(const Path& git_dir, std::string_view method, ByteView request) {

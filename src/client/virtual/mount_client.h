@@ -29,6 +29,9 @@ void flush_mapped_files(const Path& work_tree);
 // does that has an included file.
 Config load_mount_config(const VirtualWorkspace& workspace);
 
+// Whether `directory` is that of a mount that has no tree, because its state was damaged.
+bool is_mount_salvaged(const GitDirectory& directory);
+
 // Calls the mount process of the workspace with the Git directory `git_dir`.
 Bytes call_mount_process(const Path& git_dir, std::string_view method, ByteView request = {});
 

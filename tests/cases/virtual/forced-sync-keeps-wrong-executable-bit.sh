@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N60.
-# Promises V1 and W13: `sync --force` gives correct permissions whatever the last job left, in a mount as in real files.
+# Promise: `sync --force` gives correct permissions whatever the last job left, in a mount as in real files.
 # Trigger: core.fileMode=false, and the next commit makes a script executable that the last job has rewritten with the same bytes.
 # Expected: the script has mode 755, as in a workspace of real files.
 # Failure: the sync exits with 0 and the script has mode 644. keep_name() resets the mode from the node's own bits, not from the commit.

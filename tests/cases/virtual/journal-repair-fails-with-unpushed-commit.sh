@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N66.
-# Promise V10: after damage to the journal, commits are safe, and the error and the manual say to run `weir sync --force HEAD`.
+# Promise: after damage to the journal, commits are safe, and the error and the manual say to run `weir sync --force HEAD`.
 # Trigger: the journal is damaged while HEAD is a commit that has not been pushed.
 # Expected: that command restores the tree of HEAD.
 # Failure: it exits with 4 ("object ... is not in the repository"), because a forced sync needs the revision on the server. The mount stays

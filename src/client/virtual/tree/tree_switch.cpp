@@ -385,8 +385,11 @@ class SwitchPlanner {
     if (!node->is_durable) {
       plan_.changes.set_node_durably(*node);
     } else if (is_forced_ && entry.new_file.exists() && (S_ISREG(node->mode) || node->directory)) {
+      // Under core.fileMode=false, the caller keeps a file whose executable bit differs.
+      const uint32_t file_mode =
+          S_ISREG(entry.new_file.mode) ? entry.new_file.mode : node->get_git_mode();
       if (proto::NodeRecord record = node->to_record();
-          reset_mode(record, entry.path, node->directory ? git::kModeTree : node->get_git_mode())) {
+          reset_mode(record, entry.path, node->directory ? git::kModeTree : file_mode)) {
         *plan_.changes.transaction.add_nodes() = std::move(record);
       }
     }
