@@ -37,10 +37,22 @@ void MajorityLog::follow(const LogPosition& position, EntryVisitor visitor,
 }
 
 // The voters of the published state may all have been removed by the staged entries.
-std::vector<Member> MajorityLog::list_active_voters() const {
+//
+// etcd may count a voter that is joining or leaving. Beside an even number of active voters, one
+// such voter does not raise the majority, so it is asked too. Each majority of etcd's members still
+// shares a voter with each majority of this list.
+std::vector<Member> MajorityLog::list_confirming_voters() const {
   const Membership staged = get_membership(*applied_state_.get_staged());
   const Membership known = peers_.get_membership();
-  return (staged.version > known.version ? staged : known).list_active_voters();
+  const Membership& membership = staged.version > known.version ? staged : known;
+  std::vector<Member> voters = membership.list_active_voters();
+  for (const MemberPhase phase : {MemberPhase::leaving, MemberPhase::joining}) {
+    const auto voter = std::ranges::find(membership.members, phase, &Member::phase);
+    if (voter != membership.members.end() && voters.size() % 2 == 0) {
+      voters.push_back(*voter);
+    }
+  }
+  return voters;
 }
 
 template <typename Call>
@@ -60,7 +72,7 @@ std::optional<typename Call::Response> MajorityLog::call_voter(const Member& vot
 LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& stop_token) {
   const std::scoped_lock lock(head_mutex_);
   const LogPosition published = applied_state_.get()->get_position();
-  std::vector<Member> voters = list_active_voters();
+  std::vector<Member> voters = list_confirming_voters();
   const size_t majority = get_majority(voters.size());
   const size_t own_count =
       std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
@@ -90,7 +102,7 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
   if (!staged) {
     return;
   }
-  const std::vector<Member> voters = list_active_voters();
+  const std::vector<Member> voters = list_confirming_voters();
   const Deadline deadline = get_deadline_after(kConfirmationTimeout);
   const auto round = confirmation_poll_.start_round(
       voters, [this, call = ConfirmEntriesCall{staged->entries}, deadline](
@@ -115,7 +127,7 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
 
 // Heads are linearizable, so in one log each voter's is between the two reads of the own.
 void MajorityLog::compare_heads(const std::stop_token& stop_token) {
-  const std::vector<Member> voters = list_active_voters();
+  const std::vector<Member> voters = list_confirming_voters();
   try {
     const LogPosition earlier =
         member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);

@@ -49,7 +49,7 @@ class MajorityLog final : public Log {
   void confirm_entries(const EntryChecksums& entries, const std::stop_token& stop_token = {}) const;
 
  private:
-  std::vector<Member> list_active_voters() const;
+  std::vector<Member> list_confirming_voters() const;
   // Returns nullopt if `voter` lacks the route.
   template <typename Call>
   std::optional<typename Call::Response> call_voter(const Member& voter, const Call& call,

@@ -92,6 +92,7 @@ std::optional<State> VoterClient::try_fetch_snapshot(uint64_t min_recovery_numbe
                                                      const std::stop_token& stop_token) {
   const std::vector<Member> voters = list_other_voters();
   const std::vector<std::optional<VoterStatus>> statuses = read_statuses(voters, stop_token);
+  std::optional<State> result;
   for (size_t index = 0; index < voters.size(); ++index) {
     try {
       if (!statuses[index] || !statuses[index]->report.has_quorum ||
@@ -101,13 +102,19 @@ std::optional<State> VoterClient::try_fetch_snapshot(uint64_t min_recovery_numbe
       State snapshot =
           decode_snapshot(call(voters[index], ReadSnapshotCall{}, Deadline::max(), stop_token));
       if (count_recoveries(replication::get_membership(snapshot)) >= min_recovery_number) {
-        return snapshot;
+        result = std::move(snapshot);
+      }
+      // A voter that lags as well sends the state that it has.
+      if (result &&
+          (min_recovery_number > 0 ||
+           result->get_position().sequence > applied_state_.get()->get_position().sequence)) {
+        break;
       }
     } catch (const Error& error) {
       spdlog::warn("voter {} gave no state snapshot: {}", voters[index].name, error.what());
     }
   }
-  return std::nullopt;
+  return result;
 }
 
 void VoterClient::log_failure(const Member& peer, std::string_view path, const Error& error) {

@@ -46,7 +46,8 @@ class VoterClient {
   std::vector<std::optional<VoterStatus>> read_statuses(const std::vector<Member>& voters,
                                                         const std::stop_token& stop_token);
 
-  // Returns a current state from the first voter that has one. Throws unavailable.
+  // Returns the first voter's state that is later than this node's, or else any. Throws
+  // unavailable.
   State fetch_snapshot(const std::stop_token& stop_token);
   // Returns the state of a voter whose history is later than this node's, if one supplies it.
   std::optional<State> fetch_later_history(const std::stop_token& stop_token);
