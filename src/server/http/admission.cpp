@@ -22,8 +22,8 @@ constexpr uint64_t kMaxStreamedBodyBytes = 4 * kMebibyte;
 constexpr uint64_t kReservationStepBytes = kMebibyte;
 // A bulk response holds its largest entry, a window of reencoded entries and a send buffer.
 constexpr uint64_t kMemoryPerBulkResponse = 16 * kMebibyte;
-// The size of the largest small pack.
-constexpr uint64_t kMemoryPerSmallResponse = 4 * kMebibyte;
+constexpr size_t kDefaultSmallSlotCount = 1024;
+constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
 // A long transfer counts as this old, so it cannot starve the syncs that start later.
 constexpr std::chrono::seconds kMaxSeniority{15};
 // A push or a ref read cannot be recognized before its TLS handshake, so bulk requests leave the
@@ -54,13 +54,11 @@ std::string_view to_string(CostClass cost_class) {
 AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
   const size_t bulk_count =
       std::clamp<size_t>(compute_default_budget() / kMemoryPerBulkResponse, 4, 1024);
-  const size_t small_count =
-      std::clamp<size_t>(compute_default_budget() / kMemoryPerSmallResponse, 16, 1024);
   return {{{
       // Small requests and pushes mostly wait for the log, so many of them run at once.
       {.max_running_count = 512,
-       .max_admitted_count = small_count,
-       .max_queued_count = 2048 - small_count},
+       .max_admitted_count = kDefaultSmallSlotCount,
+       .max_queued_count = 1024},
       {.max_running_count = 256, .max_admitted_count = 256, .max_queued_count = 1024},
       {.max_running_count = 8 * core_count,
        .max_admitted_count = bulk_count,
@@ -71,6 +69,13 @@ AdmissionOptions AdmissionOptions::make_default(size_t core_count) {
 
 thread_local AdmissionController::RequestScope* AdmissionController::RequestScope::current_ =
     nullptr;
+
+// Fewer slots would bound the memory too, but slow readers could then keep out ref listings.
+uint64_t get_max_small_pack_bytes() {
+  static const uint64_t size_bytes =
+      std::min(compute_default_budget() / kDefaultSmallSlotCount, kMaxSmallPackBytes);
+  return size_bytes;
+}
 
 AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
                                                 net::Request& request, net::Response& response)

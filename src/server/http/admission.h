@@ -41,6 +41,9 @@ struct AdmissionOptions {
   static AdmissionOptions make_default(size_t core_count);
 };
 
+// The largest pack of the class small. Its default slots then fit in a quarter of the memory limit.
+uint64_t get_max_small_pack_bytes();
+
 // Thread-safe. It must outlive its scopes and tickets.
 class AdmissionController {
  public:

@@ -12,9 +12,9 @@ namespace {
 
 using storage::Ordinal;
 
-// A pack within both limits is sent in the admission class of small requests.
+// A pack within this and get_max_small_pack_bytes() is sent in the admission class of small
+// requests.
 constexpr uint64_t kMaxSmallPackObjectCount = 1024;
-constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
 
 std::optional<Snapshot> read_snapshot_for_names(Exchange& exchange, const FetchRequest& request) {
   const bool has_names = !request.deepen_not.empty() ||
@@ -41,7 +41,7 @@ CostClass classify_pack(const storage::ObjectReader& reader, const storage::Obje
   for (const Ordinal object : objects) {
     byte_count += reader.get_size(object);
   }
-  return byte_count > kMaxSmallPackBytes ? CostClass::bulk : CostClass::small;
+  return byte_count > get_max_small_pack_bytes() ? CostClass::bulk : CostClass::small;
 }
 
 }  // namespace

@@ -81,7 +81,8 @@ TEST_F(AdmissionTest, TheDefaultSlotsFitTheMemoryLimit) {
     return options.limits[static_cast<size_t>(cost_class)].max_admitted_count;
   };
   EXPECT_LE(get_slot_count(CostClass::bulk) * 16 * kMebibyte, read_memory_limit_bytes() / 4);
-  EXPECT_LE(get_slot_count(CostClass::small) * 4 * kMebibyte, read_memory_limit_bytes() / 4);
+  EXPECT_LE(get_slot_count(CostClass::small) * get_max_small_pack_bytes(),
+            read_memory_limit_bytes() / 4);
 }
 
 TEST_F(AdmissionTest, NewTransfersAreRefusedWhileAnAdmittedOneWaitsForMemory) {
