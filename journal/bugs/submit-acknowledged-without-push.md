@@ -9,7 +9,10 @@ superproject, and exits with 0. The landing query then had no record, and an emp
 
 **Fix.** Success needs a positive report: Git's porcelain output must list the submit ref as sent. That also covers a second trigger, found by
 reading: release 0.1.0 could store a real ref below `refs/submit/`, and Git sends nothing if that ref has the value already. A refusal alone would fail work
-that should succeed, so a submit reads `only` as `on-demand`, which pushes the submodules and then the commit.
+that should succeed, so a submit reads `only` as `check`: it lands, or Git says which submodule to push first.
+
+**A failed attempt.** The first version used `on-demand`. A later tester showed that Git then passes the submit's refspec on to the submodule, where it fails. My test had no submodule;
+`tests/cases/trunk/submit-fails-with-unpushed-submodule.sh` has one.
 
 **Rejected.** Checking afterwards that the branch reaches the commit: a force-push in between would turn a landed submit into a reported failure.
 `weir push` keeps Git's meaning of `only`, and lists no ref as pushed.

@@ -164,7 +164,7 @@ std::vector<std::string> list_git_options(const LocalRepository& repository,
   }
   if (command.always_sends_refs &&
       repository.get_config().get_string("push.recurseSubmodules") == "only") {
-    arguments.emplace_back("--recurse-submodules=on-demand");
+    arguments.emplace_back("--recurse-submodules=check");
   }
   for (const std::string& option : command.options.server_options) {
     arguments.push_back("--push-option=" + option);

@@ -18,7 +18,7 @@ struct PushCommand {
   bool sets_upstream = false;
   bool skips_hook = false;
   bool skips_tags = false;         // Overrides push.followTags.
-  bool always_sends_refs = false;  // Reads push.recurseSubmodules=only as on-demand.
+  bool always_sends_refs = false;  // Reads push.recurseSubmodules=only as check.
   bool shows_progress = false;
   PushOptions options;
 };

@@ -115,12 +115,20 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   if (!request.reapplies_commits()) {
     check_origins(commits);
     check_not_landed(is_fast_forward ? new_commits : merged_commits, request.nonce());
-    check_merged_commits(merged_commits);
+    check_merged_commits(commits, merged_commits);
   }
   if (is_fast_forward) {
     commits = {submitted_tip};
   } else {
-    check_replayable(commits);
+    try {
+      check_replayable(commits);
+    } catch (const Error&) {
+      // Its advice is a plain rebase, which keeps a landed commit if a merge has brought its copy.
+      if (!request.reapplies_commits()) {
+        check_not_landed(new_commits, request.nonce());
+      }
+      throw;
+    }
     std::ranges::reverse(commits);
   }
   replication::CommitPush step =
@@ -161,12 +169,8 @@ BatchBuilder::IdList BatchBuilder::list_unlanded_commits(const ObjectId& tip,
 // A submit lands every commit that the branch lacks, not only those that its sender wrote.
 void BatchBuilder::check_origins(const IdList& commits) const {
   const auto throw_refusal = [&](const ObjectId& commit, std::string_view cause) {
-    throw Error(
-        ErrorCode::invalid_input,
-        "it would land commit {0:.12}, which {1}. Fetch, and move the commits after it with "
-        "'git rebase --onto origin/{2} {0:.12}'. To land it too, use 'weir submit --{3}' or "
-        "'git push -o {3}'",
-        commit, cause, format_branch(branch_), wire::kReapplyOption);
+    throw Error(ErrorCode::invalid_input, "it would land commit {:.12}, which {}. {}", commit,
+                cause, describe_remedy(commits, commit));
   };
   if (const auto match =
           repository_.get_branches().find_protected_commit(snapshot_, branch_, commits)) {
@@ -193,23 +197,37 @@ void BatchBuilder::check_not_landed(const IdList& commits, uint64_t nonce) const
 
 // The merge of a `git pull` has the branch's commits below its second parent. One that another
 // branch still has may be merged from there.
-void BatchBuilder::check_merged_commits(IdList commits) const {
-  if (!find_removed_commit(commits)) {
+void BatchBuilder::check_merged_commits(const IdList& commits, IdList merged) const {
+  if (!find_removed_commit(merged)) {
     return;
   }
-  const graph::CommitList positions = stored_.get_positions(commits);
+  const graph::CommitList positions = stored_.get_positions(merged);
   graph::CommitSet unreached(positions.begin(), positions.end());
   repository_.get_branches().erase_reached_commits(snapshot_, unreached);
-  std::erase_if(commits, [&](const ObjectId& id) {
+  std::erase_if(merged, [&](const ObjectId& id) {
     return !unreached.contains(stored_.get_positions({&id, 1}).front());
   });
-  if (const std::optional<ObjectId> removed = find_removed_commit(commits)) {
+  if (const std::optional<ObjectId> removed = find_removed_commit(merged)) {
     throw Error(ErrorCode::invalid_input,
-                "a merge would land commit {0:.12}, which was removed from {1}. Fetch, and move "
-                "your commits with 'git rebase --onto origin/{1} {0:.12}'. To land it too, use "
-                "'weir submit --{2}' or 'git push -o {2}'",
-                *removed, format_branch(branch_), wire::kReapplyOption);
+                "a merge would land commit {:.12}, which was removed from {}. {}", *removed,
+                format_branch(branch_), describe_remedy(commits, *removed));
   }
+}
+
+// `git rebase --onto` copies all that `refused` does not reach, also from merged sides.
+std::string BatchBuilder::describe_remedy(const IdList& commits, const ObjectId& refused) const {
+  const absl::flat_hash_set<ObjectId> own_ids(commits.begin(), commits.end());
+  const bool copies_only_own =
+      std::ranges::all_of(list_commits(commits.front(), {refused}),
+                          [&](const ObjectId& id) { return own_ids.contains(id); });
+  const std::string branch = format_branch(branch_);
+  return fmt::format(
+      "Fetch, and {0}. To land it too, use 'weir submit --{1}' or 'git push -o {1}'",
+      copies_only_own
+          ? fmt::format("move your commits with 'git rebase --onto origin/{} {:.12}'", branch,
+                        refused)
+          : fmt::format("run 'git rebase -i origin/{}', keeping only your new commits", branch),
+      wire::kReapplyOption);
 }
 
 std::optional<ObjectId> BatchBuilder::find_removed_commit(const IdList& commits) const {

@@ -38,12 +38,13 @@ class BatchBuilder {
   // These take the result of list_unlanded_commits().
   IdList list_merged_commits(const IdList& commits) const;  // Those that the branch lacks.
   void check_origins(const IdList& commits) const;
+  void check_merged_commits(const IdList& commits, IdList merged) const;
+  std::string describe_remedy(const IdList& commits, const git::ObjectId& refused) const;
   void check_replayable(const IdList& commits) const;
   void check_merge(const git::ObjectId& merge, const git::ObjectId& base,
                    const IdList& replayed_commits) const;
-  // These take commits that would land under their own ids.
+  // Takes commits that would land under their own ids.
   void check_not_landed(const IdList& commits, uint64_t nonce) const;
-  void check_merged_commits(IdList commits) const;
   // The first of `commits` that the branch has dropped, under its own id or a replayed one.
   std::optional<git::ObjectId> find_removed_commit(const IdList& commits) const;
   // Returns the new id of each of `commits`.
