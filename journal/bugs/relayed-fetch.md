@@ -20,3 +20,6 @@ serves edges whose disk has failed. Making Git wait until the edge has loaded: m
 **Not covered.** The packs differ if a merge has come in between, or if the voters order the segments differently because one has restarted since a merge. The clone then fails as before.
 
 **Test.** The case `starting-edge-cuts-clone-when-one-voter-dies`.
+
+A later tester showed that a shallow clone was still cut: its `shallow` lines were in the order of each node's own history index. They are now sorted by id
+(`tests/cases/faults/starting-edge-cuts-shallow-clone-when-one-voter-dies.sh`).

@@ -12,11 +12,14 @@ because the voter might be configured with another bucket. It also ended its pas
 **Fix.**
 
 - `scrub_upload` records damage if three full reads fail at the same offset, while after each the store answers a probe and serves the first or last
-  byte of the same object. A real outage fails the probe, and throttling does not keep to one offset. A false verdict costs an upload and loses nothing,
+  64 KiB of the same object. A real outage fails the probe. A false verdict costs an upload and loses nothing,
   since the old object stays until it is replaced.
 - A cut response makes a request's read, or an eviction, start that scrub. Once the record says DAMAGED, a cut is reported as damage, and requests stop waiting.
 - The leader records an absent object that its eviction finds, as its scrub would. Another voter reports it in the status.
 - The evictor skips a copy that fails, evicts later ones in its place, and throws at the end of the pass. It asks for an archived object once a minute.
+
+**A wrong guess.** The first version assumed that throttling does not keep to one offset, and read one byte as its control. A later tester showed that a refused request always fails at offset 0, so a
+throttling store got intact objects marked DAMAGED (`throttled-store-objects-are-marked-damaged`). Failures at offset 0 now need ten such rounds. They still count, since a damaged first block fails there too.
 
 **Rejected.** Treating any repeated cut as damage: a broken proxy would mark every object, and the voters would take the whole store back.
 Letting every voter record an absent object: one with a wrong bucket would cause an endless series of uploads.

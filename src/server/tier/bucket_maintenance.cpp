@@ -39,12 +39,14 @@ void list_cluster_objects(Bucket& bucket, const replication::State& state,
   }
 }
 
-// Whether the store answers now, and serves the first or the last byte of the object.
+// Whether the store answers now, and serves the first or the last block of the object.
 bool is_partly_readable(Bucket& bucket, const std::string& key, uint64_t size_bytes) {
-  return std::ranges::any_of(std::array{uint64_t{0}, size_bytes - 1}, [&](uint64_t offset) {
-    std::array<char, 1> byte{};
-    return bucket.update_health() &&
-           run_unless_unreadable([&] { read_fully(*bucket.open_object(key, offset, 1), byte); });
+  Bytes block(std::min(size_bytes, 64 * kKibibyte), '\0');
+  const std::array offsets{uint64_t{0}, size_bytes - block.size()};
+  return std::ranges::any_of(offsets, [&](uint64_t offset) {
+    return bucket.update_health() && run_unless_unreadable([&] {
+             read_fully(*bucket.open_object(key, offset, block.size()), block);
+           });
   });
 }
 
@@ -54,10 +56,13 @@ bool has_persistent_damage(Bucket& bucket, const std::string& key, const storage
                            absl::FunctionRef<void(uint64_t)> on_progress) {
   constexpr int kMinWrongReadCount = 2;  // One may have been damaged on its way.
   constexpr int kMinFailedReadCount = 3;
+  // A store that throttles also fails at offset 0, but rarely in strict turn with successes.
+  constexpr int kMinRefusedReadCount = 10;
   int wrong_count = 0;
   int failed_count = 0;
   std::optional<uint64_t> failed_offset;
-  while (wrong_count < kMinWrongReadCount && failed_count < kMinFailedReadCount) {
+  while (wrong_count < kMinWrongReadCount &&
+         failed_count < (failed_offset == 0 ? kMinRefusedReadCount : kMinFailedReadCount)) {
     uint64_t offset = 0;
     const auto count_progress = [&](uint64_t size_bytes) {
       offset += size_bytes;

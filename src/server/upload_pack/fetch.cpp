@@ -117,9 +117,15 @@ void Fetch::update_shallow_boundary() {
   const graph::CommitGraph& graph = history_.get_graph();
   const graph::CommitList client_shallow =
       history_.get_positions(reader_, selection_.shallow_commits);
-  const graph::ShallowUpdate update =
+  graph::ShallowUpdate update =
       graph::compute_shallow_update(graph, get_commit_positions(selection_.wants),
                                     {client_shallow.begin(), client_shallow.end()}, depth_limit_);
+  // Positions differ between nodes, and an edge may continue this response from another voter.
+  for (auto* positions : {&update.shallow, &update.unshallow}) {
+    std::ranges::sort(*positions, {}, [&](graph::CommitPosition position) {
+      return reader_.get_id(graph.get_record(position).commit);
+    });
+  }
   for (const graph::CommitPosition position : update.shallow) {
     const Ordinal commit = graph.get_record(position).commit;
     exchange_.write_bare_line(fmt::format("shallow {}", reader_.get_id(commit)));
