@@ -10,13 +10,16 @@ although other responses were about to free memory.
 - A bulk slot counts 16 MiB, and the largest small pack shrinks with the memory limit. Each class gets a quarter of the limit. This part also holds under a control group, where no allocation fails.
 - Periodic tasks run on `WorkerThread`, whose stack does not count as data. A voter that has just started now has 90 MB of data, and had 310 MB.
 - The block buffer is allocated at its exact size.
-- `operator new` retries: for 30 s on a thread that holds a slot of a read, and 2 s elsewhere. While such a read waits, new bulk requests and pushes are refused with a retry hint, so the freed memory goes to it.
+- `operator new` retries: for 30 s on a thread that holds a slot of a read, and 2 s elsewhere. While such a read waits, new bulk requests and pushes stay queued, so the freed memory goes to it.
 
 Rejected: admission by measured use. `VmData` keeps the high-water mark of each malloc arena, so a node would look full long after the load. Asking the response whether it has started, from the handler of `operator new`: that takes a mutex
 which the failing thread may hold. So the slot decides.
 
 A first version reduced the number of small slots, and kept their size. A model that had not written it then blocked all ref listings and pushes of a node with 1 GiB, with 64 slow readers of a 4 MB pack
 (`tests/cases/resources/slow-readers-block-ref-listing.sh`). Such a pack is now a bulk response there.
+
+The first version also refused a request after the queue had granted its slot. The slot then passed to the next, so one wait for memory failed every queued clone at once
+(`tests/cases/resources/memory-wait-refuses-queued-clones.sh`). The queue now grants no slot meanwhile.
 
 Not solved: a response is still cut if no memory is freed for 30 s, or if `malloc` fails inside a C library.
 

@@ -119,6 +119,7 @@ class ChangeFinder {
       changes = intersect_changes(std::move(changes), others);
       release_entries(listed_count - changes.size());
     }
+    is_comparison_free_ = false;
     std::vector<PendingEntry> entries;
     entries.reserve(is_past_limit_ ? 0 : changes.size());
     for (ChangedEntry& change : changes) {
@@ -150,6 +151,7 @@ class ChangeFinder {
     const uint64_t free_bytes =
         kFreeScanFactor *
         (is_wide && budget_.record_comparison(tree) ? size : kMinWideDirectoryBytes);
+    is_comparison_free_ = scanned_bytes <= free_bytes;
     return try_charge_scan(scanned_bytes - std::min(scanned_bytes, free_bytes));
   }
 
@@ -161,7 +163,7 @@ class ChangeFinder {
       if (new_entry == nullptr) {
         record_removal(*old_entry);
       } else if (new_entry->is_gitlink() || (!is_new && old_entry->id == new_entry->id)) {
-        try_charge_scan(kScannedBytesPerDifference);
+        try_charge_differences(1);
       } else if (try_charge_entry()) {
         changes.push_back(
             {*new_entry, is_new ? OrdinalList() : OrdinalList{reader_.get_ordinal(old_entry->id)}});
@@ -181,8 +183,13 @@ class ChangeFinder {
     if (!is_past_limit_) {
       entry_count_ -= count;
       reserved_path_count_ += static_cast<int64_t>(count);
-      try_charge_scan(count * kScannedBytesPerDifference);
+      try_charge_differences(count);
     }
+  }
+
+  // A merge differs from each parent in all that the other side has changed, merge after merge.
+  bool try_charge_differences(size_t count) {
+    return try_charge_scan(is_comparison_free_ ? 0 : count * kScannedBytesPerDifference);
   }
 
   bool try_charge_scan(uint64_t byte_count) {
@@ -204,7 +211,7 @@ class ChangeFinder {
   }
 
   void record_removal(const git::TreeEntry& entry) {
-    if (try_charge_scan(kScannedBytesPerDifference) && !entry.is_gitlink() &&
+    if (try_charge_differences(1) && !entry.is_gitlink() &&
         removed_entries_.size() < kMaxTreeChangeCount) {
       removed_entries_.emplace_back(reader_.get_ordinal(entry.id), entry.is_tree());
     }
@@ -241,6 +248,7 @@ class ChangeFinder {
   uint64_t uncharged_bytes_ = 0;     // Scanned bytes that do not yet add up to a path.
   size_t entry_count_ = 0;           // The items, and the listed entries that may become items.
   bool is_past_limit_ = false;
+  bool is_comparison_free_ = false;  // The current one is within its free scan.
   absl::flat_hash_set<Ordinal> wide_directories_;
   TreeChanges changes_;
   std::vector<std::pair<Ordinal, bool>> removed_entries_;  // The object, and whether it is a tree.

@@ -142,11 +142,6 @@ void AdmissionController::RequestScope::reserve_body_memory(uint64_t total_bytes
 AdmissionController::Ticket::Ticket(AdmissionQueue& queue, AdmissionQueue::Slot slot,
                                     CostClass cost_class)
     : queue_(queue), slot_(slot) {
-  if ((cost_class == CostClass::bulk || cost_class == CostClass::push) &&
-      is_committed_work_waiting()) {
-    queue_.release(slot_);
-    throw Error(ErrorCode::overloaded, "the server is out of memory");
-  }
   if (cost_class == CostClass::bulk || cost_class == CostClass::small) {
     committed_.emplace();
   }
@@ -158,8 +153,10 @@ AdmissionController::AdmissionController(const AdmissionOptions& options)
                                                : compute_default_budget()),
       outage_budget_{options.outage_timeout, compute_max_outage_waiter_count(options)} {
   for (size_t index = 0; index < kCostClassCount; ++index) {
-    queues_[index] = std::make_unique<AdmissionQueue>(to_string(static_cast<CostClass>(index)),
-                                                      options.limits[index]);
+    const auto cost_class = static_cast<CostClass>(index);
+    queues_[index] = std::make_unique<AdmissionQueue>(
+        to_string(cost_class), options.limits[index],
+        /*pauses_for_memory=*/cost_class == CostClass::bulk || cost_class == CostClass::push);
   }
   if (options.request_memory_bytes == 0) {
     budget_task_.emplace("memory budget", kBudgetUpdateInterval,

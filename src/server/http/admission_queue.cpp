@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "util/error.h"
+#include "util/memory_limit.h"
 
 namespace weir::server {
 namespace {
@@ -102,6 +103,7 @@ void AdmissionQueue::wait_for_decision(Waiter& waiter, const QueuePolicy& policy
       refuse();
     }
     park_stalled_readers();
+    admit_waiters();  // Nothing signals the end of a wait for memory.
     if (policy.on_waiting) {
       lock.unlock();
       policy.on_waiting();
@@ -131,7 +133,9 @@ void AdmissionQueue::park_stalled_readers() {
 }
 
 bool AdmissionQueue::has_free_slot() const {
-  return running_count_ < limits_.max_running_count && holders_.size() < limits_.max_admitted_count;
+  return running_count_ < limits_.max_running_count &&
+         holders_.size() < limits_.max_admitted_count &&
+         !(pauses_for_memory_ && is_committed_work_waiting());
 }
 
 bool AdmissionQueue::is_at_share(const Usage& usage) const {

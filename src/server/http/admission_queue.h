@@ -53,8 +53,10 @@ class AdmissionQueue {
   using Slot = std::list<const Requester*>::iterator;
 
   // `name` is for messages, and must outlive the queue.
-  AdmissionQueue(std::string_view name, const AdmissionLimits& limits)
-      : name_(name), limits_(limits) {}
+  // With `pauses_for_memory`, no slot is granted while an admitted read waits for memory.
+  AdmissionQueue(std::string_view name, const AdmissionLimits& limits,
+                 bool pauses_for_memory = false)
+      : name_(name), limits_(limits), pauses_for_memory_(pauses_for_memory) {}
 
   // `requester` must live until release(). Throws overloaded.
   Slot acquire(const Requester& requester, const QueuePolicy& policy);
@@ -106,6 +108,7 @@ class AdmissionQueue {
 
   const std::string_view name_;
   const AdmissionLimits limits_;
+  const bool pauses_for_memory_;
   mutable std::mutex mutex_;
   std::list<const Requester*> holders_;
   std::list<const Requester*> parked_;
