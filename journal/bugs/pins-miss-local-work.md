@@ -15,7 +15,7 @@ Found by a model that had not written the code, testing workspaces of real files
 | Everything, if one index or object was unreadable | The search threw | It goes on, and the error is reported after the pins |
 
 ## The quota
-An identity has 1,000 pins. A refused request is halved until its parts fit or hold only renewals, which the server accepts at the quota; 32 refusals bound that.
+An identity has 1,000 pins. A refused request is halved until its parts fit or hold only renewals, which the server accepts at the quota ([without a bound](renewals-lost-at-quota.md)).
 Tags get at most 800 pins, newest commit first, so that they leave room for branches that are made later. Whatever stays unpinned is named in a warning, and blobs are downloaded instead.
 
 Git keeps no record of whether a tag was fetched or made here, and the ledger forgets a deleted one. So a user's tag on an old commit can lose against 800 newer ones.

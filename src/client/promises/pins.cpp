@@ -28,8 +28,6 @@ constexpr int kRenewalsPerRetentionPeriod = 16;
 constexpr size_t kMaxPinnedBlobs = 64;
 constexpr size_t kMaxPinnedReflogCommits = 64;
 constexpr size_t kMaxPinnedTagCommits = 800;
-// Bounds the requests of one renewal when the quota is exhausted.
-constexpr size_t kMaxRefusedRequestCount = 32;
 // Each query about commits looks four times as far back as the one before.
 constexpr size_t kFirstCommitQuerySize = 16;
 constexpr size_t kMaxCommitQuerySize = 65536;
@@ -122,10 +120,10 @@ PinOutcome try_pin_objects(git::HashAlgorithm algorithm, Remote& remote, const I
 }
 
 // The server refuses a request as a whole if it passes the quota. Its halves may still fit, or hold
-// only renewals. Earlier ids have priority.
+// only renewals. Only the server knows which ids are renewals, so the halving goes down to single
+// ids, with fewer than two requests for each. Earlier ids have priority.
 PinOutcome pin_within_quota(git::HashAlgorithm algorithm, Remote& remote, const IdList& ids) {
   PinOutcome outcome;
-  size_t refusal_count = 0;
   for (std::vector<std::span<const git::ObjectId>> batches = {ids}; !batches.empty();) {
     const std::span<const git::ObjectId> batch = batches.back();
     batches.pop_back();
@@ -135,7 +133,7 @@ PinOutcome pin_within_quota(git::HashAlgorithm algorithm, Remote& remote, const 
       if (error.get_code() != ErrorCode::limit_exceeded) {
         throw;
       }
-      if (batch.size() > 1 && ++refusal_count <= kMaxRefusedRequestCount) {
+      if (batch.size() > 1) {
         batches.push_back(batch.subspan(batch.size() / 2));
         batches.push_back(batch.first(batch.size() / 2));
       } else {
