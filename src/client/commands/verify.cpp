@@ -9,6 +9,7 @@
 
 #include "client/promises/local_work.h"
 #include "client/promises/survey.h"
+#include "client/push/other_promisors.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
@@ -52,7 +53,10 @@ class ObjectVerifier {
           const bool is_promised = promisor_objects.contains(id);
           if (!has_all_trees || is_promised) {
             // With `has_all_trees`, only a fetch with another filter explains the absence.
-            (is_promised && !has_all_trees ? promised_trees_ : absent_trees_).insert(child);
+            if (is_promised) {
+              promised_trees_.insert(child);
+            }
+            absent_trees_.insert(child);
             return;
           }
         }
@@ -76,11 +80,13 @@ class ObjectVerifier {
 
   // A local commit or tree may name a tree that only the server has, as outside the profile. The
   // server is asked only about those that no fetched object promises. A workspace whose filter
-  // keeps all trees fetches them.
+  // keeps all trees fetches them, except the promised ones that only another promisor remote has.
   void check_absent_trees(ObjectFetcher& fetcher) {
+    const bool has_all_trees = fetcher.get_repository().has_all_trees();
     BlobRequest request;
     for (const git::ObjectId& id : absent_trees_) {
-      if (!promised_trees_.contains(id) && id != git::get_empty_tree_id(objects_.get_algorithm())) {
+      if ((has_all_trees || !promised_trees_.contains(id)) &&
+          id != git::get_empty_tree_id(objects_.get_algorithm())) {
         request.blobs.push_back({.id = id});
       }
     }
@@ -88,12 +94,18 @@ class ObjectVerifier {
       return;
     }
     BlobConsumer ignore_content;
-    const bool has_all_trees = fetcher.get_repository().has_all_trees();
+    const bool has_other_promisors = !list_other_promisors(fetcher.get_repository()).empty();
+    IdSet foreign_trees;
     for (const MissingObject& tree : fetcher.stream_objects(request, ignore_content).missing) {
+      if (has_other_promisors && promised_trees_.contains(tree.id)) {
+        foreign_trees.insert(tree.id);
+        continue;
+      }
       problems_.push_back(fmt::format("tree {}{} is missing, here and on the server", tree.id,
                                       has_all_trees ? "" : " of unpushed work"));
     }
-    if (has_all_trees && problems_.empty()) {
+    std::erase_if(request.blobs, [&](const auto& tree) { return foreign_trees.contains(tree.id); });
+    if (has_all_trees && problems_.empty() && !request.blobs.empty()) {
       std::vector<git::ObjectId> ids(request.blobs.size());
       std::ranges::transform(request.blobs, ids.begin(), &RequestedBlob::id);
       fetcher.fetch_trees(std::move(ids));

@@ -1,7 +1,6 @@
 #include "client/push/other_promisors.h"
 
 #include <algorithm>
-#include <set>
 
 #include "client/large_files/upload.h"
 #include "client/store/git_command.h"
@@ -9,24 +8,6 @@
 
 namespace weir::client {
 namespace {
-
-std::set<std::string> list_other_promisors(const LocalRepository& repository) {
-  constexpr std::string_view kPrefix = "remote.";
-  constexpr std::string_view kSuffix = ".promisor";
-  const Config& config = repository.get_config();
-  std::set<std::string> names;
-  for (const auto& [key, value] : config.list(kPrefix)) {
-    if (key.size() > kPrefix.size() + kSuffix.size() && key.ends_with(kSuffix) &&
-        config.get_bool(key) == true) {
-      names.insert(key.substr(kPrefix.size(), key.size() - kPrefix.size() - kSuffix.size()));
-    }
-  }
-  if (const std::optional<std::string> name = config.get_string("extensions.partialclone")) {
-    names.insert(*name);
-  }
-  names.erase(repository.get_remote_name());
-  return names;
-}
 
 std::string format_id_lines(std::span<const git::ObjectId> ids) {
   std::string lines;
@@ -63,7 +44,70 @@ std::vector<git::ObjectId> select_reached_objects(const LocalRepository& reposit
   return ids;
 }
 
+// Erases the objects that have arrived from `missing_ids`, and returns whether there were any.
+bool fetch_objects(LocalRepository& repository, const std::string& remote_name,
+                   std::span<const git::ObjectId> ids, bool shows_errors,
+                   std::vector<git::ObjectId>& missing_ids) {
+  const std::string input = format_id_lines(ids);
+  if (input.empty()) {
+    return false;
+  }
+  try_run_git(repository.get_directory(),
+              {.arguments = {"-c", "fetch.negotiationAlgorithm=noop", "fetch", "--quiet",
+                             "--no-tags", "--no-write-fetch-head", "--no-recurse-submodules",
+                             "--no-auto-gc", "--filter=blob:none", "--stdin", "--", remote_name},
+               .input = input,
+               .shows_errors = shows_errors});
+  const ObjectStore& objects = repository.get_objects();
+  objects.refresh();
+  return std::erase_if(missing_ids, [&](const git::ObjectId& id) { return objects.contains(id); }) >
+         0;
+}
+
+// Returns whether any object has arrived. The request to one remote fails as a whole if it lacks
+// one object, so with several each is first asked for the objects that its own refs reach. The
+// rest, as of a fetched tag, is offered to each remote in turn: together, and then one at a time.
+bool fetch_from_remotes(LocalRepository& repository, const std::set<std::string>& names,
+                        std::vector<git::ObjectId> ids) {
+  if (names.size() == 1) {
+    return fetch_objects(repository, *names.begin(), ids, /*shows_errors=*/true, ids);
+  }
+  const size_t initial_count = ids.size();
+  for (const std::string& name : names) {
+    fetch_objects(repository, name, select_reached_objects(repository, name, ids),
+                  /*shows_errors=*/true, ids);
+  }
+  for (const std::string& name : names) {
+    fetch_objects(repository, name, ids, /*shows_errors=*/false, ids);
+  }
+  const auto fetch_first_object = [&](const std::string& name) {
+    return fetch_objects(repository, name, std::span(ids).first(1), /*shows_errors=*/false, ids);
+  };
+  // One object that no remote has makes the push fail, so the others are not needed.
+  while (!ids.empty() && std::ranges::any_of(names, fetch_first_object)) {
+  }
+  return ids.size() < initial_count;
+}
+
 }  // namespace
+
+std::set<std::string> list_other_promisors(const LocalRepository& repository) {
+  constexpr std::string_view kPrefix = "remote.";
+  constexpr std::string_view kSuffix = ".promisor";
+  const Config& config = repository.get_config();
+  std::set<std::string> names;
+  for (const auto& [key, value] : config.list(kPrefix)) {
+    if (key.size() > kPrefix.size() + kSuffix.size() && key.ends_with(kSuffix) &&
+        config.get_bool(key) == true) {
+      names.insert(key.substr(kPrefix.size(), key.size() - kPrefix.size() - kSuffix.size()));
+    }
+  }
+  if (const std::optional<std::string> name = config.get_string("extensions.partialclone")) {
+    names.insert(*name);
+  }
+  names.erase(repository.get_remote_name());
+  return names;
+}
 
 void fetch_from_other_promisors(LocalRepository& repository, Remote& remote,
                                 std::span<const git::ObjectId> tips) {
@@ -71,34 +115,12 @@ void fetch_from_other_promisors(LocalRepository& repository, Remote& remote,
   if (promisors.empty()) {
     return;
   }
-  const ObjectStore& objects = repository.get_objects();
   // A fetched tree may name further absent objects.
   for (bool has_progress = true; has_progress;) {
     std::vector<git::ObjectId> ids = find_missing_ids(
         remote, list_absent_objects(repository, format_id_lines(tips),
                                     {"--not", "--remotes=" + repository.get_remote_name()}));
-    if (ids.empty()) {
-      return;
-    }
-    has_progress = false;
-    for (auto name = promisors.begin(); name != promisors.end() && !ids.empty(); ++name) {
-      // The request of one remote fails as a whole if it lacks one object, so with several each is
-      // asked only for the objects that its own refs reach.
-      const std::string input = format_id_lines(
-          promisors.size() == 1 ? ids : select_reached_objects(repository, *name, ids));
-      if (input.empty()) {
-        continue;
-      }
-      try_run_git(repository.get_directory(),
-                  {.arguments = {"-c", "fetch.negotiationAlgorithm=noop", "fetch", "--quiet",
-                                 "--no-tags", "--no-write-fetch-head", "--no-recurse-submodules",
-                                 "--no-auto-gc", "--filter=blob:none", "--stdin", "--", *name},
-                   .input = input,
-                   .shows_errors = true});
-      objects.refresh();
-      has_progress |=
-          std::erase_if(ids, [&](const git::ObjectId& id) { return objects.contains(id); }) > 0;
-    }
+    has_progress = !ids.empty() && fetch_from_remotes(repository, promisors, std::move(ids));
   }
 }
 
