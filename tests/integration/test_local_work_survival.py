@@ -92,7 +92,10 @@ def test_a_shallow_fetch_does_not_rest_on_local_objects(origin):
         workspace.commit_files({"mine": version})
     workspace.run("push", "-q", "origin", "feature")
     origin.source.run("fetch", "-q", origin.url, "feature:feature")
-    origin.commit({"theirs": "1"}, branch="feature")
+    # Origin.commit() would date the child before its parents, which changes the negotiation.
+    tree = origin.source.resolve_revision("main^{tree}")
+    child = origin.source.get_output("commit-tree", "-m", "Revert", "-p", "feature", tree)
+    origin.push(f"{child}:refs/heads/feature")
     workspace.run("switch", "-q", "main")
     workspace.run("fetch", "-q", "origin", "feature:review")
     blob = workspace.resolve_revision("feature~1:mine")
@@ -109,6 +112,7 @@ def test_an_older_workspace_gets_the_protective_settings(origin, command):
     workspace.run("config", "advice.sparseIndexExpanded", "false")
     workspace.run("config", "core.fsync", "index")
     workspace.run("config", "--unset", "gc.pruneExpire")
+    workspace.run("config", "--unset", "extensions.noop-v1")
     assert workspace.get_output("ls-files", "--sparse").split() == ["in/file", "out/"]
 
     run_command(command.split(), cwd=workspace.path)
@@ -134,6 +138,38 @@ def test_libgit2_refuses_a_workspace_only_while_it_has_a_profile(origin):
     assert result.returncode != 0 and "noop-v1" in result.stderr
     workspace.run_weir("sync", "--full")
     assert run_command(command, cwd=workspace.path).stdout == "{}\n"
+
+
+def test_undoing_an_adoption_restores_the_settings_of_a_sparse_clone(origin, tmp_path):
+    origin.commit({"in/file": "1", "out/file": "2"})
+    path = tmp_path / "stock"
+    origin.source.run("clone", "-q", "--filter=blob:none", "--sparse", origin.url, path)
+    for arguments in [["adopt"], ["status"]]:
+        run_command(["weir", *arguments], cwd=path)
+    assert "noop-v1" in (path / ".git/config").read_text()
+    run_command(["weir", "adopt", "--undo"], cwd=path)
+    assert "noop-v1" not in (path / ".git/config").read_text()
+
+
+def test_a_push_gets_the_blobs_of_tags_from_two_other_promisors(origin, tmp_path):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    for name in ["audio", "engine"]:
+        path = tmp_path / name
+        workspace.run("init", "-q", path)
+        for key in ["uploadpack.allowFilter", "uploadpack.allowAnySHA1InWant"]:
+            workspace.run("-C", path, "config", key, "true")
+        for version in range(3):
+            (path / name).write_text(f"{name} {version}")
+            workspace.run("-C", path, "add", name)
+            workspace.run("-C", path, "commit", "-qm", "Change")
+        workspace.run("-C", path, "tag", f"{name}-release")
+        workspace.run("remote", "add", name, f"file://{path}")
+        workspace.run("fetch", "-q", "--filter=blob:none", name, "tag", f"{name}-release")
+        workspace.run("merge", "--allow-unrelated-histories", "-m", "Merge", f"{name}-release")
+    workspace.run("push", "-q", "origin", "main")
+    origin.source.run("fetch", "-q", origin.url, "main")
+    assert origin.source.get_output("show", "FETCH_HEAD^2~2:engine") == "engine 0"
 
 
 def test_git_status_works_after_a_directory_outside_the_profile_replaces_a_file(origin):
@@ -251,7 +287,7 @@ def test_an_absent_tree_of_a_local_commit_is_pinned(origin):
     base = origin.commit({"src/file": "base"})
     origin.commit({"art/level/file": "topic"}, branch="topic", parent=base)
     options = ["--filter=tree:0", "--sparse-file", origin.write_sparse_file("src")]
-    workspace = origin.clone(*options, env=SPARSE_INDEX_ENVIRONMENT)
+    workspace = origin.clone(*options)
     tree = origin.source.resolve_revision("topic:art")
     root = workspace.get_output("mktree", "--missing", stdin=f"040000 tree {tree}\tart\n")
     workspace.run("branch", "work", workspace.get_output("commit-tree", "-m1", "-p", base, root))

@@ -1,7 +1,7 @@
 """The trees of shallow fetches and of profiles: complete, shared, and as large as the change."""
 
 import pytest
-from support.workspaces import SPARSE_INDEX_ENVIRONMENT, Origin, count_lazy_fetches
+from support.workspaces import Origin, count_lazy_fetches
 
 ENCODED_COUNT = "weir_native_trees_encoded_total"
 PLAN_COUNT = "weir_native_tree_plans_total"
@@ -35,10 +35,6 @@ def wide(git, lone_cluster, tmp_path):
     origin.commit(profiles | make_edits(0, file_count=20))
     origin.commit({"README": "1"})
     return origin
-
-
-def clone_treeless(origin, *options):
-    return origin.clone("--filter", "tree:0", *options, env=SPARSE_INDEX_ENVIRONMENT)
 
 
 def commit_after_gap(origin, files):
@@ -156,7 +152,7 @@ def test_equal_swapped_and_moved_directories_arrive_once(wide):
 @pytest.mark.parametrize("options", [["--depth=1"], [], ["--depth=1", "--virtual"]], ids=" ".join)
 @pytest.mark.usefixtures("daemon")
 def test_a_treeless_workspace_gets_the_trees_of_its_profile_as_deltas(wide, options):
-    workspace = clone_treeless(wide, *options, "--profile", "large")
+    workspace = wide.clone(*options, "--filter", "tree:0", "--profile", "large")
     directories = ["a1", "a3/m3"]
     objects = workspace.get_output("cat-file", "--batch-all-objects", "--batch-check")
     assert objects.count("tree") < 200
@@ -179,7 +175,7 @@ def test_a_treeless_workspace_gets_the_trees_of_its_profile_as_deltas(wide, opti
 @pytest.mark.parametrize("options", [[], ["--virtual"]], ids=" ".join)
 @pytest.mark.usefixtures("daemon")
 def test_a_treeless_workspace_fetches_the_trees_that_git_or_a_sync_misses(wide, options):
-    workspace = clone_treeless(wide, "--depth", "1", "--profile", "small", *options)
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small", *options)
     workspace.commit_files({"a1/m1/src/file-0.cpp": "local"})
     target = wide.commit(make_edits(1))
     sync(workspace, target)
@@ -203,12 +199,12 @@ def test_a_treeless_workspace_fetches_the_trees_that_git_or_a_sync_misses(wide, 
 @pytest.mark.usefixtures("daemon")
 def test_a_profile_directory_with_an_equal_copy_outside_it_is_complete(wide, options):
     target = wide.commit({f"{path}/deep/er/file": "same" for path in ["a0copy", "a1/m1/copy"]})
-    workspace = clone_treeless(wide, "--depth", "1", "--profile", "small", *options)
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small", *options)
     wide.check_workspace(workspace, target, ["a1/m1", "a2/m2"])
 
 
 def test_git_gets_all_trees_at_once_when_it_expands_the_sparse_index(wide):
-    workspace = clone_treeless(wide, "--depth", "1", "--profile", "small")
+    workspace = wide.clone("--depth", "1", "--filter", "tree:0", "--profile", "small")
     fetch_count, paths = count_lazy_fetches(workspace, "ls-files")
     assert fetch_count <= 16
     assert paths.strip() == wide.source.get_output("ls-tree", "-r", "--name-only", "main")

@@ -4,6 +4,7 @@
 
 #include "client/remote_helper/setup.h"
 #include "client/store/git_command.h"
+#include "client/workspace/sparse/selection.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -37,6 +38,7 @@ void adopt(LocalRepository& repository, ObjectFetcher& fetcher) {
   std::vector<ConfigChange> settings = get_workspace_settings(repository.get_config(), remote_name);
   settings.push_back({fmt::format("remote.{}.promisor", remote_name), {"true"}});
   const Config config = load_own_config(repository);
+  erase_user_settings(config, settings);
   if (repository.get_remote_setting("vcs") != "weir") {
     ConfigChange record{kReplacedSettingKey};
     for (const ConfigChange& setting : settings) {
@@ -44,6 +46,11 @@ void adopt(LocalRepository& repository, ObjectFetcher& fetcher) {
       if (value != setting.values.front()) {
         record.values.push_back(value ? setting.key + '=' + *value : setting.key);
       }
+    }
+    // The next command sets it in a sparse checkout.
+    if (is_sparse_checkout_enabled(repository.get_config()) &&
+        !config.get_string(kLibraryGuardKey)) {
+      record.values.emplace_back(kLibraryGuardKey);
     }
     settings.push_back(std::move(record));
   }

@@ -56,6 +56,12 @@ std::vector<ConfigChange> get_workspace_settings(const Config& config,
   return settings;
 }
 
+void erase_user_settings(const Config& own_config, std::vector<ConfigChange>& settings) {
+  std::erase_if(settings, [&](const ConfigChange& setting) {
+    return setting.key.starts_with("gc.") && own_config.get_string(setting.key);
+  });
+}
+
 void add_missing_settings(LocalRepository& repository, Progress& progress) {
   if (repository.get_remote_setting("vcs") != "weir") {
     return;
@@ -64,11 +70,7 @@ void add_missing_settings(LocalRepository& repository, Progress& progress) {
     const GitDirectory& directory = repository.get_directory();
     std::vector<ConfigChange> settings = get_protective_settings(repository.get_config());
     if (!settings.empty()) {
-      // A value in the workspace's own file is the user's choice for this workspace.
-      const Config own_config = Config::load_file(directory.common_dir / "config");
-      std::erase_if(settings, [&](const ConfigChange& setting) {
-        return setting.key != kFsyncKey && own_config.get_string(setting.key);
-      });
+      erase_user_settings(Config::load_file(directory.common_dir / "config"), settings);
     }
     if (!settings.empty()) {
       update_config(directory, settings);

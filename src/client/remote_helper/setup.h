@@ -13,6 +13,10 @@ namespace weir::client {
 std::vector<ConfigChange> get_workspace_settings(const Config& config,
                                                  std::string_view remote_name);
 
+// Erases the settings of `git gc` that `own_config`, the workspace's own file, has a value for.
+// Such a value is the user's choice for this workspace.
+void erase_user_settings(const Config& own_config, std::vector<ConfigChange>& settings);
+
 // Gives a workspace of an earlier release the settings that protect local work, and may reload the
 // configuration. It does nothing in a clone that was not adopted. A failure, as on a full or
 // read-only disk, is only a warning.

@@ -165,8 +165,7 @@ class TreeSwitch {
     request_.set_is_forced(intent_.is_forced);
     proto::CheckoutState& checkout = *request_.mutable_checkout();
     *checkout.mutable_selection() = new_tree_.encode();
-    checkout.set_uses_sparse_index(
-        uses_sparse_index(repository_.get_config(), intent_.changes_sparse_state));
+    checkout.set_uses_sparse_index(uses_sparse_index(repository_, intent_.changes_sparse_state));
     checkout.set_head_move(intent_.encode());
     for (const git::ObjectId& id : comparison_.new_trees) {
       request_.add_new_tree_ids(encode_id(id));

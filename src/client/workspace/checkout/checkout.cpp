@@ -252,10 +252,27 @@ class Checkout {
     return is_any_marked;
   }
 
+  // A full index cannot list a directory past the limits for trees. A sparse index has one entry
+  // for it, if it is outside the profile.
+  WorkingTreePlan plan_within_limits() {
+    try {
+      return plan_checkout(repository_.get_objects(), old_index_, options_);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::limit_exceeded || options_.uses_sparse_index ||
+          intent_.sparse == SparseState() ||
+          !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
+        throw;
+      }
+      full_index_error_ = error.what();
+    }
+    options_.uses_sparse_index = true;
+    return plan_checkout(repository_.get_objects(), old_index_, options_);
+  }
+
   void create_plan() {
     RetrySchedule schedule({.max_attempt_count = kMaxPlanAttempts});
     while (true) {
-      plan_ = plan_checkout(repository_.get_objects(), old_index_, options_);
+      plan_ = plan_within_limits();
       if (plan_.missing_trees.empty()) {
         break;
       }
@@ -287,7 +304,7 @@ class Checkout {
         .target_tree = target_tree_,
         .profile = intent_.sparse.cone,
         .reapplies_profile = intent_.changes_sparse_state || intent_.is_forced,
-        .uses_sparse_index = uses_sparse_index(config, intent_.changes_sparse_state),
+        .uses_sparse_index = uses_sparse_index(repository_, intent_.changes_sparse_state),
         .is_sparse = is_sparse_checkout_enabled(config),
         .is_forced = intent_.is_forced,
         .assumes_unchanged = config.get_bool("core.ignorestat").value_or(false)};
@@ -382,7 +399,7 @@ class Checkout {
 
   bool has_effect() const {
     return intent_.old_head != intent_.new_head || intent_.changes_sparse_state ||
-           intent_.is_forced || !plan_.changes.empty() ||
+           intent_.is_forced || full_index_error_ || !plan_.changes.empty() ||
            !std::ranges::equal(plan_.index.records, old_index_.records,
                                &IndexRecord::shares_bytes_with);
   }
@@ -407,6 +424,11 @@ class Checkout {
     EncodedIndex& index = plan_.index;
     if (intent_.changes_sparse_state) {
       write_sparse_state(repository_, intent_.sparse);
+    }
+    if (full_index_error_) {
+      enable_sparse_index(directory_);
+      progress_.warn("setting index.sparse=true, because a full index exceeds a limit: " +
+                     *full_index_error_);
     }
     const auto keeps_path = [](const FileChange& change) {
       return change.old_record && change.new_record;
@@ -500,6 +522,7 @@ class Checkout {
   EncodedIndex old_index_;
   WorkingTreePlan plan_;
   std::vector<AttributeChange> attribute_changes_;
+  std::optional<std::string> full_index_error_;  // Why the plan fell back to a sparse index.
   bool cleans_ = false;
   bool is_recovery_ = false;
   bool is_streamed_ = false;  // Files are written as their blobs arrive.

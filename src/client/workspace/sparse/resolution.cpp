@@ -15,9 +15,7 @@ void fetch_selected_trees(LocalRepository& repository, ObjectFetcher& fetcher,
     const std::optional<git::ObjectId> head = repository.read_head().commit;
     fetch_cone_trees(
         repository, fetcher, tree,
-        uses_sparse_index(repository.get_config(), /*is_state_written=*/true)
-            ? cone
-            : git::SparseProfile(),
+        uses_sparse_index(repository, /*is_state_written=*/true) ? cone : git::SparseProfile(),
         head ? std::optional(read_commit_tree(repository, fetcher, *head)) : std::nullopt);
   }
 }

@@ -18,11 +18,9 @@ constexpr std::string_view kDirectoryComment = "# weir v1 directory /";
 constexpr char kSparseIndexKey[] = "index.sparse";
 // Releases up to 0.3.0 set it together with index.sparse, so it tells that value from the user's.
 constexpr char kSparseAdviceKey[] = "advice.sparseIndexExpanded";
-// Git ignores this extension, and libgit2 refuses a repository that has it.
-constexpr char kLibraryGuardKey[] = "extensions.noop-v1";
 
-Path get_patterns_path(const GitDirectory& directory) {
-  return directory.git_dir / "info" / "sparse-checkout";
+Path get_patterns_path(const Path& git_dir) {
+  return git_dir / "info" / "sparse-checkout";
 }
 
 // As git-worktree(1) says, two keys must then move, or they would apply to every worktree.
@@ -43,10 +41,26 @@ void enable_worktree_config(const LocalRepository& repository) {
   update_config(directory, changes);
 }
 
+bool has_other_sparse_worktree(const GitDirectory& directory) {
+  return std::ranges::any_of(list_worktree_directories(directory), [&](const Path& git_dir) {
+    if (!exists(get_patterns_path(git_dir)) || equivalent(git_dir, directory.git_dir)) {
+      return false;
+    }
+    for (const Path& path : {git_dir / "config.worktree", directory.common_dir / "config"}) {
+      if (const auto value = exists(path) ? Config::load_file(path).get_bool("core.sparsecheckout")
+                                          : std::nullopt) {
+        return *value;
+      }
+    }
+    return false;
+  });
+}
+
 // Returns whether it has changed the configuration. Another worktree may need the extension.
 bool update_library_guard(const LocalRepository& repository, bool is_needed) {
   const GitDirectory& directory = repository.get_directory();
   const bool is_set = repository.get_config().get_string(kLibraryGuardKey).has_value();
+  is_needed = is_needed || (!is_set && has_other_sparse_worktree(directory));
   if (is_needed == is_set || (is_set && list_worktree_directories(directory).size() > 1)) {
     return false;
   }
@@ -59,12 +73,13 @@ bool update_library_guard(const LocalRepository& repository, bool is_needed) {
   return true;
 }
 
-// Returns the scopes in which an earlier release has set index.sparse.
+// Returns the scopes in which an earlier release has set index.sparse, unless it is still the
+// default: a full index needs the trees that the filter omits.
 std::vector<ConfigScope> list_default_sparse_index_scopes(const LocalRepository& repository) {
   const auto has_default = [](const Config& config) {
     return config.get_bool(kSparseIndexKey) == true && config.get_bool(kSparseAdviceKey) == false;
   };
-  if (!has_default(repository.get_config())) {
+  if (!has_default(repository.get_config()) || !repository.has_all_trees()) {
     return {};
   }
   const GitDirectory& directory = repository.get_directory();
@@ -179,7 +194,7 @@ std::optional<SparseState> SparseState::parse_sparse_checkout(std::string_view t
 
 std::optional<SparseState> read_sparse_state(const LocalRepository& repository) {
   const std::optional<Bytes> text =
-      read_file_if_exists(get_patterns_path(repository.get_directory()));
+      read_file_if_exists(get_patterns_path(repository.get_directory().git_dir));
   if (!text || !is_sparse_checkout_enabled(repository.get_config())) {
     return SparseState();
   }
@@ -192,11 +207,10 @@ void write_sparse_state(const LocalRepository& repository, const SparseState& st
   if (list_worktree_directories(directory).size() > 1) {
     enable_worktree_config(repository);
   }
-  const bool is_index_sparse = uses_sparse_index(repository.get_config(), true);
   if (state != SparseState()) {
-    update_library_guard(repository, !is_index_sparse);
+    update_library_guard(repository, /*is_needed=*/true);
   }
-  const Path path = get_patterns_path(directory);
+  const Path path = get_patterns_path(directory.git_dir);
   LockSet lock(directory);
   lock.acquire(path);
   lock.replace_file(path, state.to_sparse_checkout());
@@ -207,8 +221,9 @@ void write_sparse_state(const LocalRepository& repository, const SparseState& st
   }
   std::vector<ConfigChange> changes = {{"core.sparseCheckout", {"true"}},
                                        {"core.sparseCheckoutCone", {"true"}}};
-  if (is_index_sparse) {
-    changes.push_back({kSparseIndexKey, {"true"}});  // The value may be from the environment.
+  if (uses_sparse_index(repository, /*is_state_written=*/true)) {
+    changes.push_back(
+        {kSparseIndexKey, {"true"}});  // It may be a default, or from the environment.
   }
   update_config(directory, changes, ConfigScope::worktree);
 }
@@ -217,18 +232,29 @@ bool is_sparse_checkout_enabled(const Config& config) {
   return config.get_bool("core.sparsecheckout").value_or(false);
 }
 
-bool uses_sparse_index(const Config& config, bool is_state_written) {
-  return config.get_bool(kSparseIndexKey).value_or(false) &&
+bool uses_sparse_index(const LocalRepository& repository, bool is_state_written) {
+  const Config& config = repository.get_config();
+  if (const std::optional<bool> value = config.get_bool(kSparseIndexKey)) {
+    return *value &&
+           (is_state_written || config.get_bool("core.sparsecheckoutcone").value_or(false));
+  }
+  return is_state_written && !is_sparse_checkout_enabled(config) && !repository.has_all_trees();
+}
+
+bool can_enable_sparse_index(const Config& config, bool is_state_written) {
+  return !config.get_string(kSparseIndexKey) &&
          (is_state_written || config.get_bool("core.sparsecheckoutcone").value_or(false));
 }
 
+void enable_sparse_index(const GitDirectory& directory) {
+  update_config(directory, {{kSparseIndexKey, {"true"}}}, ConfigScope::worktree);
+}
+
 void update_sparse_settings(LocalRepository& repository) {
-  const Config& config = repository.get_config();
-  const std::vector<ConfigScope> scopes = list_default_sparse_index_scopes(repository);
   // The extension comes first, so that libgit2 never opens the full index.
   const bool has_changed =
-      update_library_guard(repository, is_sparse_checkout_enabled(config) &&
-                                           (!scopes.empty() || !uses_sparse_index(config, false)));
+      update_library_guard(repository, is_sparse_checkout_enabled(repository.get_config()));
+  const std::vector<ConfigScope> scopes = list_default_sparse_index_scopes(repository);
   for (const ConfigScope scope : scopes | std::views::reverse) {
     update_config(repository.get_directory(), {{kSparseIndexKey, {}}, {kSparseAdviceKey, {}}},
                   scope);

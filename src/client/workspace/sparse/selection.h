@@ -7,6 +7,9 @@
 
 namespace weir::client {
 
+// Git ignores this extension, and libgit2 refuses a repository that has it.
+inline constexpr char kLibraryGuardKey[] = "extensions.noop-v1";
+
 // The content of a profile or a sparse file: named profiles and directories, whose union is checked
 // out. The default value selects the whole tree.
 struct Selection {
@@ -48,13 +51,18 @@ void write_sparse_state(const LocalRepository& repository, const SparseState& st
 bool is_sparse_checkout_enabled(const Config& config);
 
 // Whether Git reads and writes a sparse index: now, or with `is_state_written` once
-// write_sparse_state() has run. Only the user turns index.sparse on: Git before 2.56 can corrupt
-// such an index and lose the staged changes, and `git status` of every version can fail on one.
-bool uses_sparse_index(const Config& config, bool is_state_written);
+// write_sparse_state() has run. A new sparse checkout gets one by default only if the filter omits
+// trees: Git before 2.56 can corrupt such an index and lose the staged changes, and `git status` of
+// every version can fail on one.
+bool uses_sparse_index(const LocalRepository& repository, bool is_state_written);
 
-// Removes an index.sparse that an earlier release has set. Makes libgit2 refuse a sparse checkout
-// with a full index, in which it would stage the deletion of every absent file. Reloads the
-// configuration if it changes it.
+// Whether index.sparse is unset, and Git would write a sparse index after enable_sparse_index().
+bool can_enable_sparse_index(const Config& config, bool is_state_written);
+void enable_sparse_index(const GitDirectory& directory);
+
+// Removes an index.sparse that an earlier release has set, unless the filter omits trees. Makes
+// libgit2 refuse a repository in which any worktree has a sparse checkout, where it would stage the
+// deletion of every absent file. Reloads the configuration if it changes it.
 void update_sparse_settings(LocalRepository& repository);
 
 // Whether a file outside the cone is to be ignored. Otherwise Git treats it as checked out.
