@@ -12,5 +12,6 @@ The parsers stopped at the flush packet or the pack's trailer, so the last HTTP 
 Each parser reads on to the end: both versions of upload-pack, the pack reader, a push without a pack, and the gzip decoder, which had the same mistake. Bytes after a trailer are now always refused;
 before, that depended on how they arrived.
 
-Tests: `test_queued_chunked_fetch_gets_keepalives`, which replaces two scripts of a minute each; `test_chunked_push_of_a_large_file_gets_keepalives`.
-The script for the push paused the other voters before its request. Once a read barrier needed them, that stopped the push before its body was read, so the test pauses them during the upload.
+Tests: `test_queued_chunked_fetch_gets_keepalives`; `tests/cases/connectors/large-batch-fetch-starves-in-queue.sh`; `test_chunked_push_of_a_large_file_gets_keepalives`.
+The script for the push paused the other voters before its request. Once a read barrier needed them, that stopped the push before its body was read, so the test paused them during the upload. That hid a
+[regression](push-waits-for-barrier-without-keepalive.md); the test now covers both orders.

@@ -161,24 +161,32 @@ def test_repeated_push_in_a_full_queue_is_neither_refused_nor_finalized(start_cl
     wait_until(lambda: f"ok {MAIN}" in post_push(url, body, headers).text, "the push is accepted")
 
 
-def test_chunked_push_of_a_large_file_gets_keepalives(start_cluster):
+@pytest.mark.parametrize(
+    ("ref", "pauses_before_barrier"), [(MAIN, False), (MAIN, True), ("refs/submit/main", True)]
+)
+def test_chunked_push_of_a_large_file_gets_keepalives(start_cluster, ref, pauses_before_barrier):
     cluster = start_cluster()
     url = cluster.get_url(cluster.create_repository())
-    body = make_push(MAIN, 30_000_000)
+    body = make_push(ref, 30_000_000)
     chunks = b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body)
     headers = {"Transfer-Encoding": "chunked"}
-    # The first part exceeds the socket buffers, so the voter has passed its read barrier.
-    with open_request(f"{url}/git-receive-pack", chunks[:-1000], headers) as connection:
+    # A node starts a request after 64 KiB of its body. The longer first part exceeds the socket
+    # buffers, so the voter has passed its read barrier.
+    split_offset = 1000 if pauses_before_barrier else -1000
+    with open_request(f"{url}/git-receive-pack", chunks[:split_offset], headers) as connection:
         for voter in cluster.voters[1:]:
             voter.pause()
         try:
-            connection.sendall(chunks[-1000:])
+            connection.sendall(chunks[split_offset:])
             response = http.client.HTTPResponse(connection)
             response.begin()
             assert response.read(len(KEEPALIVE)) == KEEPALIVE
         finally:
             for voter in cluster.voters[1:]:
                 voter.resume()
+        report = response.read().decode()
+        assert "unpack ok" in report
+        assert (f"ok {MAIN}" if ref == MAIN else "does not exist; a push creates it") in report
 
 
 @pytest.mark.parametrize("encoding", ["identity", "gzip"])

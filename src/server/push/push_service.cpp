@@ -25,6 +25,7 @@ constexpr int kMaxCommitAttempts = 8;
 // A segment of this size is sent on while the push is still arriving. A smaller one waits for the
 // checks of the ref updates, so that a refused push leaves no file.
 constexpr uint64_t kMinEarlyTransferBytes = 16 * kMebibyte;
+constexpr Milliseconds kSpoolDelay{1000};
 
 prometheus::Counter& add_push_counter(Metrics& metrics, const std::string& outcome) {
   return metrics.add_counter("weir_pushes_total", "Pushes that this node executed",
@@ -97,7 +98,8 @@ class Push {
   std::vector<RefRejection> execute_copy() {
     RetrySchedule schedule({.max_attempt_count = kMaxCommitAttempts});
     do {
-      const Snapshot snapshot = read_snapshot_outside_sweep(repository_);
+      const Snapshot snapshot = read_snapshot_outside_sweep(
+          repository_, pack_ ? repository_.read_refs() : read_refs_for_push(repository_, request_));
       if (!pack_ || options_.epoch != snapshot.record.epoch) {
         verify_objects(snapshot);
       }
@@ -252,6 +254,24 @@ class Push {
 };
 
 }  // namespace
+
+RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request) {
+  if (!request.spool_pack) {
+    return repository.read_refs();
+  }
+  const Deadline spool_time = get_deadline_after(kSpoolDelay);
+  try {
+    if (RefSnapshot refs = repository.read_refs(kSpoolDelay); !refs.record.is_sweeping) {
+      return refs;
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::unavailable || Clock::now() < spool_time) {
+      throw;
+    }
+  }
+  request.spool_pack();
+  return repository.read_refs(replication::kDefaultTimeout - kSpoolDelay);
+}
 
 PushService::PushService(const SegmentReplicator& replicator, const DiskSpace& disk,
                          storage::IngestOptions ingest_options, Metrics& metrics)

@@ -25,7 +25,13 @@ struct PushRequest {
   std::function<storage::IngestedPack(storage::SegmentStore&, const storage::ObjectReader&,
                                       const storage::IngestOptions&)>
       ingest;
+  // Optional. Receives the rest of the request, without verifying it, for a later `ingest`.
+  std::function<void()> spool_pack;
 };
+
+// As Repository::read_refs(). A client gets keepalives only once its whole request is received, so
+// the pack is spooled if the barrier is slow or the push has to wait for a sweep.
+RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request);
 
 // Thrown when a transaction of the push may have been submitted and no result came: it may or may
 // not take effect.

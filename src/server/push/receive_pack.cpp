@@ -5,6 +5,7 @@
 #include "replication/model/refs.h"
 #include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
+#include "server/push/read_ahead_source.h"
 #include "server/push/submit_push.h"
 #include "server/repository/disk_probe.h"
 #include "util/text.h"
@@ -93,8 +94,9 @@ PushRequest make_push_request(const ReceivePackRequest& commands, const net::Req
 }
 
 // `push` must not move afterwards.
-void attach_pack(PushRequest& push, Source& pack, bool is_administrator, PushReporter& reporter,
-                 net::Response& response) {
+void attach_pack(PushRequest& push, ReadAheadSource& pack, bool is_administrator,
+                 PushReporter& reporter, net::Response& response) {
+  push.spool_pack = [&pack] { pack.read_ahead(); };
   push.ingest = [&, is_administrator](auto& store, const auto& reader,
                                       storage::IngestOptions options) {
     if (is_administrator) {
@@ -154,10 +156,11 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
   });
   std::vector<replication::RefRejection> rejections;
   try {
+    ReadAheadSource pack(reader, parts.replica.get_options().data_directory, parts.disk);
     PushRequest push = make_push_request(commands, request, reporter);
     response.may_have_effect = push.is_repeated || !commands.has_pack();
     if (commands.has_pack()) {
-      attach_pack(push, reader, request.is_administrator, reporter, response);
+      attach_pack(push, pack, request.is_administrator, reporter, response);
     }
     const auto ticket = run_unfinalized_step(push, [&] {
       if (!commands.has_pack()) {

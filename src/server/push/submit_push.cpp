@@ -25,8 +25,7 @@ proto::SubmitRequest make_submit_request(const Repository& repository, const Pus
   return submit;
 }
 
-bool may_submit(Repository& repository, const proto::SubmitRequest& submit) {
-  const RefSnapshot refs = repository.read_refs();
+bool may_submit(const RefSnapshot& refs, const proto::SubmitRequest& submit) {
   return check_access(*refs.state, refs.record, get_rules(*refs.state, refs.record.id),
                       proto::Rule::SUBMIT, submit.author(), submit.branch())
       .empty();
@@ -60,8 +59,10 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
   }
   const proto::SubmitRequest submit = make_submit_request(repository, request);
   run_unfinalized_step(request, [&] {
-    if (may_submit(repository, submit)) {
-      pushes.execute_push(repository, {.author = request.author, .ingest = request.ingest});
+    if (may_submit(read_refs_for_push(repository, request), submit)) {
+      pushes.execute_push(
+          repository,
+          {.author = request.author, .ingest = request.ingest, .spool_pack = request.spool_pack});
     }
   });
   proto::SubmitResult result;

@@ -3,8 +3,11 @@
 namespace weir::server {
 
 Snapshot read_snapshot_outside_sweep(Repository& repository) {
+  return read_snapshot_outside_sweep(repository, repository.read_refs());
+}
+
+Snapshot read_snapshot_outside_sweep(Repository& repository, RefSnapshot refs) {
   const Deadline deadline = get_deadline_after(3 * replication::kMaxSweepDuration);
-  RefSnapshot refs = repository.read_refs();
   while (refs.record.is_sweeping) {
     if (Clock::now() >= deadline) {
       throw Error(ErrorCode::unavailable, "garbage collection of repository {} has not finished",
