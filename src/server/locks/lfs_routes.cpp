@@ -103,16 +103,18 @@ class LfsExchange {
  private:
   // To unlock a path, Git LFS 3.3 searches for it without a ref and accepts only one result. So
   // that result has the ids of the lock in `default_scope` and of the caller's locks in the other
-  // scopes, and the ref of the release chooses among them.
+  // scopes (of all, if the caller may break locks), and the ref of the release chooses among them.
   void add_unscoped_match(const std::string& path, const std::string& default_scope,
                           json& locks) const {
     std::vector<std::string> scopes = list_lock_scopes(*refs_.state, refs_.record.id);
     std::ranges::stable_partition(scopes,
                                   [&](const std::string& scope) { return scope == default_scope; });
+    const bool includes_all_owners = may_break_locks(*refs_.state, refs_.record.id, request_);
     std::vector<uint64_t> ids;
     for (const std::string& scope : scopes) {
       const auto lock = find_lock(*refs_.state, refs_.record.id, path, scope);
-      if (lock && (scope == default_scope || lock->owner == request_.identity)) {
+      if (lock &&
+          (scope == default_scope || includes_all_owners || lock->owner == request_.identity)) {
         if (ids.empty()) {
           locks.push_back(to_json(*lock));
         }
