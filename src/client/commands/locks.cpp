@@ -101,46 +101,56 @@ std::string get_server_branch(const LocalRepository& repository,
       .value_or(*current);
 }
 
-proto::LockResponse send_lock_request(ObjectFetcher& fetcher, const proto::LockRequest& request) {
-  const auto count_repetitions = [&] {
-    const RemoteStatistics statistics = fetcher.get_remote_statistics();
-    return statistics.retry_count + statistics.hedge_count;
-  };
-  const uint64_t repetition_count = count_repetitions();
+uint64_t count_repetitions(ObjectFetcher& fetcher) {
+  const RemoteStatistics statistics = fetcher.get_remote_statistics();
+  return statistics.retry_count + statistics.hedge_count;
+}
+
+// `repetition_count` is the result of count_repetitions() before the command's first request.
+proto::LockResponse send_lock_request(ObjectFetcher& fetcher, const proto::LockRequest& request,
+                                      uint64_t repetition_count) {
   try {
     return send_message(fetcher, wire::kChangeLocksEndpoint, request);
   } catch (const Error& error) {
     // Only a conflict is logged, which bars the other copies of the request.
     const bool is_final =
-        error.get_code() == ErrorCode::conflict || count_repetitions() == repetition_count;
+        error.get_code() == ErrorCode::conflict || count_repetitions(fetcher) == repetition_count;
     if (is_final && !RetryPolicy::is_transient(error.get_code())) {
       throw;
     }
-    throw Error(
-        error.get_code(),
-        "{}\nThe request can still take effect, until the next 'weir lock' or 'weir unlock' "
-        "in this workspace gets an answer.",
-        error.what());
+    throw Error(error.get_code(),
+                "{}\nThe request may have taken effect, or can still take effect, until the next "
+                "'weir lock' or 'weir unlock' in this workspace gets an answer.",
+                error.what());
   }
 }
 
-// The wall clock numbers the requests. If it has gone back, or if another copy or another command
-// came first, the server names the number to exceed.
+// Numbers the request by the wall clock. A release calls it before it lists the locks, so that it
+// is superseded if another command of the workspace is granted a lock in between.
+proto::LockRequest begin_lock_request() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  proto::LockRequest request;
+  request.set_request_number(std::max<int64_t>(1, now / std::chrono::microseconds(1)));
+  return request;
+}
+
+// If the wall clock has gone back, or if another copy or another command came first, the server
+// names the number to exceed.
 proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fetcher,
                                  proto::LockRequest request, const LockOptions& options) {
   request.set_branch(get_server_branch(repository, options.branch));
   request.set_workspace_id(get_workspace_id(repository));
   request.set_command_id(generate_nonce());
-  uint64_t min_number = 1;
+  const uint64_t repetition_count = count_repetitions(fetcher);
   RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount});
   do {
-    const auto now = std::chrono::system_clock::now().time_since_epoch();
-    request.set_request_number(std::max<uint64_t>(min_number, now / std::chrono::microseconds(1)));
-    proto::LockResponse response = send_lock_request(fetcher, request);
+    proto::LockResponse response = send_lock_request(fetcher, request, repetition_count);
     if (response.superseding_number() == 0) {
       return response;
     }
-    min_number = response.superseding_number() + 1;
+    request.set_request_number(
+        std::max(response.superseding_number() + 1, begin_lock_request().request_number()));
+    request.set_keeps_later_locks(true);
   } while (schedule.wait_for_next_attempt());
   throw Error(ErrorCode::overloaded, "other lock commands in this workspace came first {} times",
               kMaxSupersededCount);
@@ -318,7 +328,7 @@ std::vector<std::string> expand_lock_patterns(LocalRepository& repository, Objec
 void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                 const std::vector<std::string>& paths, const LockOptions& options) {
   fetcher.get_remote().verify_entry_history();
-  proto::LockRequest request;
+  proto::LockRequest request = begin_lock_request();
   request.mutable_acquired_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced);
   for (const git::ObjectId& base : list_bases(repository)) {
@@ -333,7 +343,10 @@ void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                     lock.owner() == response.caller() ? " (you, in another workspace)" : ""));
   }
   if (!lines.empty()) {
-    throw Error(ErrorCode::conflict, "nothing was locked:{}", format_list(lines));
+    throw Error(ErrorCode::conflict, "nothing was locked:{}{}", format_list(lines),
+                response.kept_lock_count() == 0
+                    ? ""
+                    : '\n' + wire::describe_kept_locks(response.kept_lock_count()));
   }
   record_held_locks(repository, paths, /*is_held=*/true);
 }
@@ -364,10 +377,10 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
     }
   }
   std::vector<std::string> all_paths(paths.begin(), paths.end());
+  proto::LockRequest request = begin_lock_request();
   std::vector<HeldLock> locks = find_locks(repository, fetcher, all_paths, options.branch);
   std::erase_if(locks, [&](const HeldLock& lock) { return !paths.contains(lock.path); });
   const std::vector<std::string> foreign_lines = check_release(repository, fetcher, locks, options);
-  proto::LockRequest request;
   request.mutable_released_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced && !foreign_lines.empty());
   request.set_max_lock_id(get_max_id(locks));
@@ -379,8 +392,7 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
   }
   record_held_locks(repository, all_paths, /*is_held=*/false);
   // After a retry, an attempt whose answer was lost may have released them.
-  const RemoteStatistics statistics = fetcher.get_remote_statistics();
-  if (!paths.empty() && statistics.retry_count + statistics.hedge_count == 0) {
+  if (!paths.empty() && count_repetitions(fetcher) == 0) {
     throw Error(ErrorCode::not_found, "these paths were not locked:{}",
                 format_list(std::vector(paths.begin(), paths.end())));
   }
@@ -390,9 +402,9 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
 std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                                           const LockOptions& options) {
   fetcher.get_remote().verify_entry_history();
+  proto::LockRequest request = begin_lock_request();
   const std::vector<HeldLock> locks = list_locks(fetcher, "", /*is_own_only=*/true);
   check_release(repository, fetcher, locks, options);
-  proto::LockRequest request;
   request.set_max_lock_id(get_max_id(locks));
   request.set_releases_all(true);
   std::vector<std::string> paths = list_paths(change_locks(repository, fetcher, request, {}));

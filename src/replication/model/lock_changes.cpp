@@ -94,6 +94,15 @@ ChangeLocksResult ChangeLocks::apply(State& state) const {
   if (const uint64_t number = change.request_number() == 0 ? 0 : record_request(state, change)) {
     return {.superseding_number = number};
   }
+  if (change.is_amendment()) {
+    for (const proto::LockPath& path : change.acquired_paths()) {
+      const auto lock = find_lock(state, repository_id, path.path(), change.scope());
+      if (lock && lock->owner == change.owner() && lock->workspace_id == change.workspace_id()) {
+        update_edit_branches(state, change, path);
+      }
+    }
+    return {};
+  }
   AcquireLocksResult result{.conflicts = find_conflicts(state)};
   if (!result.conflicts.empty()) {
     return {result};

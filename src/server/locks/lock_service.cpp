@@ -11,6 +11,7 @@
 #include "server/checks/portable_names.h"
 #include "server/locks/lock_paths.h"
 #include "util/text.h"
+#include "wire/locks.h"
 
 namespace weir::server {
 namespace {
@@ -186,7 +187,7 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   check.add_acquired_paths(command.change);
   if (std::vector<LockRecord> conflicts = command.find_conflicts(*snapshot.state);
       !conflicts.empty()) {
-    record_refusal();
+    revoke_earlier_grant(command.change);
     return conflicts;
   }
   try {
@@ -198,11 +199,19 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
     return {};
   }
   const replication::AcquireLocksResult result = submit(command);
-  if (!result.conflicts.empty() || superseding_number_ != 0) {
+  if (superseding_number_ != 0) {
+    return {};
+  }
+  replication::ChangeLocks amendment = make_command();
+  if (!result.conflicts.empty()) {
+    add_revocation(amendment.change, list_held_ids(command.change), {});
+    if (!amendment.change.released_lock_ids().empty()) {
+      amend_grant(std::move(amendment));
+    }
+    kept_lock_count_ = list_held_ids(command.change).size();
     return result.conflicts;
   }
   // An edit may have been pushed between the check and the grant. None can be pushed after it.
-  replication::ChangeLocks amendment = make_command();
   try {
     Snapshot later = repository_.read_snapshot();
     if (later.record.refs_version == snapshot.record.refs_version) {
@@ -228,27 +237,32 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   if (keep_new_edit_branches(amendment.change, command.change,
                              *repository_.get_replica().get_state())) {
     amendment.change.set_scope(command.change.scope());
+    amendment.change.set_is_amendment(
+        repository_.get_replica().has_format_level(replication::kLockCommandFormatLevel));
     amend_grant(std::move(amendment));
   }
   return {};
 }
 
-void LockTransaction::refuse_acquisition(const proto::LockChange& acquisition, const Error& error) {
+void LockTransaction::revoke_earlier_grant(const proto::LockChange& acquisition) {
   if (caller_.request_number != 0) {
     replication::ChangeLocks command = make_command();
     add_revocation(command.change, list_held_ids(acquisition), {});
     submit(command);
   }
+  kept_lock_count_ = list_held_ids(acquisition).size();
+}
+
+void LockTransaction::refuse_acquisition(const proto::LockChange& acquisition, const Error& error) {
+  revoke_earlier_grant(acquisition);
   if (superseding_number_ != 0) {
     return;
   }
-  const size_t held_count = list_held_ids(acquisition).size();
-  if (held_count == 0) {
+  if (kept_lock_count_ == 0) {
     throw error;
   }
-  throw Error(error.get_code(),
-              "{}\n  This workspace already holds the locks on {} of the files, and keeps them.",
-              error.what(), held_count);
+  throw Error(error.get_code(), "{}\n  {}", error.what(),
+              wire::describe_kept_locks(kept_lock_count_));
 }
 
 std::vector<uint64_t> LockTransaction::list_held_ids(const proto::LockChange& acquisition) const {

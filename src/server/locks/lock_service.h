@@ -51,13 +51,17 @@ class LockTransaction {
   // number.
   uint64_t get_superseding_number() const { return superseding_number_; }
 
+  // If acquire_locks() has returned conflicts: how many of its paths the workspace still holds.
+  size_t get_kept_lock_count() const { return kept_lock_count_; }
+
  private:
   replication::ChangeLocks make_command() const;
   replication::AcquireLocksResult submit(const replication::ChangeLocks& command);
   // Keeps other copies of the request from taking effect after this one has been refused.
   void record_refusal();
-  // Refuses with `error`, and releases what an earlier copy of the command was granted on a node
-  // that failed before its second check. It returns only if the request is superseded.
+  // As record_refusal(), and releases what an earlier copy of the command was granted.
+  void revoke_earlier_grant(const proto::LockChange& acquisition);
+  // Calls revoke_earlier_grant() and throws `error`. It returns only if the request is superseded.
   void refuse_acquisition(const proto::LockChange& acquisition, const Error& error);
   // The ids of this workspace's locks on the paths of `acquisition`, as this node has applied them.
   std::vector<uint64_t> list_held_ids(const proto::LockChange& acquisition) const;
@@ -69,6 +73,7 @@ class LockTransaction {
   const LockCaller caller_;
   const net::Response& response_;
   uint64_t superseding_number_ = 0;
+  size_t kept_lock_count_ = 0;
 };
 
 }  // namespace weir::server

@@ -83,7 +83,8 @@ proto::LockResponse change_locks(const LockExchange& exchange, const proto::Lock
     std::erase_if(locks, [&](const LockRecord& lock) {
       const bool is_own =
           lock.owner == exchange.request.identity && lock.workspace_id == query.workspace_id();
-      return query.max_lock_id() != 0 && lock.id > query.max_lock_id() && !is_own;
+      return lock.id > query.max_lock_id() &&
+             (query.keeps_later_locks() || (query.max_lock_id() != 0 && !is_own));
     });
     transaction.release_locks(locks, query.is_forced());
   } else {
@@ -98,6 +99,7 @@ proto::LockResponse change_locks(const LockExchange& exchange, const proto::Lock
   }
   proto::LockResponse response = make_response(exchange, locks);
   response.set_superseding_number(transaction.get_superseding_number());
+  response.set_kept_lock_count(transaction.get_kept_lock_count());
   return response;
 }
 

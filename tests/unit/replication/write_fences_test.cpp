@@ -63,6 +63,21 @@ TEST_F(WriteFences, RevokesOnlyTheLocksOfTheSameCommand) {
   EXPECT_FALSE(find_lock(state, game.id, granted_id));
 }
 
+TEST_F(WriteFences, AmendsOnlyTheLocksThatAreStillHeld) {
+  acquire_lock(1, "held.psd");
+  ChangeLocks amendment = make_lock_request(1);
+  amendment.change.set_is_amendment(true);
+  for (const char* name : {"held.psd", "released.psd"}) {
+    proto::LockPath& path = *amendment.change.add_acquired_paths();
+    path.set_path(name);
+    path.set_folded_path(name);
+    path.add_edit_branches("refs/heads/art");
+  }
+  amendment.apply(state);
+  EXPECT_EQ(list_edit_branches(state, game.id, "", "held.psd").size(), 1);
+  EXPECT_FALSE(find_lock(state, game.id, "released.psd", ""));
+}
+
 TEST_F(WriteFences, ChecksAPushAgainAfterItsAuthorHasLockedOneOfItsPaths) {
   const LockFence fence{state.get_last_id(), {LockFence::hash_path("hero.psd")}};
   acquire_lock(1, "other.psd");
