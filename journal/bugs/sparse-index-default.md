@@ -23,7 +23,7 @@ An existing test found the first. A model that had not written the code, testing
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A clone failed on a directory past the limits for trees, although the profile left it out | A full index lists every path | If the plan exceeds a limit and `index.sparse` is unset, the checkout plans again with a sparse index. It sets the key, with a warning, just before it writes the index, so a refused checkout changes nothing and a recovery decides alike |
+| A clone failed on a directory past the limits for trees, although the profile left it out | A full index lists every path | If the plan exceeds a limit and `index.sparse` is unset, the checkout plans again with a sparse index. It sets the key, with a warning, just before it writes the index, so a refused checkout changes nothing and a recovery decides alike. A mount has no such plan, so its switch walks the changed trees to find out. An older workspace keeps the key if its HEAD is past the limits |
 | Offline, `git status` and `git commit` failed in an older `tree:0` workspace. `weir hydrate` left a local branch unusable there | The key went while the trees outside the profile were absent | A workspace whose filter omits trees keeps the key, and gets it with its first profile. A full index defeats that filter |
 | libgit2 staged deletions after `git config index.sparse true` and a fetch | The extension went by the configuration, while the index was still full | The extension no longer depends on the kind of index |
 | The same, if the first new command ran in a linked worktree of the whole tree | That command removed the shared key, but looked only at its own worktree | It sets the extension if any worktree has a sparse checkout |

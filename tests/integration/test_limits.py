@@ -212,19 +212,28 @@ def test_tree_past_a_limit_is_fetched_but_not_checked_out(node, url, git, tmp_pa
     assert sparse_reply.pack or re.search("at most .* paths|8192 bytes", sparse_reply.error)
 
 
-def test_a_sync_enables_the_sparse_index_for_a_new_tree_past_a_limit(node, url, git, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
+@pytest.mark.usefixtures("daemon")
+def test_a_sync_enables_the_sparse_index_for_a_tree_past_a_limit(node, url, git, tmp_path, options):
     trees = make_repeating_trees(WIDE_TREE, 40)
     roots = [make_tree({"small": WIDE_TREE}), make_tree({"huge": trees[-1], "small": WIDE_TREE})]
     commits = push_trees(node, roots, [FILE, *trees, *roots])
     profile, workspace = tmp_path / "profile", tmp_path / "sparse"
     profile.write_text("small\n")
-    assert run_capped_weir("clone", url, workspace, "--sparse-file", profile).returncode == 0
+    result = run_capped_weir("clone", url, workspace, "--sparse-file", profile, *options)
+    assert result.returncode == 0, result.stderr
     assert run_capped_weir("-C", workspace, "sync", commits[-2].id).returncode == 0
     git.run("-C", workspace, "config", "--unset", "index.sparse")
 
     result = run_capped_weir("-C", workspace, "sync", commits[-1].id)
     assert result.returncode == 0 and "setting index.sparse=true" in result.stderr, result.stderr
     assert "huge/" in git.run("-C", workspace, "ls-files", "--sparse").stdout.split()
+
+    # A workspace of release 0.3.0 keeps the key too.
+    git.run("-C", workspace, "config", "advice.sparseIndexExpanded", "false")
+    assert run_capped_weir("-C", workspace, "fetch").returncode == 0
+    assert git.run("-C", workspace, "config", "index.sparse").stdout == "true\n"
+    assert "advice." not in git.run("-C", workspace, "config", "--local", "--list").stdout
 
 
 def test_deepest_tree_is_checked_out(node, url, tmp_path):

@@ -25,6 +25,7 @@
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/history/revision.h"
 #include "git/hasher.h"
+#include "git/tree_diff.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/schema.h"
@@ -160,12 +161,35 @@ class TreeSwitch {
     }
   }
 
+  // As for real files, a tree past the limits gets a sparse index. compare_trees() has checked only
+  // the part in the profile.
+  bool select_sparse_index() {
+    if (uses_sparse_index(repository_, intent_.changes_sparse_state)) {
+      return true;
+    }
+    if (intent_.sparse == SparseState() ||
+        !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
+      return false;
+    }
+    try {
+      git::diff_trees(trees_, old_tree_.id, new_tree_.id,
+                      [](const git::TreeChange& /*change*/) { return true; });
+      return false;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::limit_exceeded) {
+        throw;
+      }
+      enable_sparse_index(repository_.get_directory(), error.what(), fetcher_.get_progress());
+      return true;
+    }
+  }
+
   void describe_switch() {
     *request_.mutable_old_selection() = old_tree_.encode();
     request_.set_is_forced(intent_.is_forced);
     proto::CheckoutState& checkout = *request_.mutable_checkout();
     *checkout.mutable_selection() = new_tree_.encode();
-    checkout.set_uses_sparse_index(uses_sparse_index(repository_, intent_.changes_sparse_state));
+    checkout.set_uses_sparse_index(select_sparse_index());
     checkout.set_head_move(intent_.encode());
     for (const git::ObjectId& id : comparison_.new_trees) {
       request_.add_new_tree_ids(encode_id(id));

@@ -426,9 +426,7 @@ class Checkout {
       write_sparse_state(repository_, intent_.sparse);
     }
     if (full_index_error_) {
-      enable_sparse_index(directory_);
-      progress_.warn("setting index.sparse=true, because a full index exceeds a limit: " +
-                     *full_index_error_);
+      enable_sparse_index(directory_, *full_index_error_, progress_);
     }
     const auto keeps_path = [](const FileChange& change) {
       return change.old_record && change.new_record;

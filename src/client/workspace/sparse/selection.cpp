@@ -5,6 +5,8 @@
 
 #include "client/store/lock_file.h"
 #include "client/workspace/attributes/conversion.h"
+#include "git/commit.h"
+#include "git/tree_diff.h"
 #include "util/error.h"
 #include "util/text.h"
 
@@ -93,6 +95,21 @@ std::vector<ConfigScope> list_default_sparse_index_scopes(const LocalRepository&
     }
   }
   return scopes;
+}
+
+// Whether the tree of HEAD is past the limits for trees, so that no full index can list it.
+bool is_head_past_limits(LocalRepository& repository) {
+  const ObjectStore& objects = repository.get_objects();
+  try {
+    if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
+      const Bytes content = objects.read(*head, git::ObjectType::commit);
+      git::diff_trees(objects, {}, git::parse_commit(objects.get_algorithm(), content).tree,
+                      [](const git::TreeChange& /*change*/) { return true; });
+    }
+    return false;
+  } catch (const Error& error) {
+    return error.get_code() == ErrorCode::limit_exceeded;  // A checkout reports any damage.
+  }
 }
 
 std::string parse_include(std::string_view line) {
@@ -246,8 +263,11 @@ bool can_enable_sparse_index(const Config& config, bool is_state_written) {
          (is_state_written || config.get_bool("core.sparsecheckoutcone").value_or(false));
 }
 
-void enable_sparse_index(const GitDirectory& directory) {
+void enable_sparse_index(const GitDirectory& directory, std::string_view limit_error,
+                         Progress& progress) {
   update_config(directory, {{kSparseIndexKey, {"true"}}}, ConfigScope::worktree);
+  progress.warn(fmt::format("setting index.sparse=true, because a full index exceeds a limit: {}",
+                            limit_error));
 }
 
 void update_sparse_settings(LocalRepository& repository) {
@@ -255,9 +275,12 @@ void update_sparse_settings(LocalRepository& repository) {
   const bool has_changed =
       update_library_guard(repository, is_sparse_checkout_enabled(repository.get_config()));
   const std::vector<ConfigScope> scopes = list_default_sparse_index_scopes(repository);
+  std::vector<ConfigChange> removals = {{kSparseAdviceKey, {}}};
+  if (!scopes.empty() && !is_head_past_limits(repository)) {
+    removals.push_back({kSparseIndexKey, {}});
+  }
   for (const ConfigScope scope : scopes | std::views::reverse) {
-    update_config(repository.get_directory(), {{kSparseIndexKey, {}}, {kSparseAdviceKey, {}}},
-                  scope);
+    update_config(repository.get_directory(), removals, scope);
   }
   if (has_changed || !scopes.empty()) {
     repository.reload_config();

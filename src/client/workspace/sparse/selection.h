@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/store/local_repository.h"
+#include "client/transport/progress.h"
 #include "git/sparse_profile.h"
 
 namespace weir::client {
@@ -58,11 +59,14 @@ bool uses_sparse_index(const LocalRepository& repository, bool is_state_written)
 
 // Whether index.sparse is unset, and Git would write a sparse index after enable_sparse_index().
 bool can_enable_sparse_index(const Config& config, bool is_state_written);
-void enable_sparse_index(const GitDirectory& directory);
+// Sets index.sparse for this worktree, and warns that `limit_error` is the reason.
+void enable_sparse_index(const GitDirectory& directory, std::string_view limit_error,
+                         Progress& progress);
 
-// Removes an index.sparse that an earlier release has set, unless the filter omits trees. Makes
-// libgit2 refuse a repository in which any worktree has a sparse checkout, where it would stage the
-// deletion of every absent file. Reloads the configuration if it changes it.
+// Removes an index.sparse that an earlier release has set, unless the filter omits trees or HEAD is
+// past the limits for trees. Makes libgit2 refuse a repository in which any worktree has a sparse
+// checkout, where it would stage the deletion of every absent file. Reloads the configuration if it
+// changes it.
 void update_sparse_settings(LocalRepository& repository);
 
 // Whether a file outside the cone is to be ignored. Otherwise Git treats it as checked out.
