@@ -102,6 +102,7 @@ void FileWriter::finish() {
     write_filtered_files();
   } catch (const FilterError&) {
     remove_filtered_files();
+    write_unchanged_files_as_stored();
     throw;
   }
   progress_.finish_phase("files");
@@ -336,6 +337,22 @@ void FileWriter::remove_filtered_files() const {
     if (const std::optional<Directory> directory = root_.open_below(get_parent_prefix(path))) {
       directory->remove_file(get_base_name(path).data());
     }
+  }
+}
+
+// A forced checkout also writes files whose version stays, such as Git LFS pointers. The undo has
+// no change for them, so they would stay deleted.
+void FileWriter::write_unchanged_files_as_stored() {
+  bool has_written_file = false;
+  for (const FileChange* change : filtered_changes_) {
+    if (change->old_record &&
+        change->old_record->get_version() == change->new_record->get_version()) {
+      const auto directory = root_.create_below(get_parent_prefix(change->get_path()));
+      has_written_file |= directory && try_create_file(*directory, *change, std::nullopt);
+    }
+  }
+  if (has_written_file) {
+    root_.sync_file_system();
   }
 }
 

@@ -49,6 +49,7 @@ class FileWriter {
   void clear_outdated_stat_data() const;
   void write_filtered_files();
   void remove_filtered_files() const;
+  void write_unchanged_files_as_stored();
   // `written_status` is from before other programs could write to `file`.
   void finish_file(const File& file, const FileChange& change, const struct stat& written_status,
                    uint64_t written_bytes);
