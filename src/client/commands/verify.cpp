@@ -13,6 +13,7 @@
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
+#include "client/virtual/mount_client.h"
 #include "git/hasher.h"
 #include "git/object_walk.h"
 #include "util/text.h"
@@ -239,6 +240,10 @@ VerifyResult verify(LocalRepository& repository, ObjectFetcher& fetcher) {
   index.verify_checksum();
   verifier.check_local_blobs(repository, fetcher);
   verifier.throw_if_damaged();
+  // In a mount, a store to a shared mapping changes the file's times only when it is written back.
+  if (const auto workspace = VirtualWorkspace::find(repository.get_directory().work_tree)) {
+    flush_mapped_files(workspace->work_tree);
+  }
   result.changes = find_local_changes(repository, fetcher, index, FileCheck::by_content);
   if (const std::vector<std::string>& paths = result.changes.damaged; !paths.empty()) {
     throw Error(ErrorCode::corruption,
