@@ -51,6 +51,33 @@ def test_only_a_clean_deletes_a_nested_repository(git, origin, kind, cleans):
         assert bool(is_in_place or list_kept_copies(workspace, commit)) != cleans, path
 
 
+@pytest.mark.parametrize("path", ["tools", "tools/inner/mirror.git"])
+def test_a_forced_sync_keeps_a_bare_repository(git, origin, kind, tmp_path, path):
+    origin.commit({"file": "1"})
+    workspace = origin.clone(*kind)
+    commit = create_nested_repository(git, tmp_path / "unpushed")
+    workspace.run("clone", "-q", "--bare", str(tmp_path / "unpushed"), path)
+    origin.commit({"tools": "a file"})
+    workspace.run_weir("sync", "--force")
+    assert (workspace.path / "tools").read_text() == "a file"
+    assert len(list_kept_copies(workspace, commit)) == 1
+
+
+def test_a_forced_sync_keeps_a_repository_beyond_path_max(git, origin, tmp_path):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    commit = create_nested_repository(git, tmp_path / "tools")
+    for _ in range(22):
+        (tmp_path / "parent").mkdir()
+        (tmp_path / "tools").rename(tmp_path / "parent" / ("d" * 200))
+        (tmp_path / "parent").rename(tmp_path / "tools")
+    (tmp_path / "tools").rename(workspace.path / "tools")
+    origin.commit({"tools": "a file"})
+    workspace.run_weir("sync", "--force")
+    assert (workspace.path / "tools").read_text() == "a file"
+    assert len(list_kept_copies(workspace, commit)) == 1
+
+
 def test_a_forced_sync_updates_a_submodule_outside_the_profile(origin, library, kind):
     modules = f'[submodule "lib"]\npath = external/lib\nurl = {library.url}\n'
     gitlink = make_submodule(library.source.resolve_revision("main"))

@@ -1,5 +1,10 @@
 #include "client/workspace/checkout/nested_repositories.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <climits>
+
+#include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/workspace/files/directory.h"
 #include "util/text.h"
@@ -12,6 +17,62 @@ namespace fs = std::filesystem;
 constexpr char kReplacedDirectoryName[] = "weir-replaced-submodules";
 constexpr size_t kReplacedNameRandomBytes = 6;
 
+// Skips special files, such as the socket of Git's fsmonitor--daemon.
+void copy_recursively(const Path& source, const Path& destination) {
+  const fs::file_status status = fs::symlink_status(source);
+  if (is_directory(status)) {
+    grant_owner_access(source);
+    fs::create_directory(destination, source);
+    for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
+      copy_recursively(entry.path(), destination / entry.path().filename());
+    }
+  } else if (is_symlink(status)) {
+    fs::copy_symlink(source, destination);
+  } else if (is_regular_file(status)) {
+    fs::copy_file(source, destination);
+  }
+}
+
+// Returns a path of the entry `name` of `parent` that is well below PATH_MAX at any depth.
+Path get_short_path(const GitDirectory& workspace, const Directory& parent,
+                    const std::string& name) {
+  const Path path = workspace.work_tree / parent.get_prefix() / name;
+  return path.native().size() < PATH_MAX / 2
+             ? path
+             : Path(fmt::format("/proc/self/fd/{}/{}", parent.get_descriptor(), name));
+}
+
+bool is_bare_repository(const Directory& directory) {
+  return directory.get_status("HEAD") && directory.get_status("objects") &&
+         directory.get_status("refs");
+}
+
+void set_repositories_aside_below(const GitDirectory& workspace, const Directory& parent,
+                                  const std::string& name, Progress& progress) {
+  const std::optional<struct stat> status = parent.get_status(name.c_str());
+  if (!status || !S_ISDIR(status->st_mode)) {
+    return;
+  }
+  const Path short_path = get_short_path(workspace, parent, name);
+  grant_owner_access(short_path);
+  const std::optional<Directory> directory = parent.open_below(name + '/');
+  if (!directory) {
+    return;
+  }
+  if (name == ".git" || is_bare_repository(*directory)) {
+    const Path removed_path =
+        workspace.work_tree /
+        strip_trailing_slash((name == ".git" ? parent : *directory).get_prefix());
+    progress.warn(fmt::format("the checkout removes {}, whose repository is now at {}",
+                              quote_text(removed_path.native()),
+                              quote_text(set_repository_aside(workspace, short_path).native())));
+    return;
+  }
+  for (const std::string& child : directory->list_names()) {
+    set_repositories_aside_below(workspace, *directory, child, progress);
+  }
+}
+
 }  // namespace
 
 Path set_repository_aside(const GitDirectory& workspace, const Path& git_dir) {
@@ -21,8 +82,10 @@ Path set_repository_aside(const GitDirectory& workspace, const Path& git_dir) {
   std::error_code error;
   fs::rename(git_dir, destination, error);
   if (error) {  // It is in a mount.
-    fs::copy(git_dir, destination, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
-    Directory::open_root(destination).sync_file_system();
+    absl::Cleanup remove_partial_copy = [&] { fs::remove_all(destination, error); };
+    copy_recursively(git_dir, destination);
+    Directory::open_root(destination.parent_path()).sync_file_system();
+    std::move(remove_partial_copy).Cancel();
     Directory::open_root(git_dir.parent_path()).remove_recursively(git_dir.filename().c_str());
   } else {
     sync_directory(destination.parent_path());
@@ -32,26 +95,9 @@ Path set_repository_aside(const GitDirectory& workspace, const Path& git_dir) {
 
 void set_nested_repositories_aside(const GitDirectory& workspace, std::string_view path,
                                    Progress& progress) {
-  const auto status = Directory::open_root(workspace.work_tree).get_status_below(path);
-  if (!status || !S_ISDIR(status->st_mode)) {
-    return;
-  }
-  std::vector<Path> pending = {workspace.work_tree / path};
-  while (!pending.empty()) {
-    const Path directory = std::move(pending.back());
-    pending.pop_back();
-    grant_owner_access(directory);
-    if (directory.filename() == ".git") {
-      progress.warn(fmt::format("the checkout removes {}, whose repository is now at {}",
-                                quote_text(directory.parent_path().native()),
-                                quote_text(set_repository_aside(workspace, directory).native())));
-      continue;
-    }
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (!entry.is_symlink() && entry.is_directory()) {
-        pending.push_back(entry.path());
-      }
-    }
+  if (const auto parent =
+          Directory::open_root(workspace.work_tree).open_below(get_parent_prefix(path))) {
+    set_repositories_aside_below(workspace, *parent, std::string(get_base_name(path)), progress);
   }
 }
 

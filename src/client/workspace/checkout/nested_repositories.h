@@ -11,8 +11,8 @@ namespace weir::client {
 // Moves the Git directory `git_dir` there, durably, and returns its new path.
 Path set_repository_aside(const GitDirectory& workspace, const Path& git_dir);
 
-// Moves each directory named .git below the relative `path` there, with a warning. It does nothing
-// unless `path` is a directory, and follows no symbolic link.
+// Moves each directory named .git and each bare repository at or below the relative `path` there,
+// with a warning. It does nothing unless `path` is a directory, and follows no symbolic link.
 void set_nested_repositories_aside(const GitDirectory& workspace, std::string_view path,
                                    Progress& progress);
 
