@@ -74,6 +74,7 @@ def test_case(script):
         errors="replace",
         timeout=TIMEOUT_SECONDS,
     )
+    assert "command not found" not in result.stdout, result.stdout
     if result.returncode == WRONG_RESULT_EXIT_CODE and "WRONG: " in result.stdout:
         raise WrongResult(result.stdout)
     assert result.returncode == 0, result.stdout

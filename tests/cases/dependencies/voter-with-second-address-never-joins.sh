@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: N35.
+# Known issue: the README describes it.
 # Promises: O28 (the setup guide works as written), O22 (the status shows each member's state and cause).
 # Trigger: each voter's URL names a secondary address of its machine, as with a service address. No fault.
 # Expected: the cluster starts, or a log or the status names the address that is refused.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: N33.
+# Known issue: the README describes it.
 # Promises: C19 and O25 (a push within the limits succeeds while a majority works), O21 (a mirror push), B16.
 # Trigger: no fault. The voters have links of 100 Mbit/s. One push creates 200,000 tags, while three agents race for one branch of
 #   another repository. (With no limit on the links, REF_COUNT=700000 gives the same result.)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: KS55.
+# Known issue: the README describes it.
 # Known bug KS55. Promises: B9 (never truncated), C17.
 # Trigger: a clone by stock Git takes 50 s on a slow link, and its node gets SIGTERM, with the default drain_timeout.
 # Expected: a response that still advances is finished.

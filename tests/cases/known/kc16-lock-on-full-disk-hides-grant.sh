@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: N48, KC16.
+# Known issue: the README describes it.
 # KC16. Promises L2, W31. Needs root, for a private tmpfs.
 # Trigger: the workspace's file system is full when `weir lock` runs.
 # Expected: it exits with 0, takes no lock, or says that the lock was granted.

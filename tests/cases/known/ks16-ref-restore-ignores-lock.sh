@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: KS15, KS16.
+# Known issue: the README describes it.
 # KS16, second part. Promises L1 ("Administrators are checked too"), L4 (limit X38).
 # Trigger: ada holds a lock and has pushed v2 to main. An administrator runs `weir admin ref restore game main`.
 # Expected: it is refused and names the lock, or the lock is broken explicitly.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: N49, KS40.
+# Known issue: the README describes it.
 # KS40. Promise L6: "An unlocked edit elsewhere blocks nobody" (limit X40).
 # Trigger: ada's edit branch `repaint` is merged after the unlock, and deleted. bob later pushes an unlocked edit of the file to a new branch of that name.
 # Expected: ada, whose HEAD is the trunk, is granted the lock.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Known issue: KS58.
+# Known issue: the README describes it.
 # Promise: B4. An acknowledged push becomes visible everywhere within 5 seconds. This is known bug KS58.
 # Trigger: an edge at a remote site (40 ms round trip, 20 Mbit/s) downloads 45 MB of history of another branch. A small commit is
 #   pushed to main, and is fetched from the edge at once.

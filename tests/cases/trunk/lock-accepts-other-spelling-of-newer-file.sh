@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: N46, KS14.
+# Known issue: the README describes it.
 # Promise: L11 (a lock path is refused if it differs from a file of the repository only in case or normalization).
 # Trigger: bob adds art/Villain.psd to main, and ada, who has not synced since, runs `weir lock --new art/villain.psd`.
 # Expected: the lock is refused.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Known issue: N49, KS40.
+# Known issue: the README describes it.
 # Promise: L20 ("Paths that are there already can be edited, and carried to other branches than the default one"; rules apply alike to pushes and submits).
 # Trigger: main has an imported file aux.c, and a merge of main is submitted to the branch release.
 # Expected: it lands, as the same commit does with a push.
