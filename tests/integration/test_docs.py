@@ -1,11 +1,13 @@
-"""The links between the project's Markdown pages."""
+"""The links between the project's Markdown pages, and the list of known issues."""
+
+import re
 
 from support.markdown import list_broken_links, list_links
 from support.programs import PROJECT_ROOT
 
 PAGES = [
     page
-    for pattern in ["*.md", "docs/**/*.md", "journal/*.md"]
+    for pattern in ["*.md", "docs/**/*.md", "journal/**/*.md"]
     for page in PROJECT_ROOT.glob(pattern)
 ]
 
@@ -17,4 +19,12 @@ def test_relative_links_and_anchors_exist():
 def test_every_page_is_linked_from_an_index():
     index_names = ["README.md", "docs/internals/architecture.md", "journal/README.md"]
     linked_pages = {target for name in index_names for target, _ in list_links(PROJECT_ROOT / name)}
-    assert set(PAGES) - linked_pages == {PROJECT_ROOT / "README.md"}
+    assert set(PAGES) - linked_pages <= {PROJECT_ROOT / "README.md"}
+
+
+def test_known_issues_name_the_cases_that_are_expected_to_fail():
+    section = (PROJECT_ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    last_cells = re.findall(r"\| ((?:`[a-z0-9-]+`(?:, )?)+) \|$", section, re.MULTILINE)
+    listed_names = set(re.findall(r"[a-z0-9-]+", " ".join(last_cells)))
+    scripts = PROJECT_ROOT.glob("tests/cases/*/*.sh")
+    assert listed_names == {path.stem for path in scripts if "\n# Known issue" in path.read_text()}
