@@ -103,6 +103,15 @@ create_repository() {
 }
 recover_voter() { weir-server recover --config "$WORK/$1.toml" --accept-data-loss >"$WORK/recover.log" 2>&1; }
 add_voter() { wait_until 40 weir admin --url "$WEIR_URL" member add "${URL[$1]}"; }
+add_former_voters() { # NAME...: step 4 of "A lost quorum".
+  local name
+  for name in "$@"; do
+    rm -rf "$WORK/$name/etcd"
+    start_node $name
+    add_voter $name || return 1
+  done
+  wait_until 40 is_healthy
+}
 save_image() { cp -a "$WORK/$1" "$WORK/$2"; } # NAME IMAGE, while the node is stopped.
 restore_image() {
   rm -rf "${WORK:?}/$1" "$WORK/$1.run"
