@@ -41,4 +41,6 @@ Two further defences cover the loss of the file too.
 If the file is lost or rolled back together with the disk, and the configuration does not help, the voter starts alone until it hears from the others. A lone voter with no file whose
 configuration lists dead voters waits after a reboot, and says so.
 
+This fix caused two bugs: [two locations of the file](two-membership-files.md), and [a deadlock after a power loss](power-loss-while-second-voter-joins.md).
+
 Tests: `test_founder_of_a_grown_cluster_does_not_go_on_alone`, `test_the_last_voter_of_a_reduced_cluster_reboots_unattended`, and `tests/cases/known/ks1-*.sh` and `ks2-*.sh`.

@@ -18,7 +18,7 @@ In all three cases the recovery that was run last should win. So `recover` now t
 stored state, of the `membership_file`, and of each reachable voter, so a clock that is behind matters only on a machine that has seen neither history. Voters, bucket tokens and clients, those of release 0.3.0 too, already compare that number.
 
 - A node whose log has diverged first looks for a voter with a later history of the same cluster, and leaves its own for it. The order is total, so an edge cannot alternate between two siblings.
-- A voter reads the tokens under its inherited key prefixes too. The recovery of an old image writes under no others.
+- A voter reads the tokens under its inherited key prefixes too. The recovery of an old image writes under no others. It obeys only [those with a time](upgrade-obeys-abandoned-token.md) there.
 - The image of a later, abandoned recovery would win wrongly. A lone voter whose `membership_file` has an earlier history with other voters therefore neither starts nor reports.
 
 ## Rejected
@@ -30,4 +30,4 @@ stored state, of the `membership_file`, and of each reachable voter, so a clock 
 
 What remains: with a wrong clock on a machine that has no such file, the earlier recovery wins. Two with one number still differ in etcd's cluster id.
 
-Tests: `test_the_recovery_of_an_image_stops_the_voters_of_later_histories`, the two `test_an_image_of_an_*_recovery_stops_no_other_voter`, and `test_a_second_recovery_from_the_same_image`, which no longer deletes `state/`.
+Tests: `test_the_recovery_of_an_image_stops_the_voters_of_later_histories`, the two `test_an_image_of_an_*_recovery_stops_no_other_voter`, and `test_a_second_recovery_from_the_same_image`, which no longer deletes `state/`. `tests/cases/known/ks5-*.sh` is the original case.

@@ -15,4 +15,6 @@ My first default counted any old URL in the configuration. That was wrong: `init
 
 Demanding an option was rejected, since it breaks the documented commands. So a replacement with a wholly new configuration and no option is still taken for a clone. A clone still stops its original's deletions, which protects the objects that they share.
 
+`--replace` stops only [the voters that the disk knows](replace-stops-nobody.md).
+
 Test: `test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement`.

@@ -219,7 +219,7 @@ def test_old_voters_that_reach_the_recovered_one_accept_no_push(
     check_clone(git, cluster.get_url(name, 2), tmp_path / "clone", tip)
 
 
-@pytest.mark.parametrize("recovery", ["same URL", "new URL", "declared clone"])
+@pytest.mark.parametrize("recovery", ["same URL", "new URL", "declared clone", "only new URLs"])
 def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_project, recovery):
     project = start_project()
     survivor, *others = project.cluster.voters
@@ -230,8 +230,15 @@ def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_proj
     if recovery == "new URL":
         new_url = survivor.url.replace("127.0.0.1", "127.0.0.2")
         survivor.config.write_text(survivor.config.read_text().replace(survivor.url, new_url))
-    options = ["--clone"] * (recovery == "declared clone")
-    assert run_recover(survivor, "--accept-data-loss", *options).returncode == 0
+    if recovery == "only new URLs":
+        for node in project.cluster.voters:
+            new_url = node.url.replace("127.0.0.1", "127.0.0.2")
+            survivor.config.write_text(survivor.config.read_text().replace(node.url, new_url))
+        assert "The result is a clone" in run_recover(survivor).stdout
+    options = {"declared clone": ["--clone"], "only new URLs": ["--replace"]}.get(recovery, [])
+    result = run_recover(survivor, "--accept-data-loss", *options)
+    assert result.returncode == 0
+    assert all((node.url in result.stdout) == (recovery != "declared clone") for node in others)
     old_keys = set(project.proxy.store.list_keys(prefix))
     survivor.start(wait=False)
     wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a writer token")
@@ -245,6 +252,24 @@ def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_proj
             push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"new")
         else:
             check_push_is_refused(node, project.name)
+
+
+def test_a_clone_cannot_be_declared_the_replacement_of_its_original(start_cluster):
+    cluster = start_cluster()
+    survivor, *others = cluster.voters
+    cluster.create_repository()
+    for node in cluster.voters:
+        node.stop()
+    assert run_recover(survivor, "--accept-data-loss", "--clone").returncode == 0
+
+    result = run_recover(survivor, "--accept-data-loss", "--replace")
+
+    assert result.returncode != 0
+    assert "cannot stop the original's voters" in result.stderr
+    result = run_recover(survivor, "--accept-data-loss")
+    assert result.returncode == 0
+    assert survivor.url in result.stdout
+    assert not any(node.url in result.stdout for node in others)
 
 
 def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):

@@ -53,6 +53,32 @@ def test_founder_of_a_grown_cluster_does_not_go_on_alone(
     assert wait_until(lambda: read_ref(others[0], name, MAIN), "the others answer") == tip
 
 
+def test_voters_start_if_only_the_membership_file_has_the_second_voter(start_cluster, tmp_path):
+    """A power loss just after `member add` leaves both stored states behind the etcd logs."""
+    cluster = start_cluster(voters=1)
+    [founder], name = cluster.voters, cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    founder.stop()
+    old_state = shutil.copytree(founder.data_dir / "state", tmp_path / "state")
+    founder.start()
+    second = start_new_voter(cluster)
+    assert run_member(founder, "add", second.url).returncode == 0
+    membership_file = get_membership_file(founder)
+    wait_until(lambda: second.url.encode() in membership_file.read_bytes(), "the file is updated")
+    for node in (founder, second):
+        node.kill()
+        shutil.rmtree(node.data_dir / "state")
+    shutil.copytree(old_state, founder.data_dir / "state")
+    delete_markers(cluster)
+
+    for node in (founder, second):
+        node.start(wait=False)
+
+    for node in (founder, second):
+        node.wait_until_ready()
+        assert read_ref(node, name, MAIN) == tip
+
+
 def test_the_last_voter_of_a_reduced_cluster_reboots_unattended(start_cluster):
     cluster = start_cluster(voters=2)
     (last, removed), name = cluster.voters, cluster.create_repository()

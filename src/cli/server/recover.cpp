@@ -1,6 +1,7 @@
 #include "cli/server/recover.h"
 
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include "replication/model/history.h"
 #include "replication/model/refs.h"
@@ -13,11 +14,14 @@ namespace weir::cli {
 namespace {
 
 constexpr std::string_view kCloneNotice = R"(
-The result is a clone: the old cluster may go on. To take its place, add --replace.
+The result is a clone: the old cluster may go on. To take its place, add --replace to the
+first run with --accept-data-loss. A clone cannot replace its original afterwards.
 )";
 
 constexpr std::string_view kReplacementNotice = R"(
-The result replaces the old cluster, whose voters stop when they learn of it. For a copy, add --clone.
+The result replaces the cluster with a voter at one of these URLs, which stops when it learns of it:
+  {}
+A cluster with none of them goes on, so stop its voters yourself. For a copy, add --clone.
 )";
 
 constexpr std::string_view kRisks = R"(
@@ -113,6 +117,27 @@ std::optional<std::string_view> report_avoidable_losses(
   return missing_option;
 }
 
+// A clone's state has no URL of its original. If it has no other voter either, --replace would
+// stop no voter.
+void check_replacement_is_possible(const replication::State& state,
+                                   const replication::Member& self) {
+  const replication::Membership membership = get_membership(state);
+  const std::vector<replication::Member> voters = membership.list_voters();
+  if (has_recovery_time(membership) && list_replaced_voter_urls(state).empty() &&
+      voters.size() == 1 && voters.front().url == self.url) {
+    throw Error(ErrorCode::invalid_input,
+                "nothing was changed; an earlier recovery made voter {} a clone, so --replace "
+                "cannot stop the original's voters. Stop them yourself and omit --replace, or "
+                "recover a disk of the original with --replace",
+                self.name);
+  }
+}
+
+std::string describe_replacement(replication::State state) {
+  declare_replacement(state, get_membership(state));
+  return fmt::format(kReplacementNotice, fmt::join(list_replaced_voter_urls(state), "\n  "));
+}
+
 }  // namespace
 
 void recover_cluster(const RecoverOptions& options) {
@@ -120,6 +145,9 @@ void recover_cluster(const RecoverOptions& options) {
   replication::ClusterRecovery recovery(
       config.replica, std::bind_front(has_segment_file, config.replica.data_directory));
   const replication::State& state = recovery.get_state();
+  if (options.is_declared_replacement) {
+    check_replacement_is_possible(state, config.replica.self);
+  }
   print_log_position(config.replica.self.name, recovery);
   for (const replication::RepositoryRecord& repository : list_repositories(state)) {
     fmt::print("  {}: {}\n", repository.name, describe_last_change(state, repository.id));
@@ -131,7 +159,7 @@ void recover_cluster(const RecoverOptions& options) {
   const auto missing_option = report_avoidable_losses(recovery, config.replica, options);
   const bool is_clone = options.is_declared_clone || (!options.is_declared_replacement &&
                                                       !recovery.is_configured_as_old_member());
-  fmt::print("{}{}", is_clone ? kCloneNotice : kReplacementNotice, kRisks);
+  fmt::print("{}{}", is_clone ? std::string(kCloneNotice) : describe_replacement(state), kRisks);
   std::fflush(stdout);
   if (!options.is_confirmed) {
     throw Error(ErrorCode::invalid_input,

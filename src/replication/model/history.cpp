@@ -18,6 +18,8 @@ constexpr uint64_t kCounterGap = uint64_t{1} << 32;
 // Two histories with one origin and N ids each overlap with probability 2 * N / kIdOffsetLimit.
 // Ids stay below 2^53, which JSON readers represent exactly, for at least 500 recoveries.
 constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 44;
+// Above any count of recoveries, and below the number that any correct clock gives.
+constexpr uint64_t kMinRecoveryNumberFromClock = uint64_t{1} << 20;
 
 }  // namespace
 
@@ -76,6 +78,10 @@ uint64_t get_clone_round(const State& state) {
 
 uint64_t count_recoveries(const Membership& membership) {
   return membership.version / kCounterGap;
+}
+
+bool has_recovery_time(const Membership& membership) {
+  return count_recoveries(membership) >= kMinRecoveryNumberFromClock;
 }
 
 uint64_t count_ancestors(Sequence sequence) {

@@ -57,6 +57,8 @@ uint64_t get_clone_round(const State& state);
 // It is a count only for recoveries by earlier releases. Later ones take it from the time, so that
 // it also orders two recoveries that do not descend from each other.
 uint64_t count_recoveries(const Membership& membership);
+// Whether count_recoveries() is taken from the time, and so orders unrelated histories too.
+bool has_recovery_time(const Membership& membership);
 
 // The number of histories from which the history that has `sequence` descends.
 uint64_t count_ancestors(Sequence sequence);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 
 #include "replication/etcd/etcd_process.h"
 #include "replication/rejoin/membership_file.h"
@@ -14,6 +15,13 @@ namespace {
 
 Path get_owner_path(const ReplicaOptions& options) {
   return get_etcd_directory(options) / "owner";
+}
+
+// The state of a new cluster may have been saved before its first history got an id.
+bool has_same_history(const MembershipRecord& record, const State& state) {
+  const HistoryId history_id = get_history_id(state);
+  return history_id == HistoryId{} ? count_recoveries(record.membership) == 0
+                                   : history_id == record.history_id;
 }
 
 }  // namespace
@@ -65,9 +73,10 @@ void check_recovery_is_recorded(const ReplicaOptions& options,
       count_recoveries(stored_membership) > count_recoveries(record->membership)) {
     throw Error(ErrorCode::conflict,
                 "the data in {} is from a recovery that was not run for this voter, and would stop "
-                "its cluster. To rejoin that cluster, empty the directory. To replace it, run "
-                "'weir-server recover' here",
-                quote_text(options.data_directory.string()));
+                "its cluster, which {} lists. To rejoin that cluster, move the directory aside. To "
+                "replace it, run 'weir-server recover' here, with that path as membership_file",
+                quote_text(options.data_directory.string()),
+                quote_text(options.membership_file.string()));
   }
 }
 
@@ -104,6 +113,13 @@ void ask_possible_voters(const ReplicaOptions& options, const State& state, Vote
     if (status ? is_recorded && status->report.has_log : index < required_count) {
       pending_names.push_back(voters[index].name);
     }
+  }
+  // The file is written before any voter has saved the state with that membership, so after a power
+  // loss no answer may have it. The rejoin rules then compare the log positions of its voters.
+  if (!pending_names.empty() && record && has_same_history(*record, state) &&
+      std::ranges::all_of(std::span(statuses).first(required_count),
+                          &std::optional<VoterStatus>::has_value)) {
+    peers.learn_membership(record->membership);
   }
   if (pending_names.empty() || peers.get_membership().version > own.version) {
     return;

@@ -1,6 +1,7 @@
 #include "server/node/config.h"
 
 #include <absl/strings/ascii.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -68,12 +69,19 @@ void read_identity(ConfigTable& table, NodeConfig& config) {
   table.read_path("membership_file", config.replica.membership_file);
 }
 
-// The package makes /etc/weir read-only for the node, and creates the other directory.
+// The package makes /etc/weir read-only for the node, and creates the other directory. A shell
+// of the service's user may be able to write the configuration's directory, or may use a copy of
+// the configuration, and `recover` must still update the service's file.
 Path get_default_membership_file(const Path& config_path, const std::string& node_name) {
   const Path config_directory = std::filesystem::absolute(config_path).parent_path();
   const Path package_directory = "/var/lib/weir-membership";
+  struct stat file_status{};
+  const bool owns_package_file =
+      ::stat((package_directory / node_name).c_str(), &file_status) == 0 &&
+      file_status.st_uid == ::geteuid();
   const bool uses_package_directory =
-      ::access(config_directory.c_str(), W_OK) != 0 && std::filesystem::exists(package_directory);
+      owns_package_file ||
+      (::access(config_directory.c_str(), W_OK) != 0 && std::filesystem::exists(package_directory));
   return uses_package_directory
              ? package_directory / node_name
              : config_directory / (config_path.filename().string() + ".membership");

@@ -110,6 +110,8 @@ bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
 
 void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica) {
   std::set<std::string> keys;
+  const std::string current_token_prefix =
+      make_token_prefix(list_key_prefixes(*replica.get_state()).back());
   // The recovery of an old image writes only under the prefixes that the image knows.
   for (const std::string& key_prefix : list_ancestor_key_prefixes(*replica.get_state())) {
     bucket.list_objects(make_token_prefix(key_prefix),
@@ -128,8 +130,12 @@ void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica) {
     } catch (const Error& error) {
       spdlog::debug("writer token {} has no readable membership: {}", key, error.what());
     }
-    replica.inspect_foreign_membership(membership,
-                                       fmt::format("object {} of the object store", key));
+    // An inherited prefix also has the tokens of abandoned histories. A count of recoveries, which
+    // release 0.3.0 wrote, does not show whether such a history is later than this one.
+    if (key.starts_with(current_token_prefix) || has_recovery_time(membership)) {
+      replica.inspect_foreign_membership(membership,
+                                         fmt::format("object {} of the object store", key));
+    }
   }
 }
 

@@ -1,0 +1,20 @@
+# `recover --replace` claimed to stop voters that it could not name
+
+Found by a model that had not written the code, testing the fixes of recovery.
+
+A replacement stops a cluster through the voters' URLs in its state. In two cases the state has none of them, `recover` printed that the old voters stop, and both clusters acknowledged pushes.
+
+| Trigger | Now |
+|---|---|
+| The disk was recovered as a clone, and then again with `--replace`, as the first run's output seemed to advise | Refused, with the cause. The first run says that the option cannot be added afterwards |
+| Every voter has been replaced since the image | **Open.** `recover` prints the URLs that it stops, and that a cluster with none of them goes on |
+
+The refusal applies only if the clone's sole voter is this one, at the same URL. `--replace` then does exactly what no option does, so no recovery is lost.
+
+| Rejected | Why |
+|---|---|
+| Keep the original's URLs in a clone, for a later `--replace` | The recovery of a staging clone's own lost quorum would stop production |
+| Obey a replacement's token whatever its URLs | The state of a clone made by release 0.3.0 does not show that it is one, so its recovery would stop production too. Telling them apart needs a cluster id that the operator declares |
+
+Tests: `test_a_clone_cannot_be_declared_the_replacement_of_its_original` and `test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement[only new URLs]`. The open case is
+`tests/cases/known/replacement-from-image-of-former-voter-leaves-old-voters-running.sh`.
