@@ -415,7 +415,8 @@ def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_
     push_change(cluster.get_url(name), "refs/heads/recovered", b"second")
 
 
-def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_state", [True, False])
+def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path, has_state):
     """The image's Raft position is later than any of the new history."""
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
@@ -430,6 +431,8 @@ def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, t
         assert add_former_voter(survivor, node).returncode == 0
     others[0].kill()
     replace_data_directory(others[0], image)
+    if not has_state:
+        shutil.rmtree(others[0].data_dir / "state")
     tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
 
     others[0].start()

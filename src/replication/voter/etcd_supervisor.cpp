@@ -154,6 +154,11 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     controller_.suspect_disk();
   }
   lock.lock();
+  // Without a stored membership the log's history is unknown, so its position is not comparable.
+  if (get_membership(*applied_state_.get()).version == 0 && count_recoveries(membership_) > 0 &&
+      std::ranges::any_of(survey.reports, &VoterReport::has_quorum)) {
+    controller_.suspect_disk();
+  }
   observe_member();
   const RejoinDecision decision = controller_.decide(survey);
   const bool has_log = controller_.get_report().has_log;
