@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Known issue: the README describes it.
-# Promise: W26 (after "weir fetch && weir hydrate", local branches work offline, and hydrated blobs stay until "weir evict").
+# Promise: after "weir fetch && weir hydrate", local branches work offline, and hydrated blobs stay until "weir evict".
 # Trigger: a large file of a local branch was staged with "weir add" and pushed before the hydrate. Then a sync switches to main.
 # Expected: with the cluster stopped, "weir sync --no-fetch topic" checks the branch out.
 # Failure: the automatic maintenance has evicted the file, and the sync exits with 6. No setting is changed.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Known issue: the README describes it.
-# Promise: G2 (`deepen-since` works). Git's own server has the same defect.
+# Promise: `deepen-since` works. Git's own server has the same defect.
 # Trigger: `git clone --shallow-since` where one boundary commit is reachable only through another, then `git fetch --unshallow`.
 # Expected: the clone's shallow file names only commits that were sent, and the fetch succeeds.
 # Failure: the server names a boundary commit that it does not send. Each later --unshallow fails with "error in object: unshallow".

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue (race): etcd replays appends that its NOSPACE alarm refused.
-# Promises: B1, B2, C1 (crashes lose nothing acknowledged). No disk is damaged.
+# Promise: crashes lose nothing acknowledged. No disk is damaged.
 # Trigger: etcd's NOSPACE alarm refuses the appends of a push until it times out, and etcd takes its periodic Raft snapshot during
 #   the alarm. The alarm is cleared, a second push to the ref is acknowledged, and the voters crash at once. All start again.
 # Expected: the ref has the acknowledged value, or the voters refuse.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: a rebooted node catches up with no operator), C28 (only a damaged member is replaced.
+# Promise: a rebooted node catches up with no operator; only a damaged member is replaced.
 # Trigger: while voter3 reboots, one bit flips in the leader's etcd database, in a log entry that voter3 lacks. The cluster
 #   has had over 5,000 log entries, so a new member gets a copy of that database as its Raft snapshot.
 # Expected: voter3 rejoins, from the third voter's intact copy or from a state snapshot.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: three voters tolerate the loss of one), C28 (a member is replaced only if it is damaged or was removed.
+# Promise: three voters tolerate the loss of one; a member is replaced only if it is damaged or was removed.
 # Trigger: with retained_log_entries = 20000, voter3 is partitioned while the others append 10,500 log entries, so that its
 #   etcd needs a Raft snapshot. Voter2 dies, and the partition ends.
 # Expected: voter3 catches up, and forms a quorum with voter1.

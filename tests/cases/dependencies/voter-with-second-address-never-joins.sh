@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# Promises: O28 (the setup guide works as written), O22 (the status shows each member's state and cause).
+# Promise: the setup guide works as written; the status shows each member's state and cause.
 # Trigger: each voter's URL names a secondary address of its machine, as with a service address. No fault.
 # Expected: the cluster starts, or a log or the status names the address that is refused.
 # Failure: etcd refuses a peer whose source address is not in its certificate, and logs that below the level that Weir

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: a submit is on the branch once), L17 (submitting a landed commit again succeeds and changes nothing.
+# Promise: a submit is on the branch once; submitting a landed commit again succeeds and changes nothing.
 # Trigger: a merge of a pushed topic, and the topic itself, are submitted in this order and share a batch. A partition of 3 s delays the queue.
 # Expected: the second submit changes nothing, as when it runs after the first.
 # Failure: the topic's commit is on main twice. (One that changes a file is refused with a false conflict instead.)

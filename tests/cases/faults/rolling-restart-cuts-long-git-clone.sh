@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Known issue: the README describes it.
-# Known bug KS55. Promises: B9 (never truncated), C17.
+# Promise: never truncated.
 # Trigger: a clone by stock Git takes 50 s on a slow link, and its node gets SIGTERM, with the default drain_timeout.
 # Expected: a response that still advances is finished.
 # Failure: the pack is cut after 30 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: C17 and C22. A pack ends early only if its node has a fault, the quorum is lost or the store returns wrong bytes.
+# A pack ends early only if its node has a fault, the quorum is lost or the store returns wrong bytes.
 # Trigger: two branches are pushed, the older commit last, and voter2 rejoins with an empty disk. Nothing is merged.
 #   Stock Git makes a shallow clone of all branches from an edge that reads through voter2, which is then killed.
 # Expected: the edge continues from another voter, whose pack has the same bytes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promises: C24 (three voters tolerate the loss of one), C26, and docs/operators/operations.md: "If another voter fails during
+# Promise: three voters tolerate the loss of one, and docs/operators/operations.md: "If another voter fails during
 #   a removal, the removal waits. `member add` with the leaving voter's URL cancels it."
 # Trigger: one of three voters is leaving, and another dies before the removal is complete. (A short pause of the leaving
 #   leader's weir-server only keeps the removal in progress.)

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KC16. Promises L2, W31. Needs root, for a private tmpfs.
+# Needs root, for a private tmpfs.
 # Trigger: the workspace's file system is full when `weir lock` runs.
 # Expected: it exits with 0, takes no lock, or says that the lock was granted.
 # Failure: it exits with 9 and names only the write error, while the server has granted the lock.

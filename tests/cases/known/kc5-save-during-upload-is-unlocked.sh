@@ -1,6 +1,5 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KC5, second trigger. Promise L8 (limit X39).
 # Trigger: the locked file is saved while `weir submit --unlock` uploads. A proxy only stalls the upload.
 # Expected: the file is still locked afterwards, since it has an unsubmitted edit.
 # Failure: the lock is released, with a warning, and another user is granted it.

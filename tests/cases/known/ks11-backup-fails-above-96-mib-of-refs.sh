@@ -1,6 +1,5 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS11, second part. Promises O1, O5.
 # Trigger: the refs of one repository alone exceed 96 MiB: 56,000 refs with names of about 1,000 bytes.
 # Expected: the pushes are refused, or a backup has the repositories.
 # Failure: backup create fails, and writes no snapshot for the other, small repository either.

@@ -1,6 +1,5 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS14. Promises L1, L3, L11 (limit X40).
 # Trigger: ada locks a file that does not exist yet. bob pushes that name in another case, and in another Unicode normalization.
 # Expected: his pushes are refused.
 # Failure: they are accepted, and portable-paths then refuses the lock owner's own files.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS15, a lock from an earlier release. Promises L1, L4, U2. RELEASE_BIN names the programs of release 0.2.0.
+# RELEASE_BIN names the programs of release 0.2.0.
 # Trigger: under 0.2.0, a repository has `trunk` and no default branch, bob has an edit on `unlocked-edit`, and ada locks the file.
 #   After the upgrade, bob copies `unlocked-edit` to `aaa`, which sorts first, and pushes it to `trunk`.
 # Expected: a push of his is refused.

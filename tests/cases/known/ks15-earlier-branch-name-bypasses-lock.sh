@@ -1,6 +1,5 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS15, a lock from before the first branch. Promises L1, L4.
 # Trigger: ada locks a new file in an empty repository, and pushes two versions to `trunk`, so no default branch is set. bob creates
 #   the branch `aaa`, which sorts first, from her first version, merges `trunk` with `-s ours`, and pushes that to both.
 # Expected: a push of his is refused, and `trunk` keeps her latest version.

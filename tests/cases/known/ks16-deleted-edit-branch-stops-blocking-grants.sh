@@ -1,6 +1,5 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS16, first part. Promise L6 (limit X38; L5 allows the deletion itself).
 # Trigger: ada pushes an edit under a lock to `repaint`, and unlocks. bob, who is refused the lock, deletes her branch.
 # Expected: the deletion is refused, or the lock still is, since his HEAD lacks her unmerged edit.
 # Failure: he is granted the lock and pushes a conflicting version to main.

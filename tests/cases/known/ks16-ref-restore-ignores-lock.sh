@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS16, second part. Promises L1 ("Administrators are checked too"), L4 (limit X38).
+# Promise: "Administrators are checked too".
 # Trigger: ada holds a lock and has pushed v2 to main. An administrator runs `weir admin ref restore game main`.
 # Expected: it is refused and names the lock, or the lock is broken explicitly.
 # Failure: main goes back to the superseded v1, with no warning, and ada still holds the lock.

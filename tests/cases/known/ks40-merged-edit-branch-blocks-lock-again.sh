@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# KS40. Promise L6: "An unlocked edit elsewhere blocks nobody" (limit X40).
+# Promise: "An unlocked edit elsewhere blocks nobody".
 # Trigger: ada's edit branch `repaint` is merged after the unlock, and deleted. bob later pushes an unlocked edit of the file to a new branch of that name.
 # Expected: ada, whose HEAD is the trunk, is granted the lock.
 # Failure: it is refused, and names bob's branch.

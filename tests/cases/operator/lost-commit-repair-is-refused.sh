@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Known issue: the README describes it.
-# Promises O8 and O7 (docs/operators/backup.md: after `restore --allow-damage`, "repair the lost objects there"; "for a lost commit ...").
+# Promise: docs/operators/backup.md: after `restore --allow-damage`, "repair the lost objects there"; "for a lost commit ...".
 # Trigger: one commit in the middle of main is damaged in the backup. Another user holds a lock on an unrelated
 #   file. The repository is restored with --allow-damage, and the commit is pushed as the manual says, also with `-o import`.
 # Expected: the push repairs it. Failure: each push fails with "none of 0 peers supplied ...". The checks of paths and locks need

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: `gc --erase` removes every expired byte from the voters' disks), C12 (replaced segments go within minutes.
+# Promise: `gc --erase` removes every expired byte from the voters' disks; replaced segments go within minutes.
 # Trigger: a restore through one voter fails at its last step, and is repeated through another. A load balancer that spreads one
 #   restore's connections should do the same.
 # Expected: the replaced segment is removed. Failure: the first voter holds it for 7 days, and the others for one.

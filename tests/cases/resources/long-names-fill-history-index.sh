@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: O25, C16, C19; operations.md, "Sizing": about 22 bytes of memory for each object, with the history index.
+# Promise: operations.md, "Sizing": about 22 bytes of memory for each object, with the history index.
 # Trigger: one push of 200 KB and 2,000 objects, within every limit. One directory has 1,000 names of 4,096 bytes, and each of 1,000
 #   commits has it under another name. The tip has one file. Each voter has a memory limit of 2 GiB.
 # Expected: the push is refused, or the cluster goes on serving.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: B9, C17, C18; limits.md: "Bulk responses: a few MiB each. By default there is one slot for each 16 MiB of the memory limit".
+# Promise: limits.md: "Bulk responses: a few MiB each. By default there is one slot for each 16 MiB of the memory limit".
 # Trigger: 80 clients clone 40 MB at once, from a node with default settings and a memory limit (RLIMIT_DATA) of 1 GiB.
 #   The limit also counts thread stacks, so the result depends on the core count; it was seen with 32 cores.
 # Expected: each clone is complete, delayed, or refused with a retry hint.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: C16 (a missing history index "costs only time"); git-compatibility.md: `sparse:oid` is supported.
+# Promise: a missing history index "costs only time"; git-compatibility.md: `sparse:oid` is supported.
 # Trigger: a branch changes all 10,000 files of a directory, and then merges main 1,800 times. Each commit on main changes one
 #   other file of that directory.
 # Expected: a clone with a `sparse:oid` filter succeeds, as in 0.3.0.

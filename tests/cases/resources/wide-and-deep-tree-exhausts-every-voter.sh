@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: O25, O27, C16, C19; limits.md: "The history index: at most 1,000,000 paths plus 8 for each object. A commit
+# Promise: limits.md: "The history index: at most 1,000,000 paths plus 8 for each object. A commit
 #   past that is served from its trees".
 # Trigger: one push of 150 KB, within every limit. Its first commit has 1,000 nested directories of 30,000 files each
 #   (1 MB for a tree), and its tip has one file. Each voter has a memory limit of 2 GiB.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: C12. Expired objects are deleted automatically, every eighth of the retention period and at least daily.
+# Expired objects are deleted automatically, every eighth of the retention period and at least daily.
 # Trigger: each voter is restarted with SIGTERM more often than that interval, one at a time. With the defaults, a nightly
 #   rolling restart is enough. Here the retention period is 64 s, so the interval is 8 s.
 # Expected: the commit of a deleted branch is deleted within the retention period, its margin and a few intervals.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Known issue: the README describes it.
-# Promise: B4. An acknowledged push becomes visible everywhere within 5 seconds. This is known bug KS58.
+# An acknowledged push becomes visible everywhere within 5 seconds.
 # Trigger: an edge at a remote site (40 ms round trip, 20 Mbit/s) downloads 45 MB of history of another branch. A small commit is
 #   pushed to main, and is fetched from the edge at once.
 # Expected: the fetch ends within 5 s of the acknowledgment. The script allows 8 s.

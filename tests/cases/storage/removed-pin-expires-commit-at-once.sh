@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promises: C9, W28 and B10. `expired` comes only after the retention period has passed since a ref or a pin last reached
+# `expired` comes only after the retention period has passed since a ref or a pin last reached
 #   the object, and a pin restarts that period.
 # Trigger: one identity has two workspaces that rest on the same commit of a deleted branch, and both pin it. The first
 #   has local work on that commit. In the second, `weir pin --remove` frees the quota.

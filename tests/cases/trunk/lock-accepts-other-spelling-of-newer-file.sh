@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# Promise: L11 (a lock path is refused if it differs from a file of the repository only in case or normalization).
+# Promise: a lock path is refused if it differs from a file of the repository only in case or normalization.
 # Trigger: bob adds art/Villain.psd to main, and ada, who has not synced since, runs `weir lock --new art/villain.psd`.
 # Expected: the lock is refused.
 # Failure: it is granted, since only the tree of her HEAD is compared. bob goes on editing the file, and her version can never be submitted.

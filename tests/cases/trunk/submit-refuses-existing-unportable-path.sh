@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# Promise: L20 ("Paths that are there already can be edited, and carried to other branches than the default one"; rules apply alike to pushes and submits).
+# Promise: "Paths that are there already can be edited, and carried to other branches than the default one"; rules apply alike to pushes and submits.
 # Trigger: main has an imported file aux.c, and a merge of main is submitted to the branch release.
 # Expected: it lands, as the same commit does with a push.
 # Failure: rule 'portable-paths' refuses it. Where a push rule allows only submits, main cannot be merged into the branch.

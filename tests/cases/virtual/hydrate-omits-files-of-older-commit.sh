@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Known issue: the README describes it.
-# Promise V12: after `weir hydrate` the mount works offline ("downloads every file into the Git directory").
+# Promise: after `weir hydrate` the mount works offline ("downloads every file into the Git directory").
 # Trigger: the user keeps a copy of an unedited directory with `mv config config.old`, syncs to a commit that changes those files, and
 #   runs `weir hydrate`. The renamed files are still backed by the blobs of the earlier commit, and hydrate covers only refs.
 # Expected: every file of the mount can be read while the server is down.
