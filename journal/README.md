@@ -234,6 +234,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Nested JSON in a request crashed a voter](bugs/nested-json-crashes-voters.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
 - [A delta or a tag that Git cannot parse was accepted](bugs/objects-that-git-cannot-parse.md)
+- [A voter with a log from before a recovery, and no stored state, never rejoined](bugs/old-image-without-state.md)
 - [A clone lacked a tag that the server had listed](bugs/omitted-tags.md)
 - [The wrong one of two recoveries stopped](bugs/order-of-recoveries.md)
 - [An edge read segments that the voters had removed](bugs/outdated-catalog.md)
@@ -243,6 +244,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Pins missed local work, whose files then expired](bugs/pins-miss-local-work.md)
 - [A mount kept the size 1 after a lost blob was pushed again](bugs/placeholder-size-stays.md)
 - [A power loss after `git commit` damaged the branch](bugs/power-loss-after-commit.md)
+- [A power loss just after a lone voter got its second voter left both waiting](bugs/power-loss-while-second-voter-joins.md)
 - [A push of a commit to a tag's name creates a branch](bugs/push-of-commit-to-tag-creates-branch.md)
 - [A push failed after the merge of a tag from one of several other promisor remotes](bugs/push-of-tag-from-other-promisor.md)
 - [After a name had moved to another cluster, pushes went to the old one](bugs/push-reaches-old-cluster.md)
@@ -265,6 +267,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A repeated `weir unlock` released a later lock of the same workspace](bugs/repeated-unlock-releases-later-lock.md)
 - [A repeated `weir unlock` released the next lock, or denied its own effect](bugs/repeated-unlock-releases-next-lock.md)
 - [Repeated watch events stopped an intact majority](bugs/repeated-watch-events.md)
+- [`recover --replace` claimed to stop voters that it could not name](bugs/replace-stops-nobody.md)
 - [Old voters ignored a recovery at a new URL, and a clone at an old URL stopped production](bugs/replacement-or-clone.md)
 - [After `git pull`, a replayed commit landed again and undid its revert](bugs/replayed-commit-lands-again-through-merge.md)
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
@@ -286,6 +289,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)
 - [An unforced sync replaces a submodule's mirror URL](bugs/sync-replaces-submodule-mirror-url.md)
 - [Thread stacks exhausted the memory limit, and a failed thread start aborted the node](bugs/thread-stacks-exhaust-memory-limit.md)
+- [`recover` and the service used different membership files](bugs/two-membership-files.md)
 - [An undone forced sync deletes Git LFS pointers](bugs/undone-forced-sync-deletes-lfs-pointers.md)
 - [An undone sync discards staged changes](bugs/undone-sync-discards-staged-changes.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)
@@ -294,6 +298,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An unreadable block in the state database or etcd's log was never repaired](bugs/unreadable-block-in-replication-files.md)
 - [An object that the store cut or lost was never rebuilt](bugs/unreadable-store-objects.md)
 - [A forced sync fails on a read-only submodule directory](bugs/unwritable-submodule-directory.md)
+- [An upgrade stopped a recovered cluster for the token of an abandoned history](bugs/upgrade-obeys-abandoned-token.md)
 - [`weir verify` reports a store to a mapping as damage](bugs/verify-calls-mapped-store-damage.md)
 - [`weir verify` reported damage that did not exist](bugs/verify-reports-false-damage.md)
 - [`weir verify` took the trees of another promisor remote for damage](bugs/verify-with-treeless-promisor.md)
