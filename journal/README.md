@@ -169,6 +169,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
 - [A copy of another voter's directory stopped the cluster](bugs/copy-of-another-voter.md)
+- [A crash just after etcd's space alarm loses an acknowledged push (open)](bugs/crash-after-space-alarm.md)
 - [One cut link hid pushes on a voter that reached a majority](bugs/cut-link-hides-pushes.md)
 - [A damaged pack index gave a file another file's bytes](bugs/damaged-pack-index.md)
 - [A dead learner kept other voters out](bugs/dead-learner.md)
@@ -222,6 +223,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A voter with an empty disk, or an image from when it was the only voter, started alone](bugs/lone-voter-starts-alone.md)
 - [du on a full disk made every deletion fail](bugs/lookups-use-up-journal-reserve.md)
 - [One lost tree failed work that did not need it](bugs/lost-object-fails-other-work.md)
+- [Commits with very many parents exhaust the history index (open)](bugs/many-parents-exhaust-history-index.md)
 - [Pushes of many refs exhausted every voter](bugs/many-refs-exhaust-voters.md)
 - [A store to a shared mapping was missed or lost in a mount](bugs/mapped-store-lost.md)
 - [`member add` accepted a node of another cluster](bugs/member-add-accepts-other-cluster.md)
@@ -269,6 +271,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Repeated watch events stopped an intact majority](bugs/repeated-watch-events.md)
 - [`recover --replace` claimed to stop voters that it could not name](bugs/replace-stops-nobody.md)
 - [Old voters ignored a recovery at a new URL, and a clone at an old URL stopped production](bugs/replacement-or-clone.md)
+- [A commit that was replayed on another branch lands again (open)](bugs/replay-on-other-branch-lands-again.md)
 - [After `git pull`, a replayed commit landed again and undid its revert](bugs/replayed-commit-lands-again-through-merge.md)
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
 - [`restore --allow-damage` failed after one of two lost objects was repaired](bugs/restore-fails-after-partial-repair.md)

@@ -33,3 +33,6 @@ part of an index update.
 **Tests.** `duplicate_entries_test.cpp`, and the cases `push-acknowledged-onto-damaged-duplicate-chunk`, `collection-deletes-last-intact-duplicate-chunk`,
 `collection-keeps-duplicate-of-damaged-chunk` and
 `lost-duplicate-object-stops-compaction`.
+
+Two gaps that a later tester found are open, each with a case that is expected to fail. A delta does not use the intact duplicate of its damaged base (`damaged-duplicate-base-cuts-clone`). And `is_lost` is true if any copy is
+damaged, which suits the request for a repair but wrongly refuses a rename (`damaged-duplicate-refuses-rename-of-intact-file`).

@@ -8,4 +8,4 @@ A damaged head, which only barriers read, is reported by the periodic comparison
 
 The leader's copy stays damaged until that entry is trimmed. No voter that has passed it reads it again, so replacing the leader's member would gain nothing.
 
-Tests: `LogThreads.FollowerPassesADamagedEntryWithASnapshot` and `EtcdClientTest.FollowsFromAHeadWhoseEntryIsDamaged`. The script that found the bug passed with the fix, and was removed because it took 75 s.
+Tests: `LogThreads.FollowerPassesADamagedEntryWithASnapshot` and `EtcdClientTest.FollowsFromAHeadWhoseEntryIsDamaged`. The script that found the bug stays too, as the case `damaged-leader-database-keeps-rebooted-voter-out`: a later check found that those tests use only mocks.

@@ -35,7 +35,7 @@ Each peer has a thread (`VoterPoll`), since cancelling the slower peer's call wo
 ## What remains
 
 - A voter of an earlier release lacks the routes and counts as agreeing, so the protection is whole only after the upgrade. A state that forked before it is refused, and needs `state/` deleted.
-- With one of three voters down and the other two different, both refuse. If no majority has the same log, only `recover` helps. etcd's replay after an alarm is detected, not prevented.
+- With one of three voters down and the other two different, both refuse. If no majority has the same log, only `recover` helps. etcd's replay after an alarm is detected, not prevented: see [the case that this misses](crash-after-space-alarm.md).
 
 ## Cost
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: O15 and object-store.md. Throttled requests are retried, and a read that still fails begins an outage.
+# Throttled requests are retried, and a read that still fails begins an outage.
 # Trigger: the store answers each GET of more than one byte with 503 SlowDown. It returns no wrong byte and cuts no response.
 #   Refusing a random 85% of the GET requests for segment objects has the same effect within a minute.
 # Expected: the scrub skips the objects that it cannot read.
