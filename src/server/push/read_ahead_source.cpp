@@ -1,5 +1,6 @@
 #include "server/push/read_ahead_source.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "util/error.h"
@@ -17,6 +18,11 @@ size_t ReadAheadSource::read(MutableByteView buffer) {
     buffer = buffer.first(std::min<uint64_t>(buffer.size(), file_bytes_ - file_offset_));
     file_.value().read_at(file_offset_, buffer);
     file_offset_ += buffer.size();
+    // The ingest needs the space. If the file system cannot free it, it is freed at the end.
+    if (file_offset_ % kMebibyte < buffer.size()) {
+      ::fallocate(file_.value().get_descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+                  static_cast<off_t>(file_offset_));
+    }
     return buffer.size();
   }
   file_.reset();
@@ -44,7 +50,7 @@ void ReadAheadSource::read_ahead() {
 
 bool ReadAheadSource::try_append(ByteView data) {
   try {
-    disk_.check_free_space(data.size());
+    disk_.check_free_space(file_bytes_ + data.size());  // It leaves half of the usable space.
     if (!file_) {
       file_ = File::create_anonymous(directory_);
     }
