@@ -11,3 +11,6 @@ In a replay, the refusal of the merge came before any look at the landed commit 
 **Fix.** `--onto` is suggested only if its range has nothing but the sender's own first-parent commits, and otherwise `git rebase -i`. A submit that cannot be replayed is first checked for landed commits.
 
 **Cost.** One more walk for a refused submit. **Tests:** `tests/cases/trunk/suggested-rebase-returns-removed-commit.sh` and `suggested-rebase-after-pull-undoes-revert.sh`.
+
+The next tester found one more: the refusal named a protected commit although a removed one was above it, and the advice copied that. It now names the newer of the two
+(`suggested-rebase-past-release-returns-removed-commit`).

@@ -142,7 +142,10 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   request.set_workspace_id(get_workspace_id(repository));
   request.set_command_id(generate_nonce());
   const uint64_t repetition_count = count_repetitions(fetcher);
-  RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount});
+  // Without a random delay, parallel commands would supersede each other at every attempt.
+  RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount,
+                          .first_delay = Milliseconds(5),
+                          .max_delay = Milliseconds(1000)});
   do {
     proto::LockResponse response = send_lock_request(fetcher, request, repetition_count);
     if (response.superseding_number() == 0) {

@@ -172,11 +172,14 @@ void BatchBuilder::check_origins(const IdList& commits) const {
     throw Error(ErrorCode::invalid_input, "it would land commit {:.12}, which {}. {}", commit,
                 cause, describe_remedy(commits, commit));
   };
-  if (const auto match =
-          repository_.get_branches().find_protected_commit(snapshot_, branch_, commits)) {
+  const auto match = repository_.get_branches().find_protected_commit(snapshot_, branch_, commits);
+  const std::optional<ObjectId> removed = find_removed_commit(commits);
+  // The remedy keeps the commits above the one that it names, so that must be the newer.
+  if (match && (!removed || std::ranges::find(commits, match->commit) <=
+                                std::ranges::find(commits, *removed))) {
     throw_refusal(match->commit, "belongs to branch " + format_branch(match->branch));
   }
-  if (const std::optional<ObjectId> removed = find_removed_commit(commits)) {
+  if (removed) {
     throw_refusal(*removed, fmt::format("was removed from {}", format_branch(branch_)));
   }
 }
