@@ -186,6 +186,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`weir evict` corrupted a clone without a promisor remote](bugs/evict-without-promisor-remote.md)
 - [Maintenance evicted the blobs of an interrupted sync](bugs/eviction-during-checkout.md)
 - [One failed allocation corrupted the history index](bugs/failed-allocation-corrupts-hash-table.md)
+- [A failed forced sync leaves a filtered file absent (open)](bugs/failed-forced-sync-leaves-filtered-file-absent.md)
 - [One voter's failure during a removal stopped the cluster](bugs/failure-during-removal-stops-cluster.md)
 - [A filtered submodule does not fail over](bugs/filtered-submodule-does-not-fail-over.md)
 - [A power loss after a successful sync lost work that Git had written](bugs/flush-omits-git-files.md)
@@ -196,6 +197,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A forced sync keeps Git LFS pointers](bugs/forced-sync-keeps-lfs-pointers.md)
 - [The status forgot a lost object when all voters restarted](bugs/forgotten-damage.md)
 - [The check of free space is too low](bugs/free-space-check-is-too-low.md)
+- [A full index met an unsafe name outside the profile](bugs/full-index-meets-unsafe-name.md)
 - [`git gc` deleted pushed or deepened history in a shallow workspace](bugs/gc-deletes-history-in-shallow-workspace.md)
 - [`git gc` deleted the only copy of committed or stashed files](bugs/gc-deletes-work-below-promisor-tree.md)
 - [The generated index made clean files look changed](bugs/generated-index-lacks-stat-data.md)
@@ -241,6 +243,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The wrong one of two recoveries stopped](bugs/order-of-recoveries.md)
 - [An edge read segments that the voters had removed](bugs/outdated-catalog.md)
 - [Refusals without a retry hint, and a queue without keepalives](bugs/overload-without-hint-or-keepalive.md)
+- [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
 - [A paused daemon or mount blocked commands for ever](bugs/paused-daemon-blocks-commands.md)
 - [A leader that was paused in a sweep stopped all pushes](bugs/paused-leader-holds-sweep.md)
 - [Pins missed local work, whose files then expired](bugs/pins-miss-local-work.md)
@@ -279,11 +282,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [A shallow `git fetch` does not retry](bugs/shallow-fetch-does-not-retry.md)
+- [A shallow fetch repeated a permanent refusal](bugs/shallow-fetch-repeats-permanent-refusal.md)
 - [A silent server held a read far beyond weir.retryTimeout](bugs/silent-server-exceeds-retry-timeout.md)
 - [One slow clock revived an expired token](bugs/slow-clock-revives-expired-token.md)
 - [A small push exhausted or stalled the history index on every voter](bugs/small-push-exhausts-history-index.md)
 - [A sparse filter ran on after its client had left](bugs/sparse-filter-runs-after-client-leaves.md)
 - [The sparse index that Weir turned on lost staged changes](bugs/sparse-index-default.md)
+- [A spooled push needed twice its size on disk](bugs/spooled-push-needs-twice-its-space.md)
 - [A former leader served stale refs after a handover](bugs/stale-read-after-handover.md)
 - [The fault `store-hung` failed when its threads started late](bugs/store-hung-starts-late.md)
 - [A stop during git gc prevented the next mount](bugs/stray-git-directory-blocks-mount.md)

@@ -44,12 +44,14 @@ bool omits_trees(std::string_view spec) {
 }
 
 // The server reports a failure there once it has begun its response, as while a request is queued.
+// The band has no code. Any message but that of an overload goes to Git, and is not repeated.
 void throw_if_error_band(ByteView response) {
   MemorySource source(response);
   git::PacketReader reader(source);
   for (git::Packet packet = reader.read_packet(); packet.type != git::PacketType::end_of_input;
        packet = reader.read_packet()) {
-    if (packet.payload.starts_with(static_cast<char>(git::Band::error))) {
+    if (packet.payload.starts_with(static_cast<char>(git::Band::error)) &&
+        packet.payload.find("overloaded") != ByteView::npos) {
       throw Error(ErrorCode::unavailable, "remote error: {}",
                   escape_text(packet.get_line().substr(1)));
     }

@@ -252,14 +252,15 @@ class Checkout {
     return is_any_marked;
   }
 
-  // A full index cannot list a directory past the limits for trees. A sparse index has one entry
-  // for it, if it is outside the profile.
+  // A full index cannot list a directory past the limits for trees, or with an unsafe name. A
+  // sparse index has one entry for it, if it is outside the profile.
   WorkingTreePlan plan_within_limits() {
     try {
       return plan_checkout(repository_.get_objects(), old_index_, options_);
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::limit_exceeded || options_.uses_sparse_index ||
-          intent_.sparse == SparseState() ||
+      const bool is_refused = error.get_code() == ErrorCode::limit_exceeded ||
+                              error.get_code() == ErrorCode::invalid_input;
+      if (!is_refused || options_.uses_sparse_index || intent_.sparse == SparseState() ||
           !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
         throw;
       }

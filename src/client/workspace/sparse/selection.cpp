@@ -6,6 +6,7 @@
 #include "client/store/lock_file.h"
 #include "client/workspace/attributes/conversion.h"
 #include "git/commit.h"
+#include "git/object_check.h"
 #include "git/tree_diff.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -97,16 +98,22 @@ std::vector<ConfigScope> list_default_sparse_index_scopes(const LocalRepository&
   return scopes;
 }
 
-// Whether the tree of HEAD is past the limits for trees, so that no full index can list it.
+// Whether the tree of HEAD is past the limits for trees or has an unsafe name, so that no full
+// index can list it.
 bool is_head_past_limits(LocalRepository& repository) {
   const ObjectStore& objects = repository.get_objects();
   try {
+    bool has_unsafe_name = false;
     if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
       const Bytes content = objects.read(*head, git::ObjectType::commit);
       git::diff_trees(objects, {}, git::parse_commit(objects.get_algorithm(), content).tree,
-                      [](const git::TreeChange& /*change*/) { return true; });
+                      [&](const git::TreeChange& change) {
+                        has_unsafe_name |= !git::is_safe_entry_name(change.new_entry->name,
+                                                                    change.new_entry->mode);
+                        return true;
+                      });
     }
-    return false;
+    return has_unsafe_name;
   } catch (const Error& error) {
     return error.get_code() == ErrorCode::limit_exceeded;  // A checkout reports any damage.
   }
@@ -255,7 +262,7 @@ bool uses_sparse_index(const LocalRepository& repository, bool is_state_written)
     return *value &&
            (is_state_written || config.get_bool("core.sparsecheckoutcone").value_or(false));
   }
-  return is_state_written && !is_sparse_checkout_enabled(config) && !repository.has_all_trees();
+  return is_state_written && !repository.has_all_trees();
 }
 
 bool can_enable_sparse_index(const Config& config, bool is_state_written) {
@@ -266,8 +273,8 @@ bool can_enable_sparse_index(const Config& config, bool is_state_written) {
 void enable_sparse_index(const GitDirectory& directory, std::string_view limit_error,
                          Progress& progress) {
   update_config(directory, {{kSparseIndexKey, {"true"}}}, ConfigScope::worktree);
-  progress.warn(fmt::format("setting index.sparse=true, because a full index exceeds a limit: {}",
-                            limit_error));
+  progress.warn(
+      fmt::format("setting index.sparse=true, because a full index is refused: {}", limit_error));
 }
 
 void update_sparse_settings(LocalRepository& repository) {
