@@ -35,8 +35,8 @@ std::vector<uint64_t> list_healthy_peer_ids(VoterClient& peers,
   std::vector<uint64_t> ids;
   for (size_t index = 0; index < voters.size(); ++index) {
     const EtcdMember* member = find_etcd_member(members, voters[index]);
-    if (member != nullptr && voters[index].name != excluded_voter.name && statuses[index] &&
-        statuses[index]->report.has_quorum) {
+    if (member != nullptr && !member->is_learner && voters[index].name != excluded_voter.name &&
+        statuses[index] && statuses[index]->report.has_quorum) {
       ids.push_back(member->id);
     }
   }
@@ -47,8 +47,11 @@ void remove_leaving_member(EtcdClient& etcd, VoterClient& peers,
                            const std::vector<EtcdMember>& members, const Member& voter,
                            bool is_self, const std::stop_token& stop_token) {
   const EtcdMember& member = *find_etcd_member(members, voter);
-  const size_t remaining_count = std::ranges::count_if(
+  const size_t voting_count = std::ranges::count_if(
       members, [&](const EtcdMember& other) { return !other.is_learner && other.id != member.id; });
+  // A voter that rejoins as a learner has no vote in etcd, but MajorityLog still counts it.
+  const size_t remaining_count =
+      std::max(voting_count, peers.get_membership().list_active_voters().size());
   const std::vector<uint64_t> healthy_ids =
       list_healthy_peer_ids(peers, members, voter, stop_token);
   if (healthy_ids.size() < get_majority(remaining_count)) {
