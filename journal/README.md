@@ -246,6 +246,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
 - [A paused daemon or mount blocked commands for ever](bugs/paused-daemon-blocks-commands.md)
 - [A leader that was paused in a sweep stopped all pushes](bugs/paused-leader-holds-sweep.md)
+- [A renewal of pins shifted a test's fault point](bugs/pin-renewal-shifts-fault-point.md)
 - [Pins missed local work, whose files then expired](bugs/pins-miss-local-work.md)
 - [A mount kept the size 1 after a lost blob was pushed again](bugs/placeholder-size-stays.md)
 - [A power loss after `git commit` damaged the branch](bugs/power-loss-after-commit.md)
@@ -279,6 +280,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
 - [`restore --allow-damage` failed after one of two lost objects was repaired](bugs/restore-fails-after-partial-repair.md)
 - [After a restore into a new cluster, no record of a submit expired](bugs/restore-stops-expiry-of-submit-records.md)
+- [A resumed clone failed on the lock of its own killed Git](bugs/resumed-clone-meets-git-lock.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [A shallow `git fetch` does not retry](bugs/shallow-fetch-does-not-retry.md)

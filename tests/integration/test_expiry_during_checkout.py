@@ -111,6 +111,9 @@ def test_undo_restores_a_partly_written_file(branch, workspace, tmp_path, fault)
     record_calls(["sync", branch.base], recorded)
     (tmp_path / "recorded.log").unlink()
     workspace.run_weir("sync", branch.base)
+    # A renewal of pins adds calls. Without the marker it is due in both runs.
+    for directory in (recorded, workspace.path):
+        (directory / ".git/weir/pins-renewed").unlink()
     calls = [call for call in record_calls(arguments, recorded) if call[0] != "rename-from"]
     env = inject_faults(**{fault: calls.index(("write", recorded / "README"))})
     assert workspace.run_weir(*arguments, env=env, check=False).returncode != 0

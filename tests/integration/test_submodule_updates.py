@@ -332,6 +332,18 @@ def test_a_clone_resumes_after_a_kill_at_any_git_command(origin, library, tmp_pa
     run_weir("verify", "--clean", cwd=root)
 
 
+def test_a_clone_resumes_after_git_was_killed_in_a_change_of_the_configuration(
+    origin, library, tmp_path
+):
+    arguments = ["clone", "--recurse-submodules", origin.url, "workspace"]
+    kill_after_trace_lines(arguments, tmp_path, tmp_path / "trace", 13)
+    root = tmp_path / "workspace"
+    assert (root / ".git/weir-unfinished-clone").exists()
+    (root / ".git/config.lock").touch()
+    run_weir(*arguments, cwd=tmp_path)
+    assert (root / "lib/file").read_text() == "1"
+
+
 @pytest.mark.parametrize("version", ["packaged", "newest"])
 def test_a_copy_of_a_mount_cannot_reach_a_submodule_that_git_initialized(origin, library, version):
     git = Git(str(find_git_program(version)))

@@ -10,6 +10,7 @@
 #include "client/host_store/host_store.h"
 #include "client/promises/pins.h"
 #include "client/remote_helper/setup.h"
+#include "client/store/lock_file.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/state/layout.h"
@@ -108,6 +109,9 @@ bool CloneBuilder::try_populate(const GitDirectory& directory, WorkTreeKind kind
   LocalRepository repository(directory);
   ObjectFetcher fetcher(repository, progress_);
   const WorkspaceLock lock(repository, fetcher);
+  if (!is_new_) {
+    remove_abandoned_git_locks(directory);  // A killed run may have reached the submodules.
+  }
   list_refs(fetcher);
   if (listing_.algorithm != directory.algorithm) {
     return false;
