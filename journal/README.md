@@ -167,6 +167,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A byte order mark in `ca.pem` kept a voter from ever being ready](bugs/byte-order-mark-in-certificate.md)
 - [A large chunked request never counted as received](bugs/chunked-request-never-received.md)
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
+- [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
 - [A copy of another voter's directory stopped the cluster](bugs/copy-of-another-voter.md)
 - [A crash just after etcd's space alarm loses an acknowledged push (open)](bugs/crash-after-space-alarm.md)

@@ -44,13 +44,16 @@ pid_t read_parent_pid(std::string_view pid) {
   return static_cast<pid_t>(parse_unsigned(read_process_status_field(pid, 1)).value_or(0));
 }
 
-// For any fatal signal, the kernel makes SIGKILL pending in each thread of the process.
+// For any fatal signal, the kernel makes SIGKILL pending in each thread of the process, until that
+// thread begins to exit. A SIGKILL that was sent to the process stays in its shared set.
 bool has_fatal_signal(pid_t thread_id) {
-  constexpr std::string_view kLabel = "\nSigPnd:";
   const Bytes status = read_process_file(std::to_string(thread_id), "status");
-  const size_t start = status.find(kLabel);
-  return start != Bytes::npos &&
-         (std::strtoull(&status[start + kLabel.size()], nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
+  const auto has_kill_signal = [&](std::string_view label) {
+    const size_t start = status.find(label);
+    return start != Bytes::npos &&
+           (std::strtoull(&status[start + label.size()], nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
+  };
+  return has_kill_signal("\nSigPnd:") || has_kill_signal("\nShdPnd:");
 }
 
 // A line of /proc/locks is such as "1: FLOCK ADVISORY WRITE PID MAJOR:MINOR:INODE 0 EOF".

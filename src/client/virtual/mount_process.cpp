@@ -20,6 +20,7 @@
 #include "client/virtual/state/locked_workspace.h"
 #include "util/child_process.h"
 #include "util/environment.h"
+#include "util/process_info.h"
 #include "util/schema.h"
 #include "util/stop_signal.h"
 #include "util/text.h"
@@ -162,7 +163,8 @@ class Mount {
       *status.mutable_checkout() = get_checkout();
       return status.SerializeAsString();
     });
-    add(kOfferTokenMethod, [this](ByteView offer) {
+    server_.add_handler(kOfferTokenMethod, [this](ByteView offer, const std::stop_token& token) {
+      wait_for_exit_if_daemon_died(token);
       rescue_hidden_files();
       return Bytes(accept_token_offer(offer) ? "new" : "");
     });
@@ -187,6 +189,14 @@ class Mount {
     add(kListMappableFilesMethod, [this](ByteView) { return encode_paths(list_mappable_paths()); });
     add(kUnmountMethod, [this](ByteView) { return unmount(false); });
     add(kDetachMethod, [this](ByteView) { return unmount(true); });
+  }
+
+  // A command takes a response as proof that the mount will last. The signal of the daemon's death
+  // can arrive after a command that was started later than the kill.
+  void wait_for_exit_if_daemon_died(const std::stop_token& stop_token) const {
+    if (has_daemon_died || has_fatal_signal(daemon_pid_) || ::getppid() != daemon_pid_) {
+      sleep_unless_stopped(stop_token, std::chrono::years(1));
+    }
   }
 
   std::vector<std::string> list_mappable_paths() {
@@ -299,6 +309,7 @@ class Mount {
     ::malloc_trim(0);
   }
 
+  const pid_t daemon_pid_ = ::getppid();
   LockedWorkspace& workspace_;
   const VirtualStatePaths paths_ = workspace_.get_paths();
   LoggedProgress progress_;
