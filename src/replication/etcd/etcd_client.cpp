@@ -127,9 +127,21 @@ ByteView extract_log_entry(ByteView raft_entry_data) {
 EtcdClient::EtcdClient(const ReplicaOptions& options)
     : url_(get_etcd_client_url(options) + "/v3/"),
       election_timeout_(options.etcd.election_timeout),
+      quota_bytes_(options.etcd.quota_bytes),
       http_({.tls = options.tls}) {}
 
+// etcd's NOSPACE alarm refuses a put after Raft has committed it, and a member that restarts after
+// the alarm may apply that put. So the quota is enforced before the proposal, and nothing is
+// proposed during an alarm, which a member of a release before 0.4.0 can still raise.
 void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
+  const EtcdStatus status = read_status(deadline, stop_token);
+  if (status.has_alarm) {
+    throw Error(ErrorCode::unavailable, "etcd's NOSPACE alarm is raised");
+  }
+  if (status.database_bytes > quota_bytes_) {
+    throw Error(ErrorCode::unavailable, "etcd's database has {}, and etcd.quota is {}",
+                format_byte_count(status.database_bytes), format_byte_count(quota_bytes_));
+  }
   const Bytes head = wrap_in_envelope(serialize(compute_checksum(entry)));
   const Json operations = Json::array(
       {{{"request_put", make_put(kEntryKey, entry)}}, {{"request_put", make_put(kHeadKey, head)}}});
@@ -222,8 +234,12 @@ void EtcdClient::set_origin(const LogPosition& position) {
 }
 
 EtcdStatus EtcdClient::read_status(const std::stop_token& stop_token) {
-  const Json status = call_gateway(http_, url_ + "maintenance/status", Json::object(),
-                                   get_deadline_after(kControlTimeout), stop_token);
+  return read_status(get_deadline_after(kControlTimeout), stop_token);
+}
+
+EtcdStatus EtcdClient::read_status(Deadline deadline, const std::stop_token& stop_token) {
+  const Json status =
+      call_gateway(http_, url_ + "maintenance/status", Json::object(), deadline, stop_token);
   const Json& errors = get_field(status, "errors");
   return {.is_leader = get_integer_field(status, "leader") ==
                        get_integer_field(get_field(status, "header"), "member_id"),

@@ -45,6 +45,7 @@ class EtcdClient final : public Log {
  public:
   explicit EtcdClient(const ReplicaOptions& options);
 
+  // Proposes nothing while the member's database exceeds its quota, or an alarm is raised.
   void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
   LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
   void follow(const LogPosition& position, EntryVisitor visitor,
@@ -80,9 +81,11 @@ class EtcdClient final : public Log {
   struct Bounds;
   Bounds read_bounds(Deadline deadline, const std::stop_token& stop_token);
   void record_read(const EtcdRead& read);
+  EtcdStatus read_status(Deadline deadline, const std::stop_token& stop_token);
 
   const std::string url_;
   const Milliseconds election_timeout_;
+  const uint64_t quota_bytes_;
   net::HttpClient http_;
   mutable std::mutex mutex_;  // Guards `last_read_`.
   EtcdRead last_read_;

@@ -31,6 +31,9 @@ void add_tls_arguments(std::vector<std::string>& arguments, const net::TlsCreden
     arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, tls.ca_file.string()));
     arguments.push_back(fmt::format("{}client-cert-auth=true", prefix));
   }
+  // etcd would also require a peer's source address in its certificate, which fails for a secondary
+  // address or NAT. The node's own port does not. The certificate's signature is still verified.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
 }
 
 // Founding members must agree on each other's names, and a joining member knows only their URLs.
@@ -71,7 +74,8 @@ std::vector<std::string> make_arguments(const ReplicaOptions& options,
       "--strict-reconfig-check=false",
       // etcd keeps this many Raft entries in memory.
       "--snapshot-count=5000",
-      fmt::format("--quota-backend-bytes={}", options.etcd.quota_bytes),
+      // With no quota, etcd never raises its NOSPACE alarm. See EtcdClient::append().
+      "--quota-backend-bytes=-1",
       "--logger=zap",
       // At level warn, etcd logs a line about the client certificate for every write.
       "--log-level=error",

@@ -23,9 +23,10 @@ bool has_free_quota(const EtcdStatus& status, uint64_t quota_bytes) {
 
 // etcd reuses free pages, so a leader, whose pause would delay everyone, waits until it must.
 bool needs_defragmentation(const EtcdStatus& status, uint64_t quota_bytes, bool is_pause_over) {
-  // `used_bytes` counts the pages that a trim has freed until later writes, which the alarm
-  // forbids, and which an idle cluster does not make.
-  if ((status.has_alarm && !has_free_quota(status, quota_bytes)) ||
+  // `used_bytes` counts the pages that a trim has freed until later writes, which the quota and the
+  // alarm forbid, and which an idle cluster does not make.
+  if (status.database_bytes > quota_bytes ||
+      (status.has_alarm && !has_free_quota(status, quota_bytes)) ||
       (is_pause_over && status.database_bytes > quota_bytes / kUrgentSizeDivisor)) {
     return true;
   }
@@ -63,6 +64,11 @@ EtcdStatus reclaim_etcd_space(EtcdClient& etcd, const ReplicaOptions& options,
     next_defragmentation_time = get_deadline_after(
         std::min<Clock::duration>(kPauseFactor * (Clock::now() - start), kMaxPause));
     status = etcd.read_status(stop_token);
+  }
+  if (status.database_bytes > options.etcd.quota_bytes) {
+    spdlog::warn("this voter appends nothing: etcd's database has {}, and etcd.quota is {}",
+                 format_byte_count(status.database_bytes),
+                 format_byte_count(options.etcd.quota_bytes));
   }
   // The alarm of a dead member would stop the cluster for good, so all are cleared. A member that
   // is still full raises its own again.

@@ -1,5 +1,5 @@
 // Keeps etcd's database below its quota with no operator: the leader trims the log, and each voter
-// defragments its own member and clears the NOSPACE alarm.
+// defragments its own member and clears a NOSPACE alarm that an earlier release has raised.
 
 #pragma once
 

@@ -16,7 +16,7 @@ struct EtcdOptions {
   std::string peer_listen_host = "127.0.0.1";
   // A follower suspects the leader after one to two times this. It must exceed five round trips.
   Milliseconds election_timeout{500};
-  // etcd refuses writes while a member's database is larger. The log is kept far below it.
+  // A voter appends nothing while its member's database is larger. The log is kept far below it.
   uint64_t quota_bytes = 8 * kGibibyte;
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr std::chrono::seconds kComparisonInterval{2};
 constexpr std::chrono::seconds kComparisonTimeout{2};
 constexpr Milliseconds kConfirmationTimeout = 3 * kEntryPollTimeout;
+// From this level on every voter has the routes, so a status 404 comes from another program.
+constexpr FormatLevel kConfirmationFormatLevel = 4;
 
 }  // namespace
 
@@ -62,7 +64,8 @@ std::optional<typename Call::Response> MajorityLog::call_voter(const Member& vot
   try {
     return peers_.call(voter, call, deadline, stop_token);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) {
+    if (error.get_code() != ErrorCode::not_found ||
+        get_format_level(*applied_state_.get_staged()) >= kConfirmationFormatLevel) {
       throw;
     }
     return std::nullopt;

@@ -16,7 +16,7 @@
 // A voter confirms entries only after it has written a continuity marker that covers them. So a
 // rollback of its files to before a published entry invalidates the marker (rejoin_controller.h).
 //
-// A voter of a release before 0.4.0 lacks both calls, and counts as agreeing.
+// A voter of a release before 0.4.0 lacks both calls, and counts as agreeing below format level 4.
 
 #pragma once
 
@@ -50,7 +50,7 @@ class MajorityLog final : public Log {
 
  private:
   std::vector<Member> list_confirming_voters() const;
-  // Returns nullopt if `voter` lacks the route.
+  // Returns nullopt if `voter` lacks the route, and the format level allows that.
   template <typename Call>
   std::optional<typename Call::Response> call_voter(const Member& voter, const Call& call,
                                                     Deadline deadline,

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue (race): etcd replays appends that its NOSPACE alarm refused.
 # Promise: crashes lose nothing acknowledged. No disk is damaged.
 # Trigger: etcd's NOSPACE alarm refuses the appends of a push until it times out, and etcd takes its periodic Raft snapshot during
 #   the alarm. The alarm is cleared, a second push to the ref is acknowledged, and the voters crash at once. All start again.

@@ -1,8 +1,7 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: the setup guide works as written; the status shows each member's state and cause.
 # Trigger: each voter's URL names a secondary address of its machine, as with a service address. No fault.
-# Expected: the cluster starts, or a log or the status names the address that is refused.
+# Expected: the cluster starts.
 # Failure: etcd refuses a peer whose source address is not in its certificate, and logs that below the level that Weir
 #   selects. The cluster never gets a quorum, and no log names the cause.
 # CONTROL=1 uses the primary addresses.
@@ -17,5 +16,4 @@ curl -s ${URL[voter1]}/readyz >$WORK/readiness.log
 weir admin status >$WORK/status.log 2>&1
 create_first_token 2>>$WORK/status.log
 cat $WORK/{voter1,readiness,status}.log $WORK/cluster/voter1/data/etcd.log
-grep -qE '10\.9\.0\.[123]\b' $WORK/*.log $WORK/cluster/*/data/etcd.log ||
-  report_wrong "no quorum after 40 s, and no log names a refused source address"
+report_wrong "no quorum after 40 s"

@@ -8,6 +8,7 @@
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/state/state_machine.h"
 #include "replication/test_cluster.h"
+#include "support/error_matchers.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -46,10 +47,12 @@ class EtcdClientTest : public testing::Test {
   const Bytes second = encode_entry(2, {});
   std::map<std::string, std::string> bodies;
   std::atomic<int> defragmentation_count = 0;
+  std::atomic<int> transaction_count = 0;
   net::HttpServer server{{.address = {"127.0.0.1", 0}},
                          [this](net::Request& request, net::Response& response) {
                            request.read_body(kMebibyte);
                            defragmentation_count += request.path.ends_with("defragment") ? 1 : 0;
+                           transaction_count += request.path.ends_with("txn") ? 1 : 0;
                            response.send(net::kJsonContentType, bodies.at(request.path));
                          }};
   TemporaryDirectory directory;
@@ -84,6 +87,33 @@ TEST_F(EtcdClientTest, DefragmentsALargeDatabaseThatReportsNoFreePages) {
   next_time = Clock::now();
   reclaim_etcd_space(etcd, options, next_time, {});
   EXPECT_EQ(defragmentation_count, 1);
+}
+
+TEST_F(EtcdClientTest, ProposesNoEntryPastTheQuotaOrDuringAnAlarm) {
+  bodies["/v3/kv/txn"] = "{}";
+  const auto append_entry = [&] { etcd.append(first, get_deadline_after(kTestTimeout), {}); };
+  for (const char* status : {R"({"dbSize": "1001"})", R"({"errors": ["alarm:NOSPACE"]})"}) {
+    bodies["/v3/maintenance/status"] = status;
+    EXPECT_THAT(append_entry, ThrowsError(ErrorCode::unavailable));
+  }
+  EXPECT_EQ(transaction_count, 0);
+  bodies["/v3/maintenance/status"] = R"({"dbSize": "1000"})";
+  append_entry();
+  EXPECT_EQ(transaction_count, 1);
+}
+
+// A member that restarts after an alarm may apply the puts that the alarm has refused.
+TEST(EtcdClient, RaisesNoAlarmPastTheQuota) {
+  TestCluster cluster({.voter_count = 1, .etcd_quota_bytes = kMebibyte});
+  ReplicaOptions options = cluster.get_options(0);
+  options.etcd.quota_bytes = kGibibyte;
+  EtcdClient etcd(options);
+  const Bytes data(400 * kKibibyte, 'x');
+  for (uint64_t nonce = 1; nonce <= 20; ++nonce) {
+    const RequestPart part{.request_id = {0, nonce}, .part_count = 2, .data = data};
+    etcd.append(encode_entry(nonce, {part}), get_deadline_after(kTestTimeout), {});
+    ASSERT_FALSE(etcd.read_status({}).has_alarm);
+  }
 }
 
 // A deposed leader can answer any other kind of read from its old state.

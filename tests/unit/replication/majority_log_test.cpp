@@ -5,6 +5,7 @@
 #include "replication/log/appender.h"
 #include "replication/log/log_follower.h"
 #include "replication/log/read_barrier.h"
+#include "replication/model/format_level.h"
 #include "replication/test_cluster.h"
 #include "replication/test_values.h"
 
@@ -192,6 +193,21 @@ TEST_F(MajorityLogTest, WorksBesideVotersOfAnEarlierRelease) {
   voters[2].lacks_routes = true;
   start_voters({1, 2}, {1, 2});
   EXPECT_EQ(voters[0].read_position().sequence, 2);
+}
+
+TEST_F(MajorityLogTest, CountsNoAbsentRouteAsAgreementAtFormatLevel4) {
+  start_voters({}, {});
+  const Bytes entry = encode_entry(1, split_request({}, encode_command(RaiseFormatLevel{4})));
+  for (Voter& voter : voters) {
+    voter.member_log.append(entry, Deadline::max(), {});
+  }
+  ASSERT_EQ(voters[0].read_position().sequence, 1);
+  voters[1].lacks_routes = true;
+  voters[2].lacks_routes = true;
+  EXPECT_THAT([&] { voters[0].read_position(kShortTimeout); }, ThrowsError(ErrorCode::unavailable));
+  voters[0].member_log.append(encode_entry(2, {}), Deadline::max(), {});
+  const StatePtr state = voters[0].state.wait_for(2, get_deadline_after(kShortTimeout));
+  EXPECT_EQ(state->get_position().sequence, 1);
 }
 
 TEST(LogThreads, ContinueAfterAFailedAllocation) {
