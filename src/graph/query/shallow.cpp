@@ -39,7 +39,8 @@ Cut cut_at_depth(const CommitGraph& graph, const CommitList& tips, uint32_t dept
   return {std::move(visited), std::move(level)};
 }
 
-Cut cut_at_range(const CommitGraph& graph, const CommitList& wants, const DepthLimit& limit) {
+Cut cut_at_range(const CommitGraph& graph, const CommitList& wants, const CommitSet& client_shallow,
+                 const DepthLimit& limit) {
   const CommitList commits = list_commits(
       graph, {.included = wants, .excluded = limit.excluded, .min_commit_time = limit.since});
   if (commits.empty()) {
@@ -55,6 +56,17 @@ Cut cut_at_range(const CommitGraph& graph, const CommitList& wants, const DepthL
       cut.boundary.push_back(position);
     }
   }
+  // A boundary commit hides all of its parents, also selected ones. A commit that is not sent must
+  // not become shallow, because Git cannot unshallow a commit that it lacks.
+  CommitList tips = wants;
+  std::ranges::copy_if(client_shallow, std::back_inserter(tips),
+                       [&](CommitPosition position) { return cut.interior.contains(position); });
+  std::erase_if(tips, std::not_fn(is_selected));
+  const CommitList sent = list_commits(
+      graph, {.included = tips, .shallow = {cut.boundary.begin(), cut.boundary.end()}});
+  std::erase_if(cut.boundary, [&](CommitPosition position) {
+    return !std::ranges::binary_search(sent, position, std::greater());
+  });
   return cut;
 }
 
@@ -89,7 +101,7 @@ Cut deepen_boundary(const CommitGraph& graph, const CommitList& wants,
 Cut compute_cut(const CommitGraph& graph, const CommitList& wants, const CommitSet& client_shallow,
                 const DepthLimit& limit) {
   if (limit.depth == 0) {
-    return cut_at_range(graph, wants, limit);
+    return cut_at_range(graph, wants, client_shallow, limit);
   }
   if (limit.since || !limit.excluded.empty()) {
     throw Error(ErrorCode::invalid_input,
