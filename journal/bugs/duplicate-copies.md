@@ -28,11 +28,18 @@ would still fail, and two segments can be damaged in different entries.
 **Cost.** A push reads the chunk index once more for each chunk that it reuses, and reads every duplicate. `list_copies` waits for the in-memory
 part of an index update.
 
-**Not covered.** A pack copies whole blocks of commits and trees without the encoder's fallback, so there only a duplicate with the same bytes helps.
-
 **Tests.** `duplicate_entries_test.cpp`, and the cases `push-acknowledged-onto-damaged-duplicate-chunk`, `collection-deletes-last-intact-duplicate-chunk`,
 `collection-keeps-duplicate-of-damaged-chunk` and
 `lost-duplicate-object-stops-compaction`.
 
-Two gaps that a later tester found are open, each with a case that is expected to fail. A delta does not use the intact duplicate of its damaged base (`damaged-duplicate-base-cuts-clone`). And `is_lost` is true if any copy is
-damaged, which suits the request for a repair but wrongly refuses a rename (`damaged-duplicate-refuses-rename-of-intact-file`).
+## Three gaps in the fallback
+
+Another model found the first two, and the third was known.
+
+- **A delta did not use the intact duplicate of its damaged base**, so every clone was cut (`damaged-duplicate-base-cuts-clone`). `read_any_copy` now tries the object's other copies, and then, for each copy, the nearest base that is readable
+  in another segment. Reads, the pack encoder and merges share it. It follows one such hop, because two segments may each store the other's base as a delta.
+- **One damaged copy refused a rename** (`damaged-duplicate-refuses-rename-of-intact-file`). `is_lost` is true if any copy is damaged, which suits the request for a repair. The check of a push now uses `is_unrecoverable`, which follows the same
+  fallbacks as a read. It checks the durable bytes and does not simply read the blob, since a cache could hide a loss.
+- **A pack copied whole blocks of commits and trees** without the fallback. If such a block is unreadable and an entry has another copy, the encoder now goes on entry by entry.
+
+A read still does not fall back between a blob that is stored in chunks and one that is stored whole.

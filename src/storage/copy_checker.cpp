@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "storage/chunk_reader.h"
+#include "storage/duplicate_reader.h"
 #include "util/error.h"
 
 namespace weir::storage {
@@ -45,10 +46,6 @@ bool CopyChecker::is_readable(const ObjectReader& reader, Ordinal ordinal) {
 }
 
 bool CopyChecker::is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline) {
-  const auto is_loss = [&](const EntryLocation& entry, ReadResult result) {
-    return result == ReadResult::damaged ||
-           (result == ReadResult::unavailable && is_segment_damaged_(entry.segment->get_id()));
-  };
   const auto is_entry_lost = [&](const EntryLocation& entry) {
     return (Clock::now() < read_deadline || is_segment_damaged_(entry.segment->get_id())) &&
            is_loss(entry, check_entry(entry));
@@ -65,6 +62,55 @@ bool CopyChecker::is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline 
         classify_read(copy, [&] { manifest = read_entry_manifest(*copy.segment, copy.index); });
     return is_loss(copy, result) || has_chunk_copy(reader, manifest, is_entry_lost);
   });
+}
+
+bool CopyChecker::is_unrecoverable(const ObjectReader& reader, Ordinal ordinal) {
+  if (!is_lost(reader, ordinal, /*read_deadline=*/Deadline::min())) {
+    return false;
+  }
+  const auto is_copy_lost = [&](const EntryLocation& copy) {
+    return has_known_loss(copy) && !has_other_base(reader, copy);
+  };
+  const std::vector<EntryLocation> copies = reader.list_copies(ordinal);
+  const auto manifest_count =
+      std::ranges::count(copies, EntryKind::manifest, &EntryLocation::get_kind);
+  if (manifest_count == 0) {
+    return std::ranges::all_of(copies, is_copy_lost);
+  }
+  // A read does not fall back between a manifest and a pack entry.
+  git::Manifest manifest;
+  const auto read_copy = [&](const EntryLocation& copy) {
+    return !has_known_loss(copy) &&
+           try_read(copy, [&] { manifest = read_entry_manifest(*copy.segment, copy.index); });
+  };
+  if (manifest_count != std::ssize(copies) || std::ranges::none_of(copies, read_copy)) {
+    return true;
+  }
+  const std::vector<git::ObjectId> ids = list_chunk_ids(manifest.chunks);
+  return std::ranges::any_of(get_chunk_ordinals(reader, ids), [&](Ordinal chunk) {
+    return std::ranges::all_of(reader.list_copies(chunk), is_copy_lost);
+  });
+}
+
+bool CopyChecker::is_loss(const EntryLocation& entry, ReadResult result) const {
+  return result == ReadResult::damaged ||
+         (result == ReadResult::unavailable && is_segment_damaged_(entry.segment->get_id()));
+}
+
+bool CopyChecker::has_known_loss(const EntryLocation& entry, std::optional<EntryIndex> end_index) {
+  return is_segment_damaged_(entry.segment->get_id()) &&
+         is_loss(entry, check_entry(entry, end_index));
+}
+
+bool CopyChecker::has_other_base(const ObjectReader& reader, const EntryLocation& entry) {
+  for (EntryLocation base = entry; base.get_kind() == EntryKind::delta;) {
+    base.index = base.get_entry().base_index;
+    if (!std::ranges::all_of(list_other_copies(reader, base),
+                             [&](const EntryLocation& copy) { return has_known_loss(copy); })) {
+      return !has_known_loss(entry, base.index);
+    }
+  }
+  return false;
 }
 
 CopyChecker::ReadResult CopyChecker::classify_read(const EntryLocation& location,
@@ -87,10 +133,11 @@ CopyChecker::ReadResult CopyChecker::classify_read(const EntryLocation& location
   }
 }
 
-CopyChecker::ReadResult CopyChecker::check_entry(const EntryLocation& location) {
+CopyChecker::ReadResult CopyChecker::check_entry(const EntryLocation& location,
+                                                 std::optional<EntryIndex> end_index) {
   return classify_read(location, [&] {
     const Segment& segment = *location.segment;
-    for (EntryIndex index = location.index;;) {
+    for (EntryIndex index = location.index; index != end_index;) {
       if (segment.is_local(index)) {
         segment.check_durable_copy({index, index + 1});
       } else {

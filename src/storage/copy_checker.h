@@ -36,6 +36,9 @@ class CopyChecker {
   // manifest of the other entries.
   bool is_lost(const ObjectReader& reader, Ordinal ordinal, Deadline read_deadline);
 
+  // Whether is_lost() holds with no read deadline, and no duplicates make up for the lost entries.
+  bool is_unrecoverable(const ObjectReader& reader, Ordinal ordinal);
+
   // Calls `read`, which reads the entry, unless is_entry_readable() would fail without a read.
   // Returns whether it succeeded.
   bool try_read(const EntryLocation& location, absl::FunctionRef<void()> read) {
@@ -46,7 +49,15 @@ class CopyChecker {
   enum class ReadResult : uint8_t { intact, damaged, unavailable };
 
   ReadResult classify_read(const EntryLocation& location, absl::FunctionRef<void()> read);
-  ReadResult check_entry(const EntryLocation& location);
+  // Checks the entry and its delta bases, without `end_index` and the bases of that.
+  ReadResult check_entry(const EntryLocation& location,
+                         std::optional<EntryIndex> end_index = std::nullopt);
+  bool is_loss(const EntryLocation& entry, ReadResult result) const;
+  // Whether the segment is damaged, and check_entry() finds a loss.
+  bool has_known_loss(const EntryLocation& entry,
+                      std::optional<EntryIndex> end_index = std::nullopt);
+  // Whether read_any_copy() can apply the deltas of `entry` to a base in another segment.
+  bool has_other_base(const ObjectReader& reader, const EntryLocation& entry);
   void check_remote_entry(const Segment& segment, EntryIndex index);
 
   const DamageQuery is_segment_damaged_;

@@ -1,10 +1,10 @@
 #include "storage/object_reader.h"
 
 #include "storage/chunk_reader.h"
+#include "storage/duplicate_reader.h"
 #include "storage/index/chunk_index.h"
 #include "storage/index/object_index.h"
 #include "util/error.h"
-#include "util/outage.h"
 
 namespace weir::storage {
 
@@ -30,26 +30,6 @@ ObjectSet list_entries(const ObjectIndex& objects, const IndexedSegment& indexed
     }
   }
   return entries.finish();
-}
-
-// `location` is the full or delta entry that `reader` prefers for `ordinal`.
-ContentPointer read_any_copy(const ObjectReader& reader, Ordinal ordinal,
-                             const EntryLocation& location) {
-  try {
-    return read_entry_content(*location.segment, location.index);
-  } catch (const Error& error) {
-    if (!is_unreadable(error)) {
-      throw;
-    }
-    for (const EntryLocation& copy : reader.list_copies(ordinal)) {
-      ContentPointer content;
-      if (copy.segment != location.segment && copy.get_kind() != EntryKind::manifest &&
-          run_unless_unreadable([&] { content = read_entry_content(*copy.segment, copy.index); })) {
-        return content;
-      }
-    }
-    throw;
-  }
 }
 
 }  // namespace
@@ -215,7 +195,7 @@ ContentPointer ObjectReader::read_content(Ordinal ordinal) const {
   const EntryLocation location = locate(ordinal);
   const Entry& entry = location.get_entry();
   if (entry.kind != EntryKind::manifest) {
-    return read_any_copy(*this, ordinal, location);
+    return read_any_copy(*this, location);
   }
   check_buffered_size(ordinal);
   auto content = std::make_shared<Bytes>();
@@ -237,7 +217,7 @@ void ObjectReader::write_content(Ordinal ordinal, Sink& output) const {
   if (location.get_entry().kind == EntryKind::manifest) {
     write_decoded_chunks(locate_chunks(*this, read_manifest(*this, ordinal)), output);
   } else {
-    output.write(*read_any_copy(*this, ordinal, location));
+    output.write(*read_any_copy(*this, location));
   }
 }
 

@@ -14,7 +14,7 @@ void check_lost_files(const PushContext& context, Repository& repository,
   storage::CopyChecker checker = repository.make_copy_checker();
   const auto is_lost = [&](const git::ObjectId& id) {
     const std::optional<storage::Ordinal> ordinal = objects.find(id);
-    return ordinal && checker.is_lost(objects, *ordinal, /*read_deadline=*/Deadline::min());
+    return ordinal && checker.is_unrecoverable(objects, *ordinal);
   };
   const auto check_commit = [&](const git::ObjectId& commit) {
     std::string refusal;

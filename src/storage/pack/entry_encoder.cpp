@@ -4,9 +4,11 @@
 #include <tbb/task_arena.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "git/chunking/chunk.h"
 #include "storage/chunk_reader.h"
+#include "storage/duplicate_reader.h"
 #include "util/outage.h"
 
 namespace weir::storage {
@@ -68,8 +70,7 @@ void EntryEncoder::encode(const EntrySelection& selection) {
       families = take_history_families(selection, index);
       if (is_wholly_selected(selection, families)) {
         write_window(segment);
-        segment.read_blocks(families, [&](EntryRange, ByteView bytes) { write(bytes); });
-        position.equalorlarger(families.end);
+        position.equalorlarger(copy_families(segment, families));
         continue;
       }
     }
@@ -155,29 +156,53 @@ void EntryEncoder::write_window(const Segment& segment) {
   window_.clear();
 }
 
-std::optional<EntryLocation> EntryEncoder::find_other_copy(const Segment& segment,
-                                                           EntryIndex index) const {
-  if (const std::optional<Ordinal> ordinal = reader_.find(segment.get_table().get_id(index))) {
-    for (const EntryLocation& copy : reader_.list_copies(*ordinal)) {
-      if (copy.segment != &segment && copy.get_kind() != EntryKind::manifest) {
-        return copy;
-      }
+EntryIndex EntryEncoder::copy_families(const Segment& segment, EntryRange families) {
+  const uint64_t start_offset = output_offset_;
+  EntryIndex next_index = families.begin;
+  bool is_writing = false;
+  try {
+    segment.read_blocks(families, [&](EntryRange block, ByteView bytes) {
+      is_writing = true;
+      write(bytes);
+      is_writing = false;
+      next_index = block.end;
+    });
+  } catch (const Error& error) {
+    if (is_writing || !is_unreadable(error) ||
+        std::ranges::none_of(std::views::iota(next_index, families.end),
+                             [&](EntryIndex index) { return has_other_copy(segment, index); })) {
+      throw;
+    }
+    family_.clear();
+    for (EntryIndex index = families.begin; index < next_index; ++index) {
+      family_.push_back(
+          {index, start_offset + segment.get_table().get_stored_size({families.begin, index})});
     }
   }
-  return std::nullopt;
+  return next_index;
+}
+
+bool EntryEncoder::has_other_copy(const Segment& segment, EntryIndex index) const {
+  return !list_other_copies(reader_, {&segment, index}).empty();
 }
 
 ContentPointer EntryEncoder::reencode_any_copy(const Reencoding& reencoding) const {
   try {
     return reencode_entry(reencoding);
   } catch (const Error& error) {
-    const std::optional<EntryLocation> copy =
-        is_unreadable(error) ? find_other_copy(*reencoding.object.segment, reencoding.object.index)
-                             : std::nullopt;
-    if (!copy) {
+    const Segment* const segment = reencoding.object.segment;
+    EntryIndex index = reencoding.object.index;
+    while (!has_other_copy(*segment, index) &&
+           segment->get_table().get_kind(index) == EntryKind::delta) {
+      index = segment->get_table().get_entry(index).base_index;
+    }
+    if (!is_unreadable(error) || !has_other_copy(*segment, index)) {
       throw;
     }
-    return reencode_entry({*copy});
+    auto entry = std::make_shared<Bytes>();
+    git::append_object_entry(*entry, reencoding.object.get_entry().type,
+                             *read_any_copy(reader_, reencoding.object), git::kFastCompression);
+    return entry;
   }
 }
 
@@ -254,7 +279,7 @@ bool EntryEncoder::try_read_block(const Segment& segment, std::span<const Step> 
                             });
     return true;
   } catch (const Error& error) {
-    if (!is_unreadable(error) || !find_other_copy(segment, failed_index)) {
+    if (!is_unreadable(error) || !has_other_copy(segment, failed_index)) {
       throw;
     }
     return false;
@@ -263,8 +288,7 @@ bool EntryEncoder::try_read_block(const Segment& segment, std::span<const Step> 
 
 void EntryEncoder::write_other_copies(const Segment& segment, std::span<const Step> steps) {
   for (const Step& step : steps) {
-    const ContentPointer entry = reencode_any_copy(
-        {find_other_copy(segment, step.index).value_or(EntryLocation{&segment, step.index})});
+    const ContentPointer entry = reencode_any_copy({{&segment, step.index}});
     start_entry(segment, step.index);
     write(*entry);
   }

@@ -39,16 +39,19 @@ class EntryEncoder {
                    EntryIndex first_consecutive_index) const;
   std::optional<EntryLocation> find_thin_base(const EntryLocation& object) const;
   void write_window(const Segment& segment);
-  // Returns another segment's copy of the full or delta entry `index`.
-  std::optional<EntryLocation> find_other_copy(const Segment& segment, EntryIndex index) const;
-  // Like reencode_entry(), but if that fails it returns the whole object from another copy.
+  // Writes the stored bytes of `families`, and returns the first entry that it has not written. It
+  // stops before an unreadable block if the rest has an entry with another copy.
+  EntryIndex copy_families(const Segment& segment, EntryRange families);
+  // Whether another segment has a copy of the full or delta entry `index`.
+  bool has_other_copy(const Segment& segment, EntryIndex index) const;
+  // Like reencode_entry(), but if that fails it returns the whole object from read_any_copy().
   ContentPointer reencode_any_copy(const Reencoding& reencoding) const;
   std::vector<ContentPointer> reencode_entries(const Segment& segment) const;
   void write_reencoded_entry(const Step& step, ByteView bytes);
   static size_t count_block_steps(const Segment& segment, std::span<const Step> steps);
   // Returns false if an entry is unreadable and has another copy. It has then written nothing.
   bool try_read_block(const Segment& segment, std::span<const Step> steps);
-  // Writes each object whole, from another segment if one has it.
+  // Writes each object whole, from another segment if its entry is unreadable.
   void write_other_copies(const Segment& segment, std::span<const Step> steps);
   // Writes `steps` from `block_buffer_`, which try_read_block() has filled.
   void copy_block(const Segment& segment, std::span<const Step> steps);

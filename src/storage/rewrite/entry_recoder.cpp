@@ -3,10 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include <ranges>
-
 #include "git/delta.h"
 #include "git/pack_format.h"
+#include "storage/duplicate_reader.h"
 #include "util/error.h"
 
 namespace weir::storage {
@@ -32,41 +31,13 @@ RecodedEntry copy_entry(const EntryLocation& source, size_t base_distance) {
   return copy;
 }
 
-// Reads the entry of `location` although a link of its chain is damaged, if a push has stored that
-// link's object in another segment.
-ContentPointer read_through_replaced_base(const ObjectReader& reader, EntryLocation location) {
-  const Segment& segment = *location.segment;
-  std::vector<EntryIndex> deltas;
-  ContentPointer content;
-  while (!content) {
-    if (location.get_kind() != EntryKind::delta) {
-      return nullptr;
-    }
-    deltas.push_back(location.index);
-    location.index = location.get_entry().base_index;
-    if (const std::optional<Ordinal> base = reader.find(segment.get_table().get_id(location.index));
-        base && reader.locate(*base).segment->get_id() != segment.get_id()) {
-      content = reader.read_content(*base);
-    }
-  }
-  for (const EntryIndex index : std::views::reverse(deltas)) {
-    const Bytes stored = segment.read_entry(index);
-    const PackEntryView entry = split_pack_entry(segment.get_info().algorithm, stored);
-    content = std::make_shared<const Bytes>(git::apply_delta(
-        *content, git::inflate_bytes(entry.zlib_stream, entry.header.inflated_size)));
-  }
-  return content;
-}
-
 ContentPointer read_planned_content(const ObjectReader& reader, const PlannedEntry& entry) {
   try {
-    return read_entry_content(*entry.source.segment, entry.source.index);
+    return read_any_copy(reader, entry.source);
   } catch (const Error&) {
+    // The preferred copy may be a manifest.
     if (reader.locate(entry.ordinal).segment != entry.source.segment) {
       return reader.read_content(entry.ordinal);
-    }
-    if (ContentPointer content = read_through_replaced_base(reader, entry.source)) {
-      return content;
     }
     throw;
   }

@@ -107,6 +107,57 @@ TEST_P(DuplicateEntries, ReadsAndPacksUseACopyWithAnotherEncoding) {
   EXPECT_EQ(resolve_contents(assemble_entries(assembler)), (Contents{{id, content}}));
 }
 
+TEST_P(DuplicateEntries, DeltaUsesTheIntactCopyOfItsBase) {
+  TestPack first;
+  TestPack second;
+  first.add_blob(content + "other");
+  const git::ObjectId base_id = first.add_blob_delta(content + "other", content);
+  second.add_blob(content);
+  const git::ObjectId id = second.add_blob_delta(content, content + "delta");
+  push_concurrently(first, second);
+  const ObjectReader reader = database.open_reader();
+  const Ordinal base = reader.get_ordinal(base_id);
+  const Ordinal delta = reader.get_ordinal(id);
+  damage_copy(base);
+  EXPECT_FALSE(checker.is_unrecoverable(reader, base));
+  EXPECT_FALSE(checker.is_unrecoverable(reader, delta));
+  EXPECT_EQ(*reader.read_content(delta), content + "delta");
+  const PackAssembler assembler(reader, ObjectSet::bitmapOf(2, base, delta), {});
+  EXPECT_EQ(resolve_contents(assemble_entries(assembler)),
+            (Contents{{base_id, content}, {id, content + "delta"}}));
+}
+
+TEST_P(DuplicateEntries, BlobIsUnrecoverableOnlyWithNoIntactCopyOfAChunk) {
+  TestPack pack;
+  const git::ObjectId id = store_large_blob_with_damage(pack);
+  const ObjectReader reader = database.open_reader();
+  EXPECT_FALSE(checker.is_unrecoverable(reader, reader.get_ordinal(id)));
+  const EntryLocation copy =
+      reader.list_copies(reader.find_chunk(chunk_id).value())[1 - GetParam()];
+  File::open(store.get_path(copy.segment->get_id(), SegmentPart::whole), O_WRONLY)
+      .write_at(copy.get_entry().offset, "damage");
+  EXPECT_TRUE(checker.is_unrecoverable(reader, reader.get_ordinal(id)));
+}
+
+TEST_P(DuplicateEntries, PackOfHistoryUsesATreeWithAnotherEncoding) {
+  const auto make_tree = [](std::string_view name) {
+    return fmt::format("160000 {}{}{}", name, '\0', Bytes(20, 'c'));
+  };
+  const Bytes base = make_tree("module-with-a-long-name-1");
+  const Bytes tree = base + make_tree("module-with-a-long-name-2");
+  TestPack whole;
+  TestPack delta;
+  delta.add(git::ObjectType::tree, base);
+  delta.add_delta(git::ObjectType::tree, base, tree);
+  const git::ObjectId id = whole.add(git::ObjectType::tree, tree);
+  push_concurrently(whole, delta);
+  const ObjectReader reader = database.open_reader();
+  damage_copy(reader.get_ordinal(id));
+  const PackAssembler assembler(reader, ObjectSet::bitmapOf(1, reader.get_ordinal(id)),
+                                {.allow_offset_deltas = true});
+  EXPECT_EQ(resolve_contents(assemble_entries(assembler)), (Contents{{id, tree}}));
+}
+
 TEST_P(DuplicateEntries, MergeReadsTheCopyInItsSources) {
   const git::ObjectId id = store_in_two_encodings();
   const ObjectReader reader = database.open_reader();
