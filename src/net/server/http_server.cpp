@@ -31,6 +31,8 @@ constexpr Milliseconds kMinEvictedStallTime(1'000);
 // After stop(), a connection has this long to complete its handshake and header, or to send the
 // rest of an answered request. A handler that needs longer is logged.
 constexpr Milliseconds kStopGrace = std::chrono::seconds(2);
+// Far above the rate of keepalives and progress messages, which do not count as progress.
+constexpr int64_t kMinDrainBytesPerSecond = 1024;
 constexpr ConnectionTimeouts kTimeouts;
 
 // Every connection needs a descriptor, and the default soft limit is 1,024.
@@ -71,14 +73,7 @@ class HttpServer::Implementation {
 
   void stop(Deadline deadline) {
     std::unique_lock lock(mutex_);
-    is_stopping_ = true;
-    stop_time_ = std::min(stop_time_.load(), Clock::now());
-    ::shutdown(listener_.get(), SHUT_RDWR);
-    for (Slot& slot : slots_) {
-      if (slot.wait && !slot.wait->is_inside_request) {
-        slot.connection.get_socket().shut_down();
-      }
-    }
+    stop_accepting();
     state_changed_.wait_until(lock, deadline, [&] { return slots_.empty(); });
     for (Slot& slot : slots_) {
       slot.connection.get_socket().shut_down();
@@ -89,6 +84,17 @@ class HttpServer::Implementation {
     lock.unlock();
     sweeper_.reset();
     ended_workers_.clear();
+  }
+
+  void drain_connections(Milliseconds stall_timeout, const std::function<void()>& on_waiting) {
+    std::unique_lock lock(mutex_);
+    stop_accepting();
+    while (close_stalled_connections(stall_timeout) > 0) {
+      lock.unlock();
+      on_waiting();
+      lock.lock();
+      state_changed_.wait_for(lock, kSweepInterval, [&] { return slots_.empty(); });
+    }
   }
 
   uint16_t get_port() const { return port_; }
@@ -114,6 +120,10 @@ class HttpServer::Implementation {
     std::list<Slot>::iterator position;
     std::optional<InputWait> wait;  // Unset while a worker serves the connection.
     bool is_silence_counted = false;
+    // While draining: the connection is closed at this time, unless it has by then transferred
+    // `required_bytes` in total.
+    std::optional<Deadline> drain_deadline;
+    int64_t required_bytes = 0;
   };
   using WorkerList = std::list<std::optional<WorkerThread>>;
 
@@ -123,6 +133,37 @@ class HttpServer::Implementation {
   }
 
   // The methods from here to sweep() require mutex_, or take it.
+
+  void stop_accepting() {
+    is_stopping_ = true;
+    stop_time_ = std::min(stop_time_.load(), Clock::now());
+    ::shutdown(listener_.get(), SHUT_RDWR);
+    for (Slot& slot : slots_) {
+      if (slot.wait && !slot.wait->is_inside_request) {
+        slot.connection.get_socket().shut_down();
+      }
+    }
+  }
+
+  // Returns the number of the connections that stay open.
+  size_t close_stalled_connections(Milliseconds stall_timeout) {
+    size_t open_count = 0;
+    for (Slot& slot : slots_) {
+      Socket& socket = slot.connection.get_socket();
+      const int64_t byte_count = socket.count_transferred_bytes();
+      if (!slot.drain_deadline || byte_count > slot.required_bytes) {
+        slot.drain_deadline = get_deadline_after(stall_timeout);
+        slot.required_bytes = byte_count + stall_timeout.count() * kMinDrainBytesPerSecond / 1000;
+      }
+      if (Clock::now() < *slot.drain_deadline) {
+        ++open_count;
+      } else {
+        socket.shut_down();
+        slot.required_bytes = INT64_MAX;
+      }
+    }
+    return open_count;
+  }
 
   // Half of the descriptors stay free for files and for calls to other nodes.
   void update_limits() {
@@ -368,6 +409,11 @@ HttpServer::~HttpServer() {
 
 void HttpServer::stop(Deadline deadline) {
   implementation_->stop(deadline);
+}
+
+void HttpServer::drain_connections(Milliseconds stall_timeout,
+                                   const std::function<void()>& on_waiting) {
+  implementation_->drain_connections(stall_timeout, on_waiting);
 }
 
 uint16_t HttpServer::get_port() const {

@@ -53,6 +53,11 @@ class HttpServer {
   // and waits for their handlers to return.
   void stop(Deadline deadline);
 
+  // Stops accepting, and returns when each connection has ended or has been closed for lack of
+  // progress: less than 1 KiB a second for `stall_timeout`. Calls `on_waiting` several times a
+  // second meanwhile. Call stop() afterwards.
+  void drain_connections(Milliseconds stall_timeout, const std::function<void()>& on_waiting);
+
   uint16_t get_port() const;
   HttpServerStatistics get_statistics() const;
 

@@ -119,6 +119,7 @@ std::optional<size_t> Socket::try_read(MutableByteView buffer) {
     size = static_cast<size_t>(result);
   }
   counters_.received_bytes += size;
+  traffic_bytes_ += size;
   stall_timer_.record_input(size);
   return size;
 }
@@ -219,6 +220,13 @@ void Socket::start_response() {
 void Socket::record_sent_bytes(size_t byte_count) {
   counters_.sent_bytes += byte_count;
   response_bytes_ += byte_count;
+  traffic_bytes_ += byte_count;
+}
+
+int64_t Socket::count_transferred_bytes() const {
+  int queued_bytes = 0;
+  ::ioctl(descriptor_.get(), SIOCOUTQ, &queued_bytes);
+  return static_cast<int64_t>(traffic_bytes_.load()) - queued_bytes;
 }
 
 bool Socket::poll_for(short events, Milliseconds timeout) const {

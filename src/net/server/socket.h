@@ -52,6 +52,9 @@ class Socket {
   bool is_writable() const;
   // The time since data last moved either way, with that in the listen queue. Zero if input waits.
   Milliseconds get_silent_time() const;
+  // The bytes that have been read, and those that the client has acknowledged. It is approximate
+  // with TLS, and may then decrease.
+  int64_t count_transferred_bytes() const;
   // Whether the client presented a node certificate of the server's authority.
   bool has_trusted_certificate() const;
   // As Request::client_key_digest.
@@ -83,6 +86,7 @@ class Socket {
   TrafficCounters& counters_;
   Clock::time_point first_wait_time_ = Clock::time_point::max();  // Of this response.
   uint64_t response_bytes_ = 0;
+  std::atomic<uint64_t> traffic_bytes_ = 0;  // Read and written.
   StallTimer stall_timer_;
 };
 

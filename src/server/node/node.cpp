@@ -17,6 +17,7 @@
 #include "server/native/routes.h"
 #include "server/node/node_metrics.h"
 #include "server/node/probe_routes.h"
+#include "server/node/service_manager.h"
 #include "server/prefetch/routes.h"
 #include "server/promises/routes.h"
 #include "server/push/receive_pack.h"
@@ -167,9 +168,18 @@ Node::~Node() {
 }
 
 void Node::drain_requests() {
-  spdlog::info("draining requests for up to {}", format_duration(config_.drain_timeout));
+  // For what follows the drain: stopping etcd and syncing the state.
+  constexpr std::chrono::seconds kExitTimeout{30};
+  spdlog::info("draining requests; one that stalls for {} is cut",
+               format_duration(config_.drain_timeout));
   drain_source_.request_stop();
-  server_->stop(get_deadline_after(config_.drain_timeout));
+  if (has_left_history()) {
+    // Its responses describe an abandoned history, and must not delay the restart for long.
+    server_->stop(get_deadline_after(config_.drain_timeout));
+  } else {
+    server_->drain_connections(config_.drain_timeout, [&] { extend_stop_timeout(kExitTimeout); });
+    server_->stop(Clock::now());
+  }
   if (recovery_point_) {
     recovery_point_->advance_point();
   }
