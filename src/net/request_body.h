@@ -14,6 +14,13 @@ class RequestBody : public Source {
   // The handler sets this while it keeps what it reads in memory, and does not stream it.
   bool is_kept_in_memory = false;
 
+  // Keeps up to `max_bytes` of what is read from now on, for rewind().
+  virtual void start_recording(size_t /*max_bytes*/) {}
+  // Whether all that has been read since start_recording() is kept.
+  virtual bool can_rewind() const { return false; }
+  // Makes read() repeat the kept bytes, and ends the recording. Requires can_rewind().
+  virtual void rewind() {}
+
   // The methods below are thread-safe.
 
   // Whether the server has the whole body, so that the request cannot stall.

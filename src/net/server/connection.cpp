@@ -23,12 +23,30 @@ class DecodedBody final : public RequestBody {
   }
 
   size_t read(MutableByteView buffer) override {
+    if (!repeated_.empty()) {
+      const size_t size = repeated_.copy(buffer.data(), buffer.size());
+      repeated_.remove_prefix(size);
+      return size;
+    }
     const size_t size = decompressed_ ? decompressed_->read(buffer) : reader_.read(buffer);
+    if (max_recorded_bytes_ && recorded_.size() + size > *max_recorded_bytes_) {
+      max_recorded_bytes_.reset();
+      Bytes().swap(recorded_);
+    } else if (max_recorded_bytes_) {
+      recorded_.append(buffer.data(), size);
+    }
     total_bytes_ += size;
     if (on_read) {
       on_read(total_bytes_);
     }
     return size;
+  }
+
+  void start_recording(size_t max_bytes) override { max_recorded_bytes_ = max_bytes; }
+  bool can_rewind() const override { return max_recorded_bytes_.has_value(); }
+  void rewind() override {
+    max_recorded_bytes_.reset();
+    repeated_ = recorded_;
   }
 
   bool is_received() const override { return reader_.is_received(); }
@@ -42,6 +60,9 @@ class DecodedBody final : public RequestBody {
   RequestReader& reader_;
   std::optional<GzipSource> decompressed_;
   uint64_t total_bytes_ = 0;
+  std::optional<size_t> max_recorded_bytes_;  // Set while recording.
+  Bytes recorded_;
+  ByteView repeated_;  // The part of `recorded_` that read() has yet to repeat.
 };
 
 Error to_response_error(const std::exception& exception) {

@@ -4,6 +4,7 @@
 
 #include "server/edge/fetch_relay.h"
 #include "server/http/native_pattern.h"
+#include "server/repository/catalog_wait.h"
 #include "wire/large_files.h"
 #include "wire/prefetch.h"
 #include "wire/promised_objects.h"
@@ -16,6 +17,10 @@ namespace {
 // Once for each repository, not for each request.
 constexpr Milliseconds kMaxLoadWait{1000};
 constexpr Milliseconds kPollInterval{5};
+// A push must be readable on every node within 5 s.
+constexpr Milliseconds kMaxCatalogWait{2000};
+// A larger request waits for the catalog without a limit.
+constexpr size_t kMaxRecordedRequestBytes = 4 * kMebibyte;
 constexpr std::string_view kUploadPackPattern = "/{repository}.git/git-upload-pack";
 
 // Refs, locks and nodes come from the replicated state, which an edge has from its start.
@@ -41,6 +46,30 @@ bool reads_objects(const Route& route) {
          });
 }
 
+// Returns false if the request needs a catalog whose download takes long. The request and the
+// response are then as they were before the call.
+bool try_serve_locally(const net::Handler& handler, net::Request& request,
+                       net::Response& response) {
+  const auto can_forward = [&] {
+    // A handler sets the content type when it starts the body.
+    return request.body.can_rewind() && !response.headers.find("Content-Type");
+  };
+  request.body.start_recording(kMaxRecordedRequestBytes);
+  const net::Headers initial_headers = response.headers;
+  const CatalogWaitLimit limit(kMaxCatalogWait, can_forward);
+  try {
+    handler(request, response);
+    return true;
+  } catch (const Error&) {
+    if (!limit.has_expired() || !can_forward()) {
+      throw;
+    }
+  }
+  request.body.rewind();
+  response.headers = initial_headers;
+  return false;
+}
+
 }  // namespace
 
 ReadThrough::ReadThrough(RepositoryRegistry& repositories, Metrics& metrics)
@@ -58,7 +87,10 @@ void ReadThrough::wrap_routes(std::span<Route> routes, WriteForwarder& forwarder
               : std::bind_front(&WriteForwarder::forward_to_voter, &forwarder);
       route.handler = [this, forward, local = std::move(route.handler)](net::Request& request,
                                                                         net::Response& response) {
-        (is_needed(request) ? forward : local)(request, response);
+        if (is_needed(request) || !try_serve_locally(local, request, response)) {
+          request_count_.Increment();
+          forward(request, response);
+        }
       };
     }
   }
@@ -68,7 +100,6 @@ bool ReadThrough::is_needed(const net::Request& request) {
   const RepositoryPointer repository = repositories_.get_repository(request);
   while (repository->is_cold() || repository->is_catalog_outdated()) {
     if (Clock::now() >= get_wait_deadline(repository->get_id())) {
-      request_count_.Increment();
       return true;
     }
     std::this_thread::sleep_for(kPollInterval);

@@ -11,7 +11,8 @@ namespace weir::server {
 
 // A new edge must download and index a repository's history before it can answer from it, which
 // takes minutes at 2 million commits. Meanwhile, and while its catalog is outdated, it passes the
-// reads of objects to a voter. Thread-safe.
+// reads of objects to a voter. So it does with a read that needs a push behind a long download.
+// Thread-safe.
 class ReadThrough {
  public:
   // `repositories` must outlive it.

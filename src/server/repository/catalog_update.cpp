@@ -48,6 +48,7 @@ std::vector<storage::DeletedEntries> list_deleted_entries(const replication::Sta
 void Repository::apply_latest_catalog() {
   std::unique_lock lock(mutex_);
   pending_state_ = replica_.get_state();
+  pending_start_time_ = Clock::now();
   const replication::StatePtr state = pending_state_;
   lock.unlock();
   const absl::Cleanup clear_pending_state = [this] {
@@ -222,7 +223,7 @@ std::vector<SegmentId> Repository::find_chunk_segments(std::span<const git::Obje
   std::vector<SegmentId> ids = supplier_.find_chunk_segments(id_, chunk_ids);
   const storage::ObjectReader reader = objects_.open_reader();
   if (!std::ranges::all_of(ids, [&](const SegmentId& id) { return reader.has_segment(id); })) {
-    read_snapshot();
+    wait_for_catalog(read_refs());
   }
   return ids;
 }

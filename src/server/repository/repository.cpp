@@ -5,6 +5,7 @@
 #include "graph/history_index.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/repository/branch_index.h"
+#include "server/repository/catalog_wait.h"
 #include "server/repository/reader_grace_period.h"
 #include "util/outage.h"
 
@@ -61,6 +62,19 @@ RefSnapshot Repository::read_refs(Milliseconds timeout) {
 
 Snapshot Repository::catch_up(RefSnapshot refs) {
   while (!has_catalog(refs.record)) {
+    std::unique_lock lock(mutex_);
+    const bool is_updating = pending_state_ != nullptr;
+    const Clock::time_point start_time = pending_start_time_;
+    lock.unlock();
+    if (!is_updating || !CatalogWaitLimit::wait_for_update(start_time)) {
+      break;
+    }
+  }
+  return wait_for_catalog(std::move(refs));
+}
+
+Snapshot Repository::wait_for_catalog(RefSnapshot refs) {
+  while (!has_catalog(refs.record)) {
     const uint64_t removed_count = get_latest_record().removed_segment_count;
     try {
       catalog_updates_.run(0, [this] { apply_latest_catalog(); });
@@ -77,7 +91,7 @@ Snapshot Repository::catch_up(RefSnapshot refs) {
 
 storage::ObjectReader Repository::open_reader(std::span<const git::ObjectId> ids) {
   const auto apply_known_catalog = [this] {
-    catch_up({replica_.get_state(), get_latest_record()});
+    wait_for_catalog({replica_.get_state(), get_latest_record()});
   };
   if (objects_.open_reader().is_empty()) {
     // The process has just started. Its own disk may have the objects, so no quorum is needed yet.
@@ -120,7 +134,7 @@ void Repository::apply_segment_removal(const storage::SegmentId& id) {
   is_catalog_outdated();
   const replication::StatePtr state = replica_.get_state();
   if (!find_segment(*state, id_, id.get_bytes())) {
-    catch_up({state, replication::get_repository(*state, id_)});
+    wait_for_catalog({state, replication::get_repository(*state, id_)});
   }
 }
 

@@ -65,7 +65,8 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   // Takes a read barrier and catches up. For the result, `expired` and `unknown` are final answers.
   Snapshot read_snapshot() { return catch_up(read_refs()); }
 
-  // Waits until the object database has the catalog of `refs`, or a later one.
+  // Waits until the object database has the catalog of `refs`, or a later one. It obeys the
+  // thread's CatalogWaitLimit.
   Snapshot catch_up(RefSnapshot refs);
 
   // Returns a reader whose get_status() is final for each of `ids`. If all are present, it needs no
@@ -154,6 +155,8 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   };
 
   replication::RepositoryRecord get_latest_record() const;
+  // catch_up() without the limit, for code that runs inside a read which other requests may share.
+  Snapshot wait_for_catalog(RefSnapshot refs);
   // Moves the object database to the catalog in the replica's latest state. Calls do not overlap.
   void apply_latest_catalog();
   void apply_catalog(const replication::State& state);
@@ -209,6 +212,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   std::optional<replication::Sequence> failed_barrier_sequence_;
   replication::CatalogCursor applied_catalog_{id_};
   replication::StatePtr pending_state_;  // Whose catalog is being applied, or null.
+  Clock::time_point pending_start_time_;
   // Retired segments of which only the tail is here, while readers hold them.
   absl::flat_hash_map<storage::SegmentId, std::weak_ptr<storage::Segment>> retired_tails_;
 };
