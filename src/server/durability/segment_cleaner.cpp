@@ -15,6 +15,9 @@ using storage::SegmentId;
 constexpr Milliseconds kListingInterval = 6h;
 // A revocation also hits older receipts, so it leaves this long for the commands in progress.
 constexpr Milliseconds kMinUncommittedAge = 2s;
+// How long a file stays for the sake of another command's receipts. It exceeds the time that the
+// largest command needs to pass through the log.
+constexpr Milliseconds kMaxRevocationDelay = 2min;
 // No response is expected to last longer, so a reader is not waited for after this.
 constexpr Milliseconds kMaxBorrowDuration = 24h;
 // A member that was not asked for this long may have been reachable meanwhile.
@@ -56,10 +59,12 @@ SegmentCleaner::SegmentCleaner(Incarnation& incarnation, SegmentTransport& trans
 void SegmentCleaner::clean_repositories(std::span<const RepositoryPointer> repositories,
                                         Clock::time_point now) {
   decltype(progress_) previous_progress = std::exchange(progress_, {});
+  for (const RepositoryPointer& repository : repositories) {
+    progress_[repository->get_id()] = std::move(previous_progress[repository->get_id()]);
+  }
   uint64_t unreferenced_bytes = 0;
   for (const RepositoryPointer& repository : repositories) {
     RepositoryProgress& progress = progress_[repository->get_id()];
-    progress = std::move(previous_progress[repository->get_id()]);
     try {
       clean_repository(*repository, progress, now);
     } catch (const Error& error) {
@@ -116,16 +121,40 @@ void SegmentCleaner::clean_repository(Repository& repository, RepositoryProgress
       return !file.is_retired && file.receipt_serial == 0;
     });
   }
-  if (due_ids.empty()) {
-    return;
-  }
   const std::optional<std::set<SegmentId>> borrowed_ids =
-      find_borrowed_segments(repository, due_ids, now);
+      due_ids.empty() ? std::nullopt : find_borrowed_segments(repository, due_ids, now);
   std::erase_if(due_ids, [&](const SegmentId& id) {
     return !borrowed_ids || (borrowed_ids->contains(id) &&
                              now < progress.files.at(id).unchanged_since + kMaxBorrowDuration);
   });
+  postpone_revocations(progress, due_ids, now);
   remove_files(repository, due_ids, progress.files);
+}
+
+void SegmentCleaner::postpone_revocations(RepositoryProgress& progress,
+                                          std::vector<SegmentId>& due_ids, Clock::time_point now) {
+  const std::set<SegmentId> due(due_ids.begin(), due_ids.end());
+  progress.min_active_serial = UINT64_MAX;
+  for (const auto& [id, unreferenced] : progress.files) {
+    const SegmentLedger::File& file = unreferenced.file;
+    if (!file.is_retired && file.receipt_serial != 0 && !due.contains(id) &&
+        now < unreferenced.unchanged_since + kMaxRevocationDelay) {
+      progress.min_active_serial = std::min(progress.min_active_serial, file.receipt_serial);
+    }
+  }
+  // Pushes that fail for lack of space matter more.
+  if (due_ids.empty() || !disk_.has_free_space()) {
+    return;
+  }
+  uint64_t min_active_serial = UINT64_MAX;
+  for (const auto& [repository_id, other] : progress_) {
+    min_active_serial = std::min(min_active_serial, other.min_active_serial);
+  }
+  std::erase_if(due_ids, [&](const SegmentId& id) {
+    const UnreferencedFile& unreferenced = progress.files.at(id);
+    return !unreferenced.file.is_retired && unreferenced.file.receipt_serial >= min_active_serial &&
+           now < unreferenced.unchanged_since + kMaxRevocationDelay;
+  });
 }
 
 std::optional<std::set<SegmentId>> SegmentCleaner::find_borrowed_segments(

@@ -53,6 +53,8 @@ class SegmentCleaner {
   struct RepositoryProgress {
     Deadline next_listing;
     UnreferencedFiles files;
+    // The lowest serial of the receipts that a command in progress may still need.
+    uint64_t min_active_serial = UINT64_MAX;
   };
 
   void clean_repository(Repository& repository, RepositoryProgress& progress,
@@ -60,6 +62,10 @@ class SegmentCleaner {
   // Returns nullopt if a member that does not answer may still borrow any of `ids`.
   std::optional<std::set<storage::SegmentId>> find_borrowed_segments(
       Repository& repository, std::span<const storage::SegmentId> ids, Clock::time_point now);
+  // Takes the files out of `due_ids` whose removal would revoke a receipt that is still needed, in
+  // any repository. Each file is postponed only for a limited time.
+  void postpone_revocations(RepositoryProgress& progress, std::vector<storage::SegmentId>& due_ids,
+                            Clock::time_point now);
   void remove_files(Repository& repository, std::span<const storage::SegmentId> ids,
                     UnreferencedFiles& files);
 
