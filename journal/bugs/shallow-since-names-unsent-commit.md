@@ -11,4 +11,4 @@ The pack is unchanged. A cut by depth is a search from the tips, and never had t
 
 **Not covered.** An existing clone keeps the extra line in `.git/shallow`. The server cannot tell that the client lacks that commit.
 
-**Test.** The case `shallow-since-clone-cannot-be-unshallowed`.
+**Test.** The case `shallow-since-clone-cannot-be-unshallowed`. `test_deepen_since_and_deepen_not_equal_git` required Git's unsent commits too, and now requires exactly those of Git's shallow commits that are in Git's pack.

@@ -183,11 +183,15 @@ def test_thin_pack_needs_only_objects_of_the_client(
 
 def test_deepen_since_and_deepen_not_equal_git(servers):
     tip = servers.history.commits[-1:]
-    for number in [20, 45, 55]:
-        since = f"deepen-since {FIRST_COMMIT_TIME + number * SECONDS_PER_COMMIT}"
-        servers.assert_same_reply(tip, extra=[since])
-    for name in ["v0", "refs/tags/v1", "light", "nested"]:
-        servers.assert_same_reply(tip, extra=[f"deepen-not {name}"])
+    times = [FIRST_COMMIT_TIME + number * SECONDS_PER_COMMIT for number in [20, 45, 55]]
+    lines = [f"deepen-since {time}" for time in times]
+    lines += [f"deepen-not {name}" for name in ["v0", "refs/tags/v1", "light", "nested"]]
+    for line in lines:
+        expected, expected_objects = servers.request_from_git(tip, extra=[line])
+        actual, actual_objects = servers.request_from_weir(tip, extra=[line])
+        # Git also names boundary commits that it does not send, which breaks a later --unshallow.
+        assert actual.list_values("shallow") == expected.list_values("shallow") & expected_objects
+        assert actual_objects == expected_objects
 
 
 @pytest.mark.parametrize(
