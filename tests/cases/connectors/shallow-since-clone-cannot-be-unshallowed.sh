@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Promise: `deepen-since` works. Git's own server has the same defect.
 # Trigger: `git clone --shallow-since` where one boundary commit is reachable only through another, then `git fetch --unshallow`.
 # Expected: the clone's shallow file names only commits that were sent, and the fetch succeeds.

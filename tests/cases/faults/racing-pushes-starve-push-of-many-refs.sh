@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue (race): the README describes it.
 # Promise: a push within the limits succeeds while a majority works; a mirror push.
 # Trigger: no fault. The voters have links of 100 Mbit/s. One push creates 200,000 tags, while three agents race for one branch of
 #   another repository. (With no limit on the links, REF_COUNT=700000 gives the same result.)

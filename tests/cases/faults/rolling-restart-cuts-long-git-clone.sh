@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Promise: never truncated.
 # Trigger: a clone by stock Git takes 50 s on a slow link, and its node gets SIGTERM, with the default drain_timeout.
 # Expected: a response that still advances is finished.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: reads of a delta do not use a duplicate of its base.
 # journal/bugs/duplicate-copies.md: a read that finds no intact copy of an entry uses a duplicate.
 # Trigger: a blob is stored twice, with different compression, because a push sent it again as a delta base. One bit of
 #   the second copy flips on the only voter. The first copy and the delta are intact.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: one damaged copy makes a blob count as lost.
 # A lost object fails only the requests that need it, and a push is refused only for a blob that the cluster has lost.
 # Trigger: a blob is stored twice, with different compression, because a push sent it again as a delta base. One bit of
 #   the first copy flips on the only voter, and the scrubber finds it. Stock Git then pushes a rename of the file.

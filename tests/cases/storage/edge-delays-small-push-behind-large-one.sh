@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # An acknowledged push becomes visible everywhere within 5 seconds.
 # Trigger: an edge at a remote site (40 ms round trip, 20 Mbit/s) downloads 45 MB of history of another branch. A small commit is
 #   pushed to main, and is fetched from the edge at once.
