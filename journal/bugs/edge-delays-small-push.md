@@ -16,4 +16,4 @@ The server keeps up to 4 MiB of the request's body for that. The limit applies o
 **Not covered.** A request still waits if it is larger than 4 MiB, if it got a keepalive in the admission queue first, or if it starts the download itself, which happens while the edge is busy with another repository.
 Indexing a large history after its download is not limited either.
 
-**Test.** The case `edge-delays-small-push-behind-large-one`.
+**Tests.** The cases `edge-delays-small-push-behind-large-one` and `edge-delays-sync-behind-large-push`.
