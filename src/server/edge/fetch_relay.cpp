@@ -127,7 +127,7 @@ void relay_fetch(WriteForwarder& forwarder, net::Request& request, net::Response
   ResumableRelay relay(
       response, body.find("command=") != Bytes::npos || body.find(" side-band") != Bytes::npos);
   for (int attempt_count = 1;; ++attempt_count) {
-    const Peer voter = forwarder.choose_voter(/*needs_disk_space=*/false).peer;
+    const Peer voter = forwarder.choose_voter(request, /*needs_disk_space=*/false).peer;
     try {
       MemorySource source(body);
       relay.relay_attempt(*forwarder.send(voter, request, source, {}, kRelayTimeouts,

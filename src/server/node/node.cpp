@@ -224,7 +224,7 @@ void Node::register_routes() {
                        std::move(endpoint.handler)});
   }
   register_range_routes(router_, repositories_, edge_cache_.get());
-  forwarder_.register_routes(router_);
+  forwarder_.register_routes(router_, repositories_);
   register_probe_routes(router_, readiness_, metrics_);
   register_segment_routes(router_, repositories_, receiver_);
   register_upload_pack_routes(router_, {repositories_, admission_, edge_cache_.get()});

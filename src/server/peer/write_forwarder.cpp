@@ -1,6 +1,10 @@
 #include "server/peer/write_forwarder.h"
 
+#include <set>
+
 #include "server/peer/node_history.h"
+#include "server/repository/registry.h"
+#include "util/text.h"
 #include "wire/protocol.h"
 
 namespace weir::server {
@@ -17,6 +21,8 @@ constexpr size_t kRelayBufferBytes = 64 * kKibibyte;
 
 constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept", "Git-Protocol"};
 constexpr std::string_view kAnyDiskParameter = "any_disk";
+constexpr std::string_view kRepositoryIdHeader = "Weir-Repository-Id";
+constexpr std::string_view kCannotLoadHeader = "Weir-Cannot-Load";
 constexpr std::array kResponseHeaders = {"Weir-Error", "Retry-After", "WWW-Authenticate",
                                          "Cache-Control"};
 
@@ -36,6 +42,14 @@ void relay_response(net::ResponseStream& input, net::Response& response) {
   while (const size_t length = input.read(buffer)) {
     output.write(ByteView(buffer).substr(0, length));
     output.flush();
+  }
+}
+
+bool can_load_repository(RepositoryRegistry& repositories, replication::RepositoryId id) {
+  try {
+    return !repositories.get_known_repository(id)->has_catalog_failure();
+  } catch (const Error& error) {
+    return error.get_code() == ErrorCode::not_found;
   }
 }
 
@@ -72,26 +86,44 @@ Route WriteForwarder::wrap_route(Route route, net::Handler forward) {
   return route;
 }
 
-void WriteForwarder::register_routes(Router& router) {
-  const auto check_writable = [this](net::Request& request, net::Response& response) {
+void WriteForwarder::register_routes(Router& router, RepositoryRegistry& repositories) {
+  const auto check_writable = [this, &repositories](net::Request& request,
+                                                    net::Response& response) {
     if (!request.parameters.contains(kAnyDiskParameter)) {
       disk_.check_free_space();
     }
     const uint64_t last_id = replica_.read_current_state(kBarrierTimeout)->get_last_id();
+    if (const auto id = parse_unsigned(request.headers.find(kRepositoryIdHeader).value_or(""));
+        id && !can_load_repository(repositories, *id)) {
+      response.headers.set(kCannotLoadHeader, "1");
+    }
     response.send(net::kBinaryContentType, replication::serialize(last_id));
   };
   router.add_route({"GET", std::string(kWritablePath), Access::peer, check_writable});
 }
 
-WritableVoter WriteForwarder::choose_voter(bool needs_disk_space) {
+WritableVoter WriteForwarder::choose_voter(const net::Request& request, bool needs_disk_space) {
   const std::string target = needs_disk_space
                                  ? std::string(kWritablePath)
                                  : fmt::format("{}?{}", kWritablePath, kAnyDiskParameter);
-  WritableVoter chosen_voter;
+  const auto name = request.parameters.find("repository");
+  const auto repository = name == request.parameters.end()
+                              ? std::nullopt
+                              : replication::find_repository(*replica_.get_state(), name->second);
+  std::optional<WritableVoter> chosen_voter;
+  std::set<std::string> skipped_names;
   const auto ask_voter = [&](const Peer& voter, const PeerTimeouts& timeouts) {
-    net::ClientRequest request = peers_.make_request(voter, "GET", target, timeouts);
-    require_history(*replica_.get_state(), request.headers);
-    chosen_voter = {voter, replication::deserialize<uint64_t>(peers_.send(voter, request).body)};
+    net::ClientRequest probe = peers_.make_request(voter, "GET", target, timeouts);
+    require_history(*replica_.get_state(), probe.headers);
+    if (repository) {
+      probe.headers.set(kRepositoryIdHeader, std::to_string(repository->id));
+    }
+    const net::ClientResponse answer = peers_.send(voter, probe);
+    chosen_voter = {voter, replication::deserialize<uint64_t>(answer.body)};
+    // It is accepted in a second round, when no other voter has answered.
+    if (answer.headers.find(kCannotLoadHeader) && skipped_names.insert(voter.name).second) {
+      throw Error(ErrorCode::not_found, "it cannot load the repository");
+    }
   };
   std::vector<Peer> voters = peers_.list_voters(compute_checksum(peers_.get_self().name));
   {
@@ -103,8 +135,15 @@ WritableVoter WriteForwarder::choose_voter(bool needs_disk_space) {
     std::stable_partition(voters.begin(), end,
                           [&](const Peer& voter) { return voter.name != refusing_voter_name_; });
   }
-  peers_.try_peers(voters, needs_disk_space ? "a quorum and disk space" : "a quorum", ask_voter);
-  return chosen_voter;
+  try {
+    peers_.try_peers(voters, needs_disk_space ? "a quorum and disk space" : "a quorum", ask_voter);
+  } catch (const Error&) {
+    // Many requests, such as an unlock or the deletion of the repository, read no object.
+    if (!chosen_voter) {
+      throw;
+    }
+  }
+  return chosen_voter.value();
 }
 
 void WriteForwarder::record_refusal(const Peer& voter) {
@@ -147,7 +186,7 @@ void WriteForwarder::forward_to_voter(net::Request& request, net::Response& resp
 // has gone.
 void WriteForwarder::forward_request(bool needs_disk_space, net::Request& request,
                                      net::Response& response) {
-  const Peer voter = choose_voter(needs_disk_space).peer;
+  const Peer voter = choose_voter(request, needs_disk_space).peer;
   response.check_client_connected();
   net::Headers headers;
   if (const auto value = request.headers.find(wire::kRepeatedHeader)) {

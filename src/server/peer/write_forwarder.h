@@ -8,6 +8,8 @@
 
 namespace weir::server {
 
+class RepositoryRegistry;
+
 struct WritableVoter {
   Peer peer;
   uint64_t last_id = 0;  // State::get_last_id() of a current state.
@@ -33,8 +35,9 @@ class WriteForwarder {
   // Streams a request that creates no segment to a voter, with or without disk space.
   void forward_to_voter(net::Request& request, net::Response& response);
 
-  // Returns another voter that has just shown a quorum. Throws unavailable.
-  WritableVoter choose_voter(bool needs_disk_space = true);
+  // Returns another voter that has just shown a quorum. One that cannot load the repository of
+  // `request` is the last choice. Throws unavailable.
+  WritableVoter choose_voter(const net::Request& request, bool needs_disk_space = true);
   // Makes choose_voter() ask `voter` last, until another has refused. A voter can have a quorum and
   // disk space, and yet be unable to load a repository.
   void record_refusal(const Peer& voter);
@@ -47,7 +50,7 @@ class WriteForwarder {
                                             std::function<bool()> is_still_needed);
 
   // Adds the peer route through which other nodes ask whether this one can take a write.
-  void register_routes(Router& router);
+  void register_routes(Router& router, RepositoryRegistry& repositories);
 
  private:
   void forward_request(bool needs_disk_space, net::Request& request, net::Response& response);

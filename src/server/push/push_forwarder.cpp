@@ -69,7 +69,7 @@ net::Headers make_identity_headers(const net::Headers& request_headers, uint64_t
 // Sets `response.may_have_effect` while a voter may have a whole copy that it has not refused.
 void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableSource& body,
                  ReportRelay& relay, net::Request& request, net::Response& response) {
-  WritableVoter voter = forwarder.choose_voter();
+  WritableVoter voter = forwarder.choose_voter(request);
   net::Headers headers = make_identity_headers(request.headers, voter.last_id);
   RetrySchedule schedule({.max_attempt_count = kMaxAttemptCount});
   while (true) {
@@ -110,7 +110,7 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
                    escape_text(error.what()));
     }
     headers.set(wire::kRepeatedHeader, "1");
-    voter = forwarder.choose_voter();
+    voter = forwarder.choose_voter(request);
   }
 }
 

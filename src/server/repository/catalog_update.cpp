@@ -57,7 +57,9 @@ void Repository::apply_latest_catalog() {
   };
   try {
     apply_catalog(*state);
+    has_catalog_failure_ = false;
   } catch (const Error&) {
+    has_catalog_failure_ = true;
     require_removals(replication::get_repository(*state, id_));
     throw;
   }

@@ -73,6 +73,9 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   // quorum, and waits only if the catalog is outdated.
   storage::ObjectReader open_reader(std::span<const git::ObjectId> ids);
 
+  // Whether the last attempt to apply a catalog has failed.
+  bool has_catalog_failure() const { return has_catalog_failure_; }
+
   // After a start or a long time without one, it first tries a read barrier.
   bool is_catalog_outdated();
 
@@ -202,6 +205,7 @@ class Repository : public std::enable_shared_from_this<Repository>, public stora
   const std::unique_ptr<BranchIndex> branches_;
   SingleFlight<int, void> catalog_updates_;
   std::atomic<bool> is_warm_ = false;
+  std::atomic<bool> has_catalog_failure_ = false;
   std::atomic<uint64_t> loaded_tail_bytes_ = 0;
 
   mutable std::mutex mutex_;  // Guards the fields below. It is never held during I/O.
