@@ -11,6 +11,7 @@
 #include "replication/model/history.h"
 #include "replication/model/lock_changes.h"
 #include "replication/model/locks.h"
+#include "replication/model/lost_segments.h"
 #include "replication/model/members.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/pins.h"
@@ -64,6 +65,7 @@ const CommandTable& get_command_table() {
       make_row<CommitWithReceipts>(),
       make_row<CompleteDeletions>(),
       make_row<CompleteMemberChange>(),
+      make_row<CompleteRestore>(),
       make_row<ConfigureTier>(),
       make_row<CreateRepository>(),
       make_row<CreateToken>(),
@@ -86,12 +88,14 @@ const CommandTable& get_command_table() {
       make_row<RemovePins>(),
       make_row<RenewPins>(),
       make_row<ReplaceEntries>(),
+      make_row<ReplaceLostSegments>(),
       make_row<RestoreRepository>(),
       make_row<RevokeReceipts>(),
       make_row<RevokeIdentity>(),
       make_row<RevokeToken>(),
       make_row<SetDefaultBranch>(),
       make_row<SetProtection>(),
+      make_row<StageRestorePart>(),
       make_row<FinalizePush>(),
       make_row<UndeleteRepository>(),
       make_row<UpdateRefs>(),

@@ -7,8 +7,6 @@
 #include "replication/model/refs.h"
 #include "replication/model/resent_pushes.h"
 #include "replication/model/retention.h"
-#include "replication/model/submits.h"
-#include "util/text.h"
 
 namespace weir::replication {
 namespace {
@@ -16,6 +14,9 @@ namespace {
 // The cluster of a backup goes on allocating ids after it. A restore skips this many, so that a
 // watcher's position from that cluster is never taken for one that follows the restore.
 constexpr uint64_t kIdsSkippedByRestore = 10'000'000'000;
+
+// Serialized images, by restore id and part index.
+constexpr RepositoryTable<Bytes> kRestoreParts{TableId::restore_parts};
 
 void put_entries(State& state, RepositoryId repository_id, const RepositoryImage& image) {
   const Bytes prefix = make_repository_prefix(repository_id);
@@ -54,57 +55,9 @@ void check_restore_target(const State& state, const RepositoryRecord& target,
   }
 }
 
-}  // namespace
-
-std::vector<SegmentRecord> RepositoryImage::list_segments() const {
-  State state;
-  put_entries(state, record.id, *this);
-  return replication::list_segments(state, record.id);
-}
-
-RepositoryImage make_repository_image(const State& state, RepositoryId repository_id) {
-  RepositoryImage image{get_repository(state, repository_id), state.get_last_id()};
-  const Bytes prefix = make_repository_prefix(repository_id);
-  state.get_map().scan(prefix, [&](ByteView key, ByteView value) {
-    if (!key.starts_with(prefix)) {
-      return false;
-    }
-    image.entries.push_back({Bytes(key.substr(prefix.size())), Bytes(value)});
-    return true;
-  });
-  return image;
-}
-
-EncodedImage encode_repository_image(State state, RepositoryId repository_id, uint64_t max_bytes) {
-  // With its records in other tables. It is rather high, so that a step seldom omits too much.
-  constexpr uint64_t kTypicalChangeBytes = 512;
-  EncodedImage image;
-  while (true) {
-    image.bytes = serialize(make_repository_image(state, repository_id));
-    if (image.bytes.size() <= max_bytes) {
-      return image;
-    }
-    const uint64_t step_count =
-        std::max(image.bytes.size() - max_bytes, max_bytes / 16) / kTypicalChangeBytes + 1;
-    const size_t count = erase_expired_ref_changes(state, repository_id, UINT64_MAX, step_count);
-    if (count == 0) {
-      throw Error(ErrorCode::limit_exceeded,
-                  "the refs, locks and segment catalog of repository {} take {}, and a restore "
-                  "takes at most {}; delete some refs",
-                  get_repository(state, repository_id).name, format_byte_count(image.bytes.size()),
-                  format_byte_count(max_bytes));
-    }
-    erase_expired_landed_commits(state, repository_id);
-    image.omitted_change_count += count;
-  }
-}
-
-Empty RestoreRepository::apply(State& state) const {
-  const RepositoryRecord target = get_repository(state, repository_id);
-  check_restore_target(state, target, image);
-
-  state.erase_prefix(make_repository_prefix(repository_id));
-  put_entries(state, repository_id, image);
+// Follows put_entries() for every entry. It uses no entry of `image`.
+void finish_restore(State& state, const RepositoryRecord& target, const RepositoryImage& image) {
+  const RepositoryId repository_id = target.id;
   for (const SegmentRecord& segment : list_segments(state, repository_id)) {
     if (!is_segment_evictable(state, repository_id, segment.id)) {
       check_segment_durability(state, segment.id);
@@ -130,7 +83,94 @@ Empty RestoreRepository::apply(State& state) const {
   restored.is_sweeping = false;
   restored.staged_segment_ids.clear();
   put_repository(state, restored);
+}
+
+}  // namespace
+
+std::vector<SegmentRecord> RepositoryImage::list_segments() const {
+  State state;
+  const Bytes prefix = make_repository_prefix(record.id);
+  const Bytes table_prefix = Table<SegmentRecord>{TableId::segments}.make_key().bytes;
+  for (const Entry& entry : entries) {
+    if (entry.key.starts_with(table_prefix)) {
+      state.put_encoded(prefix + entry.key, entry.value);
+    }
+  }
+  return replication::list_segments(state, record.id);
+}
+
+RepositoryImage make_repository_image(const State& state, RepositoryId repository_id) {
+  RepositoryImage image{get_repository(state, repository_id), state.get_last_id()};
+  const Bytes prefix = make_repository_prefix(repository_id);
+  const Bytes restore_prefix = kRestoreParts.make_key(repository_id).bytes;
+  state.get_map().scan(prefix, [&](ByteView key, ByteView value) {
+    if (!key.starts_with(prefix)) {
+      return false;
+    }
+    if (!key.starts_with(restore_prefix)) {
+      image.entries.push_back({Bytes(key.substr(prefix.size())), Bytes(value)});
+    }
+    return true;
+  });
+  return image;
+}
+
+std::vector<RepositoryImage> split_repository_image(RepositoryImage image, uint64_t part_bytes) {
+  std::vector<RepositoryImage> parts{{image.record, image.last_id}};
+  uint64_t size_bytes = 0;
+  for (RepositoryImage::Entry& entry : image.entries) {
+    if (size_bytes >= part_bytes) {
+      parts.push_back({image.record, image.last_id});
+      size_bytes = 0;
+    }
+    size_bytes += entry.key.size() + entry.value.size();
+    parts.back().entries.push_back(std::move(entry));
+  }
+  return parts;
+}
+
+Empty RestoreRepository::apply(State& state) const {
+  const RepositoryRecord target = get_repository(state, repository_id);
+  check_restore_target(state, target, image);
+  state.erase_prefix(make_repository_prefix(repository_id));
+  put_entries(state, repository_id, image);
+  finish_restore(state, target, image);
   return {};
+}
+
+Empty StageRestorePart::apply(State& state) const {
+  const RepositoryRecord target = get_repository(state, part.repository_id());
+  check_restore_target(state, target, deserialize<RepositoryImage>(part.encoded_image()));
+  if (part.index() == 0) {
+    state.erase_prefix(kRestoreParts.make_key(target.id).bytes);
+  }
+  state.put(kRestoreParts.make_key(target.id, part.restore_id(), part.index()),
+            part.encoded_image());
+  return {};
+}
+
+Empty CompleteRestore::apply(State& state) const {
+  const RepositoryRecord target = get_repository(state, last_part.repository_id());
+  const auto image = deserialize<RepositoryImage>(last_part.encoded_image());
+  check_restore_target(state, target, image);
+  const Key<Bytes> prefix = kRestoreParts.make_key(target.id, last_part.restore_id());
+  if (state.count_prefix(prefix.bytes) != last_part.index()) {
+    throw Error(ErrorCode::conflict, "another restore into repository {} has begun", target.name);
+  }
+  const State staged_state = state;
+  state.erase_prefix(make_repository_prefix(target.id));
+  staged_state.scan(prefix, [&](ByteView /*key*/, const Bytes& encoded_image) {
+    put_entries(state, target.id, deserialize<RepositoryImage>(encoded_image));
+  });
+  put_entries(state, target.id, image);
+  finish_restore(state, target, image);
+  return {};
+}
+
+void erase_unusable_restore_parts(State& state, const RepositoryRecord& repository) {
+  if (repository.last_segment_index != 0) {
+    state.erase_prefix(kRestoreParts.make_key(repository.id).bytes);
+  }
 }
 
 }  // namespace weir::replication

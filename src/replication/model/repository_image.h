@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "replication/model/repository_image.pb.h"
 #include "replication/model/segments.h"
 
 namespace weir::replication {
@@ -25,17 +26,13 @@ struct RepositoryImage {
   static auto get_fields(auto& self) { return std::tie(self.record, self.last_id, self.entries); }
 };
 
-// The image holds every RepositoryTable, so a new table needs no change here.
+// The image holds every RepositoryTable but the staged parts of a restore, so a new table needs no
+// change here.
 RepositoryImage make_repository_image(const State& state, RepositoryId repository_id);
 
-struct EncodedImage {
-  Bytes bytes;
-  uint64_t omitted_change_count = 0;
-};
-
-// Serializes the image in at most `max_bytes`. For that it omits the oldest ref changes, as if they
-// had expired. Throws limit_exceeded if the other records alone are too large.
-EncodedImage encode_repository_image(State state, RepositoryId repository_id, uint64_t max_bytes);
+// Returns images that each have the record of `image` and a range of its entries. A range ends with
+// the entry that brings it to `part_bytes`. There is at least one image.
+std::vector<RepositoryImage> split_repository_image(RepositoryImage image, uint64_t part_bytes);
 
 // Fills an empty repository from an image, which may come from another cluster. The repository
 // keeps its id and name. The retention period of superseded values and pins starts again.
@@ -52,5 +49,34 @@ struct RestoreRepository {
   Empty apply(State& state) const;
   static auto get_fields(auto& self) { return std::tie(self.repository_id, self.image); }
 };
+
+// Stores a part of an image that is too large for RestoreRepository. No query reads it, so the
+// repository stays empty. Part 0 discards the parts of other restores. Throws like
+// RestoreRepository.
+struct StageRestorePart {
+  static constexpr std::string_view kName = "stage_restore_part";
+  static constexpr FormatLevel kFormatLevel = 4;
+
+  proto::RestorePart part;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.part); }
+};
+
+// RestoreRepository for the entries of `last_part` and of the staged parts before it. Throws
+// conflict if one of those has been discarded.
+struct CompleteRestore {
+  static constexpr std::string_view kName = "complete_restore";
+  static constexpr FormatLevel kFormatLevel = StageRestorePart::kFormatLevel;
+
+  proto::RestorePart last_part;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.last_part); }
+};
+
+// For commands: erases the staged parts of `repository` if it has objects, so that no restore can
+// use them.
+void erase_unusable_restore_parts(State& state, const RepositoryRecord& repository);
 
 }  // namespace weir::replication

@@ -7,6 +7,7 @@
 #include "replication/model/members.h"
 #include "replication/model/pins.h"
 #include "replication/model/refs.h"
+#include "replication/model/repository_image.h"
 #include "replication/model/resent_pushes.h"
 #include "replication/model/submits.h"
 #include "util/algorithm.h"
@@ -107,6 +108,7 @@ Empty AdvanceRetentionClock::apply(State& state) const {
     erase_expired_lock_requests(state, repository.id, cutoff_clock_ms);
     erase_expired_pins(state, repository.id, cutoff_clock_ms);
     erase_expired_finalizations(state, repository.id, cutoff_clock_ms);
+    erase_unusable_restore_parts(state, repository);
   }
   return {};
 }

@@ -65,6 +65,8 @@ enum class TableId : uint8_t {
   first_history_id = 63,
   replaced_voter_urls = 64,
   clone_round = 65,
+  replaced_histories = 66,
+  restore_parts = 67,
   erased_repositories = 70,
   last_backup = 71,
 };

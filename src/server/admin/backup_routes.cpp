@@ -26,6 +26,10 @@ constexpr Milliseconds kFirstUploadRetryDelay{200};
 constexpr Milliseconds kMaxUploadRetryDelay{2000};
 // The segments of a restore that never ends are kept this long, or until this process ends.
 constexpr std::chrono::days kMaxRestoreDuration{7};
+// A larger image is restored in several log commands.
+constexpr uint64_t kRestorePartBytes = 8 * kMebibyte;
+// The last command inserts every part into the state.
+constexpr Milliseconds kRestoreTimeoutPerPart{2000};
 // Two restores of one snapshot, with N later ids each, overlap with probability 2 * N / this.
 constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 42;
 
@@ -101,23 +105,49 @@ void restore_segment(const BackupRouteParts& parts, net::Request& request,
   send_json(response, {{"segment", id.to_hex()}});
 }
 
+// Every voter holds the whole state in memory, so the size of an image has no other limit.
+replication::RepositoryImage read_image(net::Request& request) {
+  const Bytes body = request.read_body(UINT64_MAX);
+  return replication::deserialize<replication::RepositoryImage>(
+      replication::unwrap_envelope(body, "repository state"));
+}
+
+void commit_image(replication::ReplicatedLog& log, SegmentProposal& proposal,
+                  replication::RepositoryId repository_id, replication::RepositoryImage image) {
+  if (!log.has_format_level(replication::CompleteRestore::kFormatLevel)) {
+    proposal.commit(replication::RestoreRepository{repository_id, std::move(image)});
+    return;
+  }
+  std::vector<replication::RepositoryImage> images =
+      split_repository_image(std::move(image), kRestorePartBytes);
+  proto::RestorePart part;
+  part.set_repository_id(repository_id);
+  part.set_restore_id(generate_nonce());
+  for (size_t index = 0; index < images.size(); ++index) {
+    part.set_index(index);
+    part.set_encoded_image(replication::serialize(std::exchange(images[index], {})));
+    if (index + 1 < images.size()) {
+      log.submit(replication::StageRestorePart{part});
+    }
+  }
+  proposal.commit(replication::CompleteRestore{part},
+                  replication::kDefaultTimeout + (part.index() * kRestoreTimeoutPerPart));
+}
+
 void restore_state(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
-  const Bytes body = request.read_body(replication::kMaxCommandBytes);
-  replication::RestoreRepository command{
-      repository->get_id(), replication::deserialize<replication::RepositoryImage>(
-                                replication::unwrap_envelope(body, "repository state"))};
+  replication::RepositoryImage image = read_image(request);
   // A watch position from another restore of the same snapshot must not be valid here.
-  command.image.last_id += generate_nonce() % kIdOffsetLimit;
+  image.last_id += generate_nonce() % kIdOffsetLimit;
   SegmentProposal proposal(parts.replicator, *repository, SpaceUse::new_data);
   const replication::StatePtr state = parts.replica.read_current_state();
-  for (const replication::SegmentRecord& listed : command.image.list_segments()) {
+  for (const replication::SegmentRecord& listed : image.list_segments()) {
     if (!is_segment_evictable(*state, repository->get_id(), listed.id)) {
       proposal.add_replicated_segment(storage::SegmentId::from_bytes(listed.id));
     }
   }
-  proposal.commit(command);
+  commit_image(parts.replica, proposal, repository->get_id(), std::move(image));
   spdlog::info("{} restored repository {}", quote_text(request.identity), repository->get_name());
   send_json(response, {{"name", repository->get_name()}});
 }

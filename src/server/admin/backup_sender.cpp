@@ -16,8 +16,6 @@
 namespace weir::server {
 namespace {
 
-// A restore is one log command. The rest of it is for the receipts of the segments.
-constexpr uint64_t kMaxImageBytes = replication::kMaxCommandBytes / 4 * 3;
 // Each pass sends only the files that the earlier ones have not, so it is shorter.
 constexpr int kMaxPassCount = 10;
 constexpr size_t kMaxNamedEntryCount = 20;
@@ -225,17 +223,16 @@ class BackupSender {
 
   // Returns the repository's part of the manifest, without its segments.
   nlohmann::json send_state(const replication::State& state, const Repository& repository) {
-    const auto [payload, omitted_change_count] =
-        encode_repository_image(state, repository.get_id(), kMaxImageBytes);
-    const Bytes image = replication::wrap_in_envelope(payload, get_format_level(state));
+    const Bytes image = replication::wrap_in_envelope(
+        replication::serialize(make_repository_image(state, repository.get_id())),
+        get_format_level(state));
     const std::string name = encode_hex(compute_sha256(image)) + ".state";
     if (held_files_.try_emplace(make_line(name, image.size())).second) {
       stream_.write_file(name, [&](Sink& output) { output.write(image); });
     }
     return {{"name", get_repository(state, repository.get_id()).name},
             {"object_format", git::to_string(repository.get_algorithm())},
-            {"state", {{"file", name}, {"size_bytes", image.size()}}},
-            {"omitted_ref_changes", omitted_change_count}};
+            {"state", {{"file", name}, {"size_bytes", image.size()}}}};
   }
 
   static std::string make_line(std::string_view name, uint64_t size_bytes) {

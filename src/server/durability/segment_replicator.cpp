@@ -317,12 +317,12 @@ void SegmentProposal::wait_for_majority() {
   transfer_->wait_for_majority();
 }
 
-Bytes SegmentProposal::commit_encoded(ByteView encoded_command) {
+Bytes SegmentProposal::commit_encoded(ByteView encoded_command, Milliseconds timeout) {
   RetrySchedule schedule({.max_attempt_count = kMaxCommitAttempts});
   do {
     transfer_->wait_for_majority();
     try {
-      if (std::optional<Bytes> result = try_submit(encoded_command)) {
+      if (std::optional<Bytes> result = try_submit(encoded_command, timeout)) {
         return std::move(*result);
       }
     } catch (const Error& error) {
@@ -337,9 +337,9 @@ Bytes SegmentProposal::commit_encoded(ByteView encoded_command) {
               kMaxCommitAttempts);
 }
 
-std::optional<Bytes> SegmentProposal::try_submit(ByteView encoded_command) {
-  const proto::CommitWithReceiptsResult result =
-      log_.submit(replication::CommitWithReceipts{transfer_->make_arguments(encoded_command)});
+std::optional<Bytes> SegmentProposal::try_submit(ByteView encoded_command, Milliseconds timeout) {
+  const proto::CommitWithReceiptsResult result = log_.submit(
+      replication::CommitWithReceipts{transfer_->make_arguments(encoded_command)}, timeout);
   return result.lacks_majority() ? std::nullopt : std::optional(result.encoded_result());
 }
 

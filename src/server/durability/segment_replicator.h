@@ -55,18 +55,19 @@ class SegmentProposal {
   // invalid, it replicates again. Throws like wait_for_majority() and ReplicatedLog::submit(), but
   // only after UnknownCommitOutcome may the command have taken effect.
   template <replication::Command Type>
-  replication::CommandResult<Type> commit(const Type& command) {
+  replication::CommandResult<Type> commit(const Type& command,
+                                          Milliseconds timeout = replication::kDefaultTimeout) {
     log_.require_format_level(replication::get_required_format_level<Type>(), Type::kName);
     return replication::deserialize<replication::CommandResult<Type>>(
-        commit_encoded(replication::encode_command(command)));
+        commit_encoded(replication::encode_command(command), timeout));
   }
 
  private:
   class Transfer;
 
-  Bytes commit_encoded(ByteView encoded_command);
+  Bytes commit_encoded(ByteView encoded_command, Milliseconds timeout);
   // Returns nullopt if the command was not applied for lack of valid receipts.
-  std::optional<Bytes> try_submit(ByteView encoded_command);
+  std::optional<Bytes> try_submit(ByteView encoded_command, Milliseconds timeout);
 
   replication::ReplicatedLog& log_;
   const std::shared_ptr<Transfer> transfer_;  // Shared with the tasks in progress.

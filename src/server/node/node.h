@@ -9,6 +9,7 @@
 #include "server/edge/read_through.h"
 #include "server/edge/tail_evictor.h"
 #include "server/maintenance/maintainer.h"
+#include "server/maintenance/orphan_importer.h"
 #include "server/native/slice_cache_warmer.h"
 #include "server/node/config.h"
 #include "server/node/request_dispatcher.h"
@@ -72,6 +73,7 @@ class Node {
   std::optional<ReadThrough> read_through_;  // Empty on a voter.
   Scrubber scrubber_;
   Maintainer maintainer_;
+  OrphanImporter orphan_importer_{repositories_, replicator_, disk_};
   std::optional<PeriodicTask> repair_task_;             // Empty on an edge.
   std::optional<RecoveryPointTracker> recovery_point_;  // Empty on an edge.
 

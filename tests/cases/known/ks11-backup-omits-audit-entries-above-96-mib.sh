@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: a branch is deleted, and then the repository's state grows past 96 MiB. 40,000 refs with names of about 1,000 bytes
 #   reach that size; ordinary names need about 700,000 refs and ref changes.
 # Expected: backup create fails, or a restore has the audit entry, so that the deleted branch can be restored.

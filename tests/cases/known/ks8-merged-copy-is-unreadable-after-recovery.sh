@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: voter1 has a push's log entry, but cannot write its segment, and stops. The others merge that segment. voter3 is then lost,
 #   voter1 is recovered, and voter2 is added with its intact disk (step 4 of "A lost quorum").
 # Expected: the push is in the recovered log and its bytes are on voter2, so it can be cloned.

@@ -3,6 +3,7 @@
 #include "replication/model/refs.h"
 #include "replication/model/retention.h"
 #include "replication/model/update_refs.h"
+#include "replication/state/snapshot.h"
 #include "support/error_matchers.h"
 
 namespace weir::replication {
@@ -64,34 +65,60 @@ TEST_F(RepositoryImageTest, RefusesARepositoryInWhichTheSegmentsWouldBeAbandoned
   EXPECT_THAT([&] { command.apply(state); }, ThrowsError(ErrorCode::conflict, "restore again"));
 }
 
-TEST(EncodeRepositoryImageTest, OmitsTheOldestChangesOfALargeImage) {
-  constexpr uint64_t kChangeCount = 200;
-  State source;
-  const RepositoryId id = CreateRepository{.name = "game"}.apply(source).id;
-  move_topic(source, id, {}, kFirst);
-  const uint64_t small_bytes = encode_repository_image(source, id, UINT64_MAX).bytes.size();
-  for (uint64_t index = 1; index < kChangeCount; ++index) {
-    const auto [old_value, new_value] =
-        index % 2 == 1 ? std::pair(kFirst, kSecond) : std::pair(kSecond, kFirst);
-    UpdateRefs{.repository_id = id,
-               .epoch = get_repository(source, id).epoch,
-               .updates = {{"refs/tags/topic", old_value, new_value}}}
-        .apply(source);
+class RestorePartsTest : public RepositoryImageTest {
+ protected:
+  // Stages every part of `image` but the last, and returns the command for that one.
+  CompleteRestore stage_parts(uint64_t restore_id) {
+    const std::vector<RepositoryImage> images = split_repository_image(image, 1);
+    EXPECT_EQ(images.size(), image.entries.size());
+    proto::RestorePart part;
+    part.set_repository_id(target.id);
+    part.set_restore_id(restore_id);
+    for (size_t index = 0; index < images.size(); ++index) {
+      part.set_index(index);
+      part.set_encoded_image(serialize(images[index]));
+      if (index + 1 < images.size()) {
+        StageRestorePart{part}.apply(state);
+      }
+    }
+    return {part};
   }
-  const EncodedImage whole = encode_repository_image(source, id, UINT64_MAX);
-  EXPECT_EQ(whole.omitted_change_count, 0);
 
-  const EncodedImage half = encode_repository_image(source, id, whole.bytes.size() / 2);
-  EXPECT_LE(half.bytes.size(), whole.bytes.size() / 2);
-  EXPECT_NEAR(half.omitted_change_count, kChangeCount / 2.0, 10);
-  State state;
-  const RepositoryId copy_id = CreateRepository{.name = "copy"}.apply(state).id;
-  RestoreRepository{copy_id, deserialize<RepositoryImage>(half.bytes)}.apply(state);
-  EXPECT_EQ(find_ref(state, copy_id, "refs/tags/topic")->value, kSecond);
-  EXPECT_EQ(find_latest_ref_change(state, copy_id, "refs/tags/topic")->old_value, kFirst);
+  size_t count_records() const { return state.count_prefix(make_repository_prefix(target.id)); }
+};
 
-  EXPECT_THAT([&] { encode_repository_image(source, id, small_bytes / 4); },
-              ThrowsError(ErrorCode::limit_exceeded, "delete some refs"));
+TEST_F(RestorePartsTest, GiveTheSameStateAsOneCommand) {
+  State expected_state = state;
+  RestoreRepository{target.id, image}.apply(expected_state);
+  stage_parts(1).apply(state);
+  EXPECT_EQ(encode_snapshot(state), encode_snapshot(expected_state));
+}
+
+TEST_F(RestorePartsTest, AreInNoBackup) {
+  const Bytes expected_image = serialize(make_repository_image(state, target.id));
+  stage_parts(1);
+  EXPECT_EQ(serialize(make_repository_image(state, target.id)), expected_image);
+}
+
+TEST_F(RestorePartsTest, AreDiscardedByAnotherRestore) {
+  const CompleteRestore first = stage_parts(1);
+  const CompleteRestore second = stage_parts(2);
+  EXPECT_THAT([&] { first.apply(state); }, ThrowsError(ErrorCode::conflict, "another restore"));
+  second.apply(state);
+  EXPECT_EQ(find_ref(state, target.id, "refs/tags/topic")->value, kSecond);
+}
+
+TEST_F(RestorePartsTest, AreErasedOnlyAfterAPush) {
+  const CompleteRestore command = stage_parts(1);
+  const size_t staged_count = count_records();
+  AdvanceRetentionClock{.retention_ms = 100'000}.apply(state);
+  EXPECT_EQ(count_records(), staged_count);
+
+  move_topic(state, target.id, {}, kFirst);
+  const size_t pushed_count = count_records();
+  AdvanceRetentionClock{.retention_ms = 100'000}.apply(state);
+  EXPECT_EQ(count_records(), pushed_count - command.last_part.index());
+  EXPECT_THAT([&] { command.apply(state); }, ThrowsError(ErrorCode::conflict, "not empty"));
 }
 
 }  // namespace
