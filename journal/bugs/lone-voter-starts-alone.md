@@ -36,11 +36,32 @@ Two further defences cover the loss of the file too.
 | Always wait for the configured voters | A recovered voter lists dead voters, and would need an operator at each reboot. It does nothing for a configuration that lists no other |
 | Wait for an announcement before founding | It delays every new cluster, and fails in the same partition |
 
-## What remains
+## A restored machine
 
-If the file is lost or rolled back together with the disk, and the configuration does not help, the voter starts alone until it hears from the others. A lone voter with no file whose
-configuration lists dead voters waits after a reboot, and says so.
+The file was restored together with the disk, and the voter started alone. The file now holds its own birth time, which no copy of a file keeps. A lone voter with no continuity marker and a copied file
+waits until the others announce themselves, or the operator deletes the file. That also applies to a machine that was moved by copying its files, which is the cost. `dev-cluster` accepts a copy by itself, since
+its directory is the whole cluster. A file system without birth times detects nothing.
+
+## What remains, and why no fix exists
+
+Two cases are left: the machine is reinstalled with a configuration that lists no other voter, or all its blocks are restored from when it was alone. In both, no other voter's connection arrives.
+
+Take the run in which that machine starts for the first time, or reboots on the day of the image, and must serve without an operator. In the faulty run it has the same files, with the same inodes and times. It receives the same
+messages, namely none. It knows no address of a later voter, so it can ask nobody, and its clock may be anything in both runs. A program therefore serves in both runs or in neither.
+
+| Way out | Why not |
+|---|---|
+| A command that founds a cluster, and one that confirms each reboot of a lone voter | The only complete fix. No single voter would survive a reboot unattended, and no hand-written configuration would start |
+| A founding token that the first start consumes | It comes with the configuration, so the reinstall brings it back |
+| A second copy of the file, or a rewritten configuration | It would pass the scripts, which delete only some files. A real reinstall removes it too |
+| Ask the object store | It helps only a voter that has one and reaches it, and a reinstalled voter knows no key prefix. Not built |
+
+The voter stops when the first announcement arrives, and those are sent every 2 s. A reinstalled one has no repository and no token, so it accepts a push only after an administrator has created both again.
+`reinstalled-founder-founds-second-cluster.sh` and `block-image-of-lone-voter-starts-alone.sh` show the two cases.
+
+A lone voter with no file whose configuration lists dead voters waits after a reboot, and says so.
 
 This fix caused two bugs: [two locations of the file](two-membership-files.md), and [a deadlock after a power loss](power-loss-while-second-voter-joins.md).
 
-Tests: `test_founder_of_a_grown_cluster_does_not_go_on_alone`, `test_the_last_voter_of_a_reduced_cluster_reboots_unattended`, and `tests/cases/known/ks1-*.sh` and `ks2-*.sh`.
+Tests: `test_founder_of_a_grown_cluster_does_not_go_on_alone`, `test_the_last_voter_of_a_reduced_cluster_reboots_unattended`, `test_a_lone_voter_with_a_copied_membership_file_waits_until_it_is_deleted`,
+and `tests/cases/known/ks1-*.sh`, `ks2-*.sh` and `machine-image-of-lone-voter-starts-alone.sh`.

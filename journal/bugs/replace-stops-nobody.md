@@ -7,14 +7,21 @@ A replacement stops a cluster through the voters' URLs in its state. In two case
 | Trigger | Now |
 |---|---|
 | The disk was recovered as a clone, and then again with `--replace`, as the first run's output seemed to advise | Refused, with the cause. The first run says that the option cannot be added afterwards |
-| Every voter has been replaced since the image | **Open.** `recover` prints the URLs that it stops, and that a cluster with none of them goes on |
+| Every voter has been replaced since the image | The token stops them through the object store, as below |
 
 The refusal applies only if the clone's sole voter is this one, at the same URL. `--replace` then does exactly what no option does, so no recovery is lost.
+
+## Voters that the image does not know
+
+The object store's key prefix names a history whatever its voters are. A replacement now records the prefix of the history that it was recovered from, and its token under that prefix stops every earlier cluster
+that continues that history: one whose current prefix it is, or that has recorded it as replaced too. A clone made by release 0.3.0 has recorded nothing, so its recovery does not stop production, nor the reverse.
+
+Without an object store, or with an image from before it was enabled, the case stays open and no fix exists: the image has no address of a current voter, those have dropped its address, and they share no other medium. `recover` says so.
 
 | Rejected | Why |
 |---|---|
 | Keep the original's URLs in a clone, for a later `--replace` | The recovery of a staging clone's own lost quorum would stop production |
-| Obey a replacement's token whatever its URLs | The state of a clone made by release 0.3.0 does not show that it is one, so its recovery would stop production too. Telling them apart needs a cluster id that the operator declares |
+| Obey a replacement's token under every inherited prefix | The state of a clone made by release 0.3.0 does not show that it is one, so its recovery would stop production too. |
 
-Tests: `test_a_clone_cannot_be_declared_the_replacement_of_its_original` and `test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement[only new URLs]`. The open case is
+Tests: `test_a_clone_cannot_be_declared_the_replacement_of_its_original` and `test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement[only new URLs]`. The second case is
 `tests/cases/known/replacement-from-image-of-former-voter-leaves-old-voters-running.sh`.

@@ -258,6 +258,10 @@ void Replica::inspect_foreign_membership(const Membership& membership, std::stri
   implementation_->supervisor->get_history_fence().inspect_membership(membership, source);
 }
 
+void Replica::update_suspension(const Membership& membership, std::string_view source) {
+  implementation_->supervisor->get_history_fence().update_suspension(membership, source);
+}
+
 void Replica::set_recovery_point(StatePtr state) {
   const std::scoped_lock lock(implementation_->store_mutex);
   implementation_->recovery_point = std::move(state);

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from support import run_weir, wait_until
 from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_push, push_change
-from support.programs import find_program, run_command
+from support.programs import find_program, is_sanitized, make_clock_environment, run_command
 from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
 from support.voters import copy_data_directory, find_leader, get_membership_file
 from support.voters import start_new_voter, wait_for_log_line
@@ -100,7 +100,75 @@ def test_a_former_voter_supplies_an_absent_segment(start_cluster, git, tmp_path)
     check_clone(git, cluster.get_url(name), tmp_path / "clone", second)
 
 
-def test_a_voter_that_was_ahead_keeps_the_last_copy_of_merged_bytes(start_cluster):
+def push_until_merged(voter, name, segment_names):
+    for index in range(1, 12):
+        content = random.Random(index).randbytes(2 * MEBIBYTE)
+        push_change(voter.get_repository_url(name), f"refs/heads/{index}", content)
+
+    def is_merged():
+        return not segment_names & {path.name for path in voter.list_segment_files()}
+
+    wait_until(is_merged, "a merge replaces the segments")
+
+
+def wait_for_import(voter):
+    wait_for_log_line(voter, "lost segments of repository")
+
+
+@pytest.mark.parametrize("local_part", ["tail", "nothing"])
+def test_the_output_of_an_abandoned_merge_replaces_a_lost_segment(
+    start_cluster, git, tmp_path, local_part
+):
+    cluster = start_cluster(retention="20s")
+    (survivor, ahead, lost), name = cluster.voters, cluster.create_repository()
+    url = cluster.get_url(name, 1)
+    first = push_change(url, MAIN, random.Random(0).randbytes(2 * MEBIBYTE))[0].id
+    [segment_name] = [path.name for path in ahead.list_segment_files()]
+    second = push_change(url, MAIN, b"second", first)[0].id
+    wait_for_replication(survivor)
+    survivor.stop()
+    [segment] = [path for path in survivor.list_segment_files() if path.name == segment_name]
+    replace_by_tail(segment) if local_part == "tail" else segment.unlink()
+    push_until_merged(ahead, name, {segment_name})
+    ahead.kill()
+    lost.kill()
+    assert run_recover(survivor, "--accept-data-loss").returncode == 0
+    survivor.start()
+
+    add_former_voter(survivor, ahead)
+    wait_for_import(ahead)
+
+    wait_for_replication(survivor)
+    third = push_change(cluster.get_url(name), MAIN, b"third", second)[0].id
+    for index in range(2):
+        assert git.list_remote_refs(cluster.get_url(name, index))[MAIN] == third
+        check_clone(git, cluster.get_url(name, index), tmp_path / f"clone-{index}", third)
+
+
+def test_files_outside_the_catalog_replace_the_lost_segments_of_a_chunked_blob(
+    start_cluster, git, tmp_path
+):
+    cluster = start_cluster(voters=1)
+    [voter], name = cluster.voters, cluster.create_repository()
+    content = random.Random(0).randbytes(6 * MEBIBYTE)
+    commit = push_change(cluster.get_url(name), MAIN, content)[0].id
+    lost_segments = set(voter.list_segment_files())
+    push_change(cluster.get_url(cluster.create_repository("other")), MAIN, content)
+    voter.stop()
+    [directory] = {path.parent for path in lost_segments}
+    for path in set(voter.list_segment_files()) - lost_segments:
+        shutil.copy(path, directory)
+    for path in lost_segments:
+        path.unlink()
+    assert run_recover(voter, "--accept-data-loss").returncode == 0
+
+    voter.start(wait=False)
+    wait_for_import(voter)
+
+    check_clone(git, cluster.get_url(name), tmp_path / "clone", commit)
+
+
+def test_a_voter_that_was_ahead_keeps_its_files_while_a_segment_is_lost(start_cluster):
     cluster = start_cluster(retention="20s")
     (survivor, ahead, lost), name = cluster.voters, cluster.create_repository()
     url, content = cluster.get_url(name, 1), random.Random(0).randbytes(2 * MEBIBYTE)
@@ -109,19 +177,16 @@ def test_a_voter_that_was_ahead_keeps_the_last_copy_of_merged_bytes(start_cluste
     survivor.stop()
     [segment] = survivor.list_segment_files()
     replace_by_tail(segment)
-    for index in range(1, 12):
-        push_change(url, f"refs/heads/{index}", random.Random(index).randbytes(2 * MEBIBYTE))
-
-    def list_file_names():
-        return {path.name for path in ahead.list_segment_files()}
-
-    wait_until(lambda: segment.name not in list_file_names(), "a merge replaces the segment")
+    push_until_merged(ahead, name, {segment.name})
     ahead.kill()
     lost.kill()
     copies = [path for path in ahead.list_segment_files() if content[:64] in path.read_bytes()]
+    for path in copies:
+        path.write_bytes(path.read_bytes().replace(content[:64], bytes(64)))
     assert run_recover(survivor, "--accept-data-loss").returncode == 0
     survivor.start()
     assert segment.stem in add_former_voter(survivor, ahead).stderr
+    wait_for_log_line(ahead, "replace no lost segment")
 
     # The removal of later files shows that the cleaner has had its turn.
     for index in range(20):
@@ -239,9 +304,7 @@ def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_proj
     result = run_recover(survivor, "--accept-data-loss", *options)
     assert result.returncode == 0
     assert all((node.url in result.stdout) == (recovery != "declared clone") for node in others)
-    old_keys = set(project.proxy.store.list_keys(prefix))
-    survivor.start(wait=False)
-    wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a writer token")
+    store_writer_token(project, survivor, prefix)
     survivor.stop()
 
     start_old_voters(others)
@@ -252,6 +315,88 @@ def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_proj
             push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"new")
         else:
             check_push_is_refused(node, project.name)
+
+
+def recover_with_only_new_urls(project):
+    """Stops the voters, and recovers the first with no option. Returns the token prefix."""
+    survivor = project.cluster.voters[0]
+    project.offload_file()
+    prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
+    for node in project.cluster.voters:
+        node.stop()
+    text = survivor.config.read_text()
+    for node in project.cluster.voters:
+        text = text.replace(node.url, node.url.replace("127.0.0.1", "127.0.0.2"))
+    survivor.config.write_text(text)
+    result = run_recover(survivor, "--accept-data-loss")
+    assert result.returncode == 0 and "Without --clone" in result.stdout
+    return prefix
+
+
+def store_writer_token(project, voter, prefix):
+    old_keys = set(project.proxy.store.list_keys(prefix))
+    voter.start(wait=False)
+    wait_until(lambda: set(project.proxy.store.list_keys(prefix)) - old_keys, "a writer token")
+
+
+def test_an_undeclared_recovery_suspends_stopped_voters_until_it_is_declared_a_clone(start_project):
+    project = start_project(retention="4s")
+    survivor, *others = project.cluster.voters
+    prefix = recover_with_only_new_urls(project)
+    store_writer_token(project, survivor, prefix)
+    survivor.stop()
+
+    start_old_voters(others)
+    for node in others:
+        check_push_is_refused(node, project.name)
+    assert run_recover(survivor, "--accept-data-loss", "--clone").returncode == 0
+    survivor.start(wait=False)
+
+    for node in others:
+        node.wait_until_ready()
+    push_change(others[0].get_repository_url(project.name), "refs/heads/later", b"later")
+
+
+def test_an_undeclared_recovery_is_a_clone_if_the_original_is_serving(start_project):
+    project = start_project(retention="4s")
+    survivor, *others = project.cluster.voters
+    prefix = recover_with_only_new_urls(project)
+    start_old_voters(others)
+    for node in others:
+        node.wait_until_ready()
+
+    store_writer_token(project, survivor, prefix)
+    record_prefix = prefix.replace("writers", "clones")
+    wait_until(lambda: project.proxy.store.list_keys(record_prefix), "a clone record")
+    for node in others:
+        node.stop()
+    start_old_voters(others)
+
+    for node in others:
+        node.wait_until_ready()
+    push_change(others[0].get_repository_url(project.name), "refs/heads/later", b"later")
+
+
+@pytest.mark.skipif(is_sanitized(), reason="libfaketime hangs inside a sanitizer's runtime")
+def test_a_recovery_with_a_slow_clock_supersedes_those_in_the_bucket(start_project, tmp_path):
+    project = start_project(voters=1, retention="4s")
+    [voter] = project.cluster.voters
+    project.offload_file()
+    prefix = "writers%2F" + project.get_status()["object_store"]["cluster_id"]
+    voter.stop()
+    image = shutil.copytree(voter.data_dir, tmp_path / "image")
+    assert run_recover(voter, "--accept-data-loss").returncode == 0
+    store_writer_token(project, voter, prefix)
+    voter.stop()
+    replace_data_directory(voter, image)
+    get_membership_file(voter).unlink()
+    (tmp_path / "offset").write_text("-2d")
+    command = [find_program("weir-server"), "recover", "--config", voter.config]
+    run_command([*command, "--accept-data-loss"], env=make_clock_environment(tmp_path / "offset"))
+
+    voter.start()
+
+    push_change(voter.get_repository_url(project.name), "refs/heads/later", b"later")
 
 
 def test_a_clone_cannot_be_declared_the_replacement_of_its_original(start_cluster):
@@ -300,19 +445,20 @@ def test_an_image_of_an_earlier_recovery_stops_no_other_voter(
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
     wait_for_replication(survivor)
-    image, old_record = None, None
+    image, old_record = None, tmp_path / "membership"
     for _ in range(2):
         recover_first_voter(cluster)
         survivor.start()
         image = image or copy_data_directory(survivor, tmp_path / "image")
-        old_record = old_record or get_membership_file(survivor).read_bytes()
+        if not old_record.exists():  # An image of the blocks keeps the inode.
+            old_record.hardlink_to(get_membership_file(survivor))
         for node in others:
             assert add_former_voter(survivor, node).returncode == 0
     tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
     survivor.kill()
     replace_data_directory(survivor, image)
     if is_whole_machine:
-        get_membership_file(survivor).write_bytes(old_record)
+        old_record.replace(get_membership_file(survivor))
     delete_markers(cluster)
     offset = survivor.log.stat().st_size
     for node in others:
@@ -415,8 +561,8 @@ def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_
     push_change(cluster.get_url(name), "refs/heads/recovered", b"second")
 
 
-@pytest.mark.parametrize("has_state", [True, False])
-def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path, has_state):
+@pytest.mark.parametrize("fault", ["none", "no state", "reboot of all"])
+def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path, fault):
     """The image's Raft position is later than any of the new history."""
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
@@ -431,9 +577,14 @@ def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, t
         assert add_former_voter(survivor, node).returncode == 0
     others[0].kill()
     replace_data_directory(others[0], image)
-    if not has_state:
+    if fault == "no state":
         shutil.rmtree(others[0].data_dir / "state")
     tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
+    if fault == "reboot of all":
+        for node in (survivor, others[1]):
+            node.kill()
+        delete_markers(cluster)
+        start_old_voters([survivor, others[1]])
 
     others[0].start()
 

@@ -53,6 +53,26 @@ def test_founder_of_a_grown_cluster_does_not_go_on_alone(
     assert wait_until(lambda: read_ref(others[0], name, MAIN), "the others answer") == tip
 
 
+def test_a_lone_voter_with_a_copied_membership_file_waits_until_it_is_deleted(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(voters=1)
+    [voter], name = cluster.voters, cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    membership_file = get_membership_file(voter)
+    wait_until(membership_file.exists, "the voter writes the file")
+    voter.stop()
+    shutil.move(shutil.copy2(membership_file, tmp_path / "copy"), membership_file)
+    delete_markers(cluster)
+
+    voter.start(wait=False)
+    wait_for_log_line(voter, "is a copy")
+    membership_file.unlink()
+
+    voter.wait_until_ready()
+    assert read_ref(voter, name, MAIN) == tip
+
+
 def test_voters_start_if_only_the_membership_file_has_the_second_voter(start_cluster, tmp_path):
     """A power loss just after `member add` leaves both stored states behind the etcd logs."""
     cluster = start_cluster(voters=1)

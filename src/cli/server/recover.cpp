@@ -4,9 +4,12 @@
 #include <fmt/ranges.h>
 
 #include "replication/model/history.h"
+#include "replication/model/offloaded_segments.h"
 #include "replication/model/refs.h"
 #include "replication/voter/cluster_recovery.h"
 #include "server/node/config.h"
+#include "server/tier/s3_bucket.h"
+#include "server/tier/writer_fence.h"
 #include "storage/segment/segment.h"
 #include "util/text.h"
 
@@ -18,10 +21,15 @@ The result is a clone: the old cluster may go on. To take its place, add --repla
 first run with --accept-data-loss. A clone cannot replace its original afterwards.
 )";
 
+constexpr std::string_view kUndeclaredNotice =
+    R"(Without --clone, an old cluster that is not serving when this node starts is taken to be
+replaced, and stops when it reads the object store.
+)";
+
 constexpr std::string_view kReplacementNotice = R"(
 The result replaces the cluster with a voter at one of these URLs, which stops when it learns of it:
   {}
-A cluster with none of them goes on, so stop its voters yourself. For a copy, add --clone.
+{}. For a copy, add --clone.
 )";
 
 constexpr std::string_view kRisks = R"(
@@ -133,9 +141,48 @@ void check_replacement_is_possible(const replication::State& state,
   }
 }
 
-std::string describe_replacement(replication::State state) {
+// Each earlier recovery of this disk's history has a token under that history's key prefix.
+void supersede_stored_recoveries(replication::ClusterRecovery& recovery,
+                                 const server::TierOptions& options) {
+  if (options.url.empty() || get_tier(recovery.get_state()).round() == 0) {
+    return;
+  }
+  try {
+    server::Metrics metrics;
+    server::S3Bucket bucket(options, metrics);
+    for (const server::ForeignToken& token :
+         read_foreign_tokens(bucket, recovery.get_state()).tokens) {
+      recovery.supersede_membership(token.membership);
+    }
+  } catch (const Error& error) {
+    fmt::print(
+        "\nThe object store was not searched for earlier recoveries, so check the clock: {}\n",
+        error.what());
+  }
+}
+
+replication::RecoveryKind choose_recovery_kind(const replication::ClusterRecovery& recovery,
+                                               const RecoverOptions& options) {
+  using enum replication::RecoveryKind;
+  if (options.is_declared_clone) {
+    return clone;
+  }
+  return options.is_declared_replacement || recovery.is_configured_as_old_member() ? replacement
+                                                                                   : undeclared;
+}
+
+std::string describe_recovery(replication::State state, replication::RecoveryKind kind) {
+  const bool has_object_store = get_tier(state).round() != 0;
+  if (kind != replication::RecoveryKind::replacement) {
+    const bool may_stop_original =
+        kind == replication::RecoveryKind::undeclared && has_object_store;
+    return fmt::format("{}{}", kCloneNotice, may_stop_original ? kUndeclaredNotice : "");
+  }
   declare_replacement(state, get_membership(state));
-  return fmt::format(kReplacementNotice, fmt::join(list_replaced_voter_urls(state), "\n  "));
+  return fmt::format(kReplacementNotice, fmt::join(list_replaced_voter_urls(state), "\n  "),
+                     has_object_store
+                         ? "Its later voters learn of it only from the object store"
+                         : "A cluster with none of them goes on, so stop its voters yourself");
 }
 
 }  // namespace
@@ -157,9 +204,9 @@ void recover_cluster(const RecoverOptions& options) {
   }
   std::ranges::for_each(recovery.get_incomplete_repositories(), print_absent_segments);
   const auto missing_option = report_avoidable_losses(recovery, config.replica, options);
-  const bool is_clone = options.is_declared_clone || (!options.is_declared_replacement &&
-                                                      !recovery.is_configured_as_old_member());
-  fmt::print("{}{}", is_clone ? std::string(kCloneNotice) : describe_replacement(state), kRisks);
+  supersede_stored_recoveries(recovery, config.object_store);
+  const replication::RecoveryKind kind = choose_recovery_kind(recovery, options);
+  fmt::print("{}{}", describe_recovery(state, kind), kRisks);
   std::fflush(stdout);
   if (!options.is_confirmed) {
     throw Error(ErrorCode::invalid_input,
@@ -171,7 +218,7 @@ void recover_cluster(const RecoverOptions& options) {
                 "nothing was changed; avoid the loss as described above, or accept it with {}",
                 *missing_option);
   }
-  recovery.execute(options.drops_absent_segments, is_clone);
+  recovery.execute(options.drops_absent_segments, kind);
   fmt::print("{}", kNextSteps);
 }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr Table<HistoryId> kHistoryId{TableId::history_id};
 constexpr Table<HistoryId> kFirstHistoryId{TableId::first_history_id};
 constexpr Table<std::vector<std::string>> kReplacedVoterUrls{TableId::replaced_voter_urls};
+constexpr Table<std::vector<ReplacedHistory>> kReplacedHistories{TableId::replaced_histories};
 constexpr Table<uint64_t> kCloneRound{TableId::clone_round};
 
 // More than the abandoned history can have added to any counter.
@@ -20,6 +21,16 @@ constexpr uint64_t kCounterGap = uint64_t{1} << 32;
 constexpr uint64_t kIdOffsetLimit = uint64_t{1} << 44;
 // Above any count of recoveries, and below the number that any correct clock gives.
 constexpr uint64_t kMinRecoveryNumberFromClock = uint64_t{1} << 20;
+
+void add_previous_history(State& state, std::optional<uint64_t> presumed_version) {
+  const proto::Tier tier = get_tier(state);
+  if (tier.earlier_cluster_ids().empty()) {
+    return;
+  }
+  std::vector<ReplacedHistory> histories = list_replaced_histories(state);
+  histories.push_back({tier.earlier_cluster_ids().rbegin()->cluster_id(), presumed_version});
+  state.put(kReplacedHistories.make_key(), histories);
+}
 
 }  // namespace
 
@@ -60,12 +71,22 @@ void declare_replacement(State& state, const Membership& old_membership) {
   }
   sort_and_deduplicate(urls);
   state.put(kReplacedVoterUrls.make_key(), urls);
+  add_previous_history(state, std::nullopt);
 }
 
 void declare_clone(State& state) {
   state.put(kFirstHistoryId.make_key(), get_history_id(state));
   state.put(kReplacedVoterUrls.make_key(), std::vector<std::string>());
+  state.erase(kReplacedHistories.make_key());
   state.put(kCloneRound.make_key(), get_tier(state).round());
+}
+
+void presume_replacement(State& state) {
+  add_previous_history(state, get_membership(state).version);
+}
+
+std::vector<ReplacedHistory> list_replaced_histories(const State& state) {
+  return state.find(kReplacedHistories.make_key()).value_or(std::vector<ReplacedHistory>());
 }
 
 std::vector<std::string> list_replaced_voter_urls(const State& state) {

@@ -47,6 +47,22 @@ void declare_replacement(State& state, const Membership& old_membership);
 // that no client of the original follows it.
 void declare_clone(State& state);
 
+// After declare_clone(), if the operator has declared neither: the original is to stop unless it is
+// serving when the new history appears in the object store (server/tier/recovery_monitor.h).
+void presume_replacement(State& state);
+
+// An earlier history that used the object store, and that this one has replaced, directly or not.
+struct ReplacedHistory {
+  Bytes cluster_id;  // Of the object store.
+  // Set by presume_replacement(), to the version of the membership then.
+  std::optional<uint64_t> presumed_version;
+
+  static auto get_fields(auto& self) { return std::tie(self.cluster_id, self.presumed_version); }
+};
+
+// It has no history that release 0.3.0 or earlier has replaced: that may have made a clone.
+std::vector<ReplacedHistory> list_replaced_histories(const State& state);
+
 // The URLs of the voters of each cluster that this history has replaced, directly or not.
 std::vector<std::string> list_replaced_voter_urls(const State& state);
 // The object store's round when this cluster became a clone, or zero. Earlier key prefixes are

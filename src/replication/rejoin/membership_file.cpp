@@ -1,11 +1,37 @@
 #include "replication/rejoin/membership_file.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "util/file.h"
 #include "util/text.h"
 
 namespace weir::replication {
+namespace {
+
+struct FileContent {
+  MembershipRecord record;
+  uint64_t birth_time_ns = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.record, self.birth_time_ns); }
+};
+
+// Returns zero if the file system does not record it. An inode number is not used, since some file
+// systems assign another after each mount.
+uint64_t read_birth_time_ns(const Path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 ||
+      (status.stx_mask & STATX_BTIME) == 0) {
+    return 0;
+  }
+  return (static_cast<uint64_t>(status.stx_btime.tv_sec) * std::nano::den) +
+         status.stx_btime.tv_nsec;
+}
+
+}  // namespace
 
 std::optional<MembershipRecord> MembershipFile::read() const {
   const Path& path = options_.membership_file;
@@ -14,7 +40,10 @@ std::optional<MembershipRecord> MembershipFile::read() const {
     return std::nullopt;
   }
   try {
-    return deserialize<MembershipRecord>(unwrap_envelope(*content, "membership file"));
+    auto [record, stored_time_ns] =
+        deserialize<FileContent>(unwrap_envelope(*content, "membership file"));
+    record.is_copy = stored_time_ns != 0 && stored_time_ns != read_birth_time_ns(path);
+    return std::move(record);
   } catch (const Error& error) {
     throw Error(ErrorCode::corruption,
                 "{} is damaged; list the current voters in the configuration, and delete it: {}",
@@ -40,9 +69,28 @@ void MembershipFile::update(HistoryId history_id, const Membership& membership) 
   }
   if (!stored || stored->history_id != history_id ||
       stored->membership.version < membership.version) {
-    write_file_atomically(options_.membership_file, wrap_in_envelope(serialize(record)));
+    write_record(record);
+  } else if (stored->is_copy) {
+    write_record(*stored);
   }
   last_offered_record_ = record;
+}
+
+void MembershipFile::accept_copy() const {
+  if (const std::optional<MembershipRecord> record = read(); record && record->is_copy) {
+    write_record(*record);
+  }
+}
+
+void MembershipFile::write_record(const MembershipRecord& record) const {
+  const Path directory = std::filesystem::absolute(options_.membership_file).parent_path();
+  File file = File::create_unique(directory, "tmp_");
+  absl::Cleanup remove_temporary_file = [&] { ::unlink(file.get_path().c_str()); };
+  file.write(wrap_in_envelope(serialize(FileContent{record, read_birth_time_ns(file.get_path())})));
+  file.sync();
+  rename_file(file.get_path(), options_.membership_file);
+  std::move(remove_temporary_file).Cancel();
+  sync_directory(directory);
 }
 
 }  // namespace weir::replication

@@ -2,6 +2,9 @@
 //
 // A disk that is empty, or that is from when this voter was the only one, does not show that there
 // are other voters. Unlike the continuity marker, this file survives a reboot.
+//
+// The file holds its own birth time, so a copy of it, as from a backup of the machine's files, is
+// known to be one. A copy of the file system's blocks is not.
 
 #pragma once
 
@@ -16,6 +19,8 @@ struct MembershipRecord {
   // ReplicaOptions::initial_voters at that time. A different list is a later statement by the
   // operator.
   std::vector<Member> configured_voters;
+  // Whether the file is a copy, so that the voter may have written later records. Not stored.
+  bool is_copy = false;
 
   bool operator==(const MembershipRecord& other) const {
     return serialize(*this) == serialize(other);
@@ -36,11 +41,15 @@ class MembershipFile {
   // Like read(), but also nullopt if the configured voters have changed since.
   std::optional<MembershipRecord> read_if_current() const;
 
-  // Stores the record durably, unless the file has it or a later one of that history. Throws
-  // io_failure.
+  // Stores the record durably, unless the file has it or a later one of that history, and is no
+  // copy. Throws io_failure.
   void update(HistoryId history_id, const Membership& membership);
+  // States that a copy of the file has the latest record. Throws io_failure.
+  void accept_copy() const;
 
  private:
+  void write_record(const MembershipRecord& record) const;
+
   const ReplicaOptions& options_;
   std::optional<MembershipRecord> last_offered_record_;
 };

@@ -82,7 +82,7 @@ void ClusterRecovery::check_other_voters() {
   for (const std::optional<VoterStatus>& status :
        peers.read_statuses(peers.list_other_voters(), {})) {
     if (status) {
-      last_recovery_number_ = std::max(last_recovery_number_, count_recoveries(status->membership));
+      supersede_membership(status->membership);
     }
     if (status && status->report.has_quorum) {
       throw Error(ErrorCode::conflict,
@@ -95,6 +95,10 @@ void ClusterRecovery::check_other_voters() {
                   status->report.name);
     }
   }
+}
+
+void ClusterRecovery::supersede_membership(const Membership& membership) {
+  last_recovery_number_ = std::max(last_recovery_number_, count_recoveries(membership));
 }
 
 Milliseconds ClusterRecovery::get_retention_of_other_voters() const {
@@ -118,7 +122,7 @@ bool ClusterRecovery::is_configured_as_old_member() const {
                                         std::ranges::any_of(options_.initial_voters, has_old_url));
 }
 
-void ClusterRecovery::execute(bool drops_absent_segments, bool is_clone) {
+void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
   State fallback = state_;
   for (const IncompleteRepository& repository : incomplete_repositories_) {
     if (repository.complete_state) {
@@ -138,21 +142,19 @@ void ClusterRecovery::execute(bool drops_absent_segments, bool is_clone) {
   // Edges list themselves. Those of a cloned cluster's original must get no announcement.
   put_membership(state_, {.version = old_membership.version, .members = {options_.self}});
   begin_history(state_, std::max(last_recovery_number_ + 1, get_recovery_number_from_clock()));
-  if (is_clone) {
-    declare_clone(state_);
-  } else {
+  if (kind == RecoveryKind::replacement) {
     declare_replacement(state_, old_membership);
+  } else {
+    declare_clone(state_);
+  }
+  if (kind == RecoveryKind::undeclared) {
+    presume_replacement(state_);
   }
   store_.save(state_);
   record_membership();
 
   MarkerFile(options_.runtime_directory, options_.data_directory).remove();
-  const Path etcd_directory = get_etcd_directory(options_);
-  if (std::filesystem::exists(etcd_directory)) {
-    const Path old_directory = etcd_directory.string() + ".before-recovery";
-    std::filesystem::remove_all(old_directory);
-    rename_file(etcd_directory, old_directory);
-  }
+  archive_etcd_directory(options_);
   record_etcd_directory_owner(options_);
   found_etcd_cluster();
 }

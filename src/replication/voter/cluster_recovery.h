@@ -13,6 +13,12 @@
 
 namespace weir::replication {
 
+enum class RecoveryKind : uint8_t {
+  replacement,  // The old cluster's voters stop when they learn of the new history.
+  clone,        // They go on.
+  undeclared,   // A clone, with presume_replacement().
+};
+
 class ClusterRecovery {
  public:
   // Reads the stored state and the later entries in etcd's files, and changes nothing.
@@ -32,12 +38,14 @@ class ClusterRecovery {
     return incomplete_repositories_;
   }
 
+  // Orders the new history after that of `membership`, whatever the clock says.
+  void supersede_membership(const Membership& membership);
+
   // Makes this node the only voter of a new history. The old etcd directory is kept as
   // etcd.before-recovery. If it is interrupted, the node refuses to serve until a recovery has been
   // completed. With `drops_absent_segments`, each incomplete repository goes back to its complete
   // state, if it has one. Otherwise that state is kept in a file, for a later recovery.
-  // Unless `is_clone`, the old cluster's voters stop when they learn of the new history.
-  void execute(bool drops_absent_segments, bool is_clone);
+  void execute(bool drops_absent_segments, RecoveryKind kind);
 
  private:
   void check_other_voters();
@@ -49,7 +57,7 @@ class ClusterRecovery {
   StateStore store_;
   State state_;
   ReplayResult replay_result_;
-  // The highest in the membership file or on a reachable voter, for a clock that is behind.
+  // The highest in the membership file or in a superseded membership, for a clock that is behind.
   uint64_t last_recovery_number_ = 0;
   std::vector<IncompleteRepository> incomplete_repositories_;
 };

@@ -144,11 +144,12 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     history_fence_.inspect_membership(membership_, "the membership of the other voters");
     history_fence_.check_not_superseded();
     if (std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
-      throw Error(
-          ErrorCode::unavailable,
-          "{} is from before a recovery, and the other voters have no quorum to replace it. "
-          "If that lasts, stop this voter, delete the directory, and start it",
-          quote_text(get_etcd_directory(options_).string()));
+      // The later history lists this voter, and the position of its log would block the others.
+      const std::scoped_lock archive_lock(mutex_);
+      marker_file_.remove();
+      archive_etcd_directory(options_);
+      throw Error(ErrorCode::unavailable, "{} was from before a recovery, and has been renamed",
+                  quote_text(get_etcd_directory(options_).string()));
     }
     const std::scoped_lock suspicion_lock(mutex_);
     controller_.suspect_disk();

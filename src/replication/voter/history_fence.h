@@ -9,6 +9,9 @@
 // Two recoveries from one disk image can have the same number, so that neither is later. The
 // evidence is then an active voter of this cluster that has a quorum in another etcd cluster.
 //
+// A recovery that may be a clone only *suspends* the voter. That outlasts a restart too, but ends
+// with its evidence.
+//
 // A member of the later history that returns with an earlier disk image is not stopped: it is not
 // trusted, and the supervisor replaces its etcd member.
 
@@ -39,6 +42,10 @@ class HistoryFence {
   // its voters must then not be compared with this voter's.
   bool has_log_of_earlier_history(const Membership& membership) const;
 
+  // Suspends this voter if `membership` is of a later history, unless it has learnt of that
+  // history from a peer. Otherwise, as for an empty membership, it ends the suspension.
+  void update_suspension(const Membership& membership, std::string_view source);
+
   // Stops this voter, whose log has forked from that of its cluster.
   void record_fork();
 
@@ -59,8 +66,10 @@ class HistoryFence {
   const std::function<bool()> is_trusted_;
   const std::function<uint64_t()> get_cluster_id_;
   const Path marker_path_;
-  mutable std::mutex mutex_;             // Guards `evidence_`.
-  std::optional<std::string> evidence_;  // The content of the marker file.
+  const Path suspension_path_;
+  mutable std::mutex mutex_;               // Guards the fields below.
+  std::optional<std::string> evidence_;    // The content of the marker file.
+  std::optional<std::string> suspension_;  // The content of `suspension_path_`.
 };
 
 }  // namespace weir::replication

@@ -62,6 +62,15 @@ void record_etcd_directory_owner(const ReplicaOptions& options) {
   }
 }
 
+void archive_etcd_directory(const ReplicaOptions& options) {
+  const Path directory = get_etcd_directory(options);
+  if (std::filesystem::exists(directory)) {
+    const Path archive_directory = directory.string() + ".before-recovery";
+    std::filesystem::remove_all(archive_directory);
+    rename_file(directory, archive_directory);
+  }
+}
+
 void check_recovery_is_recorded(const ReplicaOptions& options,
                                 const Membership& stored_membership) {
   if (count_recoveries(stored_membership) == 0 ||
@@ -121,7 +130,17 @@ void ask_possible_voters(const ReplicaOptions& options, const State& state, Vote
                           &std::optional<VoterStatus>::has_value)) {
     peers.learn_membership(record->membership);
   }
-  if (pending_names.empty() || peers.get_membership().version > own.version) {
+  if (peers.get_membership().version > own.version) {
+    return;
+  }
+  if (pending_names.empty() && record && record->is_copy) {
+    throw Error(ErrorCode::unavailable,
+                "waiting for other voters to announce themselves: {} is a copy, so this machine "
+                "may have been restored from before they were added. If the cluster has no other "
+                "voter, delete that file, and list only this voter in the configuration",
+                quote_text(options.membership_file.string()));
+  }
+  if (pending_names.empty()) {
     return;
   }
   throw Error(ErrorCode::unavailable,

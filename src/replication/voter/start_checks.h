@@ -24,4 +24,8 @@ void check_recovery_is_recorded(const ReplicaOptions& options, const Membership&
 void ask_possible_voters(const ReplicaOptions& options, const State& state, VoterClient& peers,
                          const std::stop_token& stop_token);
 
+// Renames the etcd directory, if there is one, to etcd.before-recovery, in place of an earlier one.
+// The caller holds the directory's lock.
+void archive_etcd_directory(const ReplicaOptions& options);
+
 }  // namespace weir::replication

@@ -217,8 +217,9 @@ void TierWorker::store_writer_token() {
 
 void TierWorker::check_history() {
   if (is_store_in_use(*replica_.get_state()) && Clock::now() >= next_history_check_) {
-    inspect_foreign_writers(access_.bucket, replica_);
-    next_history_check_ = get_deadline_after(get_writer_token_interval(replica_.get_retention()));
+    recovery_monitor_.inspect_tokens();
+    next_history_check_ = get_deadline_after(
+        std::min(get_writer_token_interval(replica_.get_retention()), RecoveryMonitor::kInterval));
   }
 }
 

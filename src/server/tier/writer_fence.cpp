@@ -7,11 +7,15 @@
 
 #include "replication/model/writer_tokens.h"
 #include "server/tier/segment_objects.h"
+#include "util/text.h"
 
 namespace weir::server {
 namespace {
 
 constexpr size_t kMaxTokenBytes = 256 * kKibibyte;
+// A claim is a member with no name and one of these as its URL. Release 0.3.0 ignores an edge.
+constexpr std::string_view kDeclaredClaimUrl = "replaces";
+constexpr std::string_view kPresumedClaimUrl = "may-replace";
 
 std::string make_token_prefix(std::string_view key_prefix) {
   return fmt::format("writers/{}", key_prefix);
@@ -27,6 +31,16 @@ std::vector<std::string> list_ancestor_key_prefixes(const replication::State& st
   return list_key_prefixes(state, get_clone_round(state));
 }
 
+std::optional<replication::ReplacedHistory> find_replaced_history(const replication::State& state,
+                                                                  std::string_view key_prefix) {
+  for (replication::ReplacedHistory& history : list_replaced_histories(state)) {
+    if (key_prefix.starts_with(encode_hex(history.cluster_id))) {
+      return std::move(history);
+    }
+  }
+  return std::nullopt;
+}
+
 // The voters with one of the URLs in a token stop if its history is later than theirs.
 Bytes make_token_content(const replication::State& state, const std::string& key_prefix) {
   replication::Membership membership;
@@ -36,7 +50,68 @@ Bytes make_token_content(const replication::State& state, const std::string& key
       membership.members.push_back({.url = std::move(url)});
     }
   }
+  if (const auto history = find_replaced_history(state, key_prefix)) {
+    membership.version = history->presumed_version.value_or(membership.version);
+    membership.members.push_back(
+        {.role = replication::Role::edge,
+         .url = std::string(history->presumed_version ? kPresumedClaimUrl : kDeclaredClaimUrl)});
+  }
   return replication::wrap_in_envelope(replication::serialize(membership));
+}
+
+// Returns nullopt if the store does not supply the token.
+std::optional<replication::Membership> read_token_membership(Bucket& bucket,
+                                                             const std::string& key) {
+  Bytes content(kMaxTokenBytes, '\0');
+  try {
+    content.resize(read_fully(*bucket.open_object(key, 0, content.size()), content));
+    return replication::deserialize<replication::Membership>(
+        replication::unwrap_envelope(content, "writer token"));
+  } catch (const Error& error) {
+    spdlog::debug("writer token {} has no readable membership: {}", key, error.what());
+    return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::not_found
+               ? std::nullopt
+               : std::optional(replication::Membership());
+  }
+}
+
+ReplacementClaim get_claim(const replication::Membership& membership) {
+  const auto has_url = [&](std::string_view url) {
+    return std::ranges::count(membership.members, url, &replication::Member::url) > 0;
+  };
+  if (has_url(kDeclaredClaimUrl)) {
+    return ReplacementClaim::declared;
+  }
+  return has_url(kPresumedClaimUrl) ? ReplacementClaim::presumed : ReplacementClaim::none;
+}
+
+void add_foreign_tokens(Bucket& bucket, const replication::State& state,
+                        const std::string& key_prefix, ForeignTokens& result) {
+  std::set<std::string> keys;
+  bucket.list_objects(make_token_prefix(key_prefix),
+                      [&](std::string_view key) { keys.emplace(key); });
+  for (const uint64_t token : list_writer_tokens(state)) {
+    keys.erase(make_token_key(key_prefix, token));
+  }
+  const bool is_current = key_prefix == list_key_prefixes(state).back();
+  // A cluster that release 0.3.0 has recovered may be a clone of the history of its other prefixes.
+  const bool continues_history = is_current || find_replaced_history(state, key_prefix);
+  for (const std::string& key : keys) {
+    std::optional<replication::Membership> membership = read_token_membership(bucket, key);
+    result.is_complete = result.is_complete && membership;
+    // An inherited prefix also has the tokens of abandoned histories. A count of recoveries, which
+    // release 0.3.0 wrote, does not show whether such a history is later than this one.
+    if (!membership || (!is_current && !has_recovery_time(*membership))) {
+      continue;
+    }
+    ForeignToken& token = result.tokens.emplace_back(key, key_prefix, *membership);
+    token.claim = continues_history ? get_claim(*membership) : ReplacementClaim::none;
+    if (token.claim != ReplacementClaim::none) {
+      for (const replication::Member& voter : get_membership(state).list_voters()) {
+        token.membership.members.push_back({.url = voter.url});
+      }
+    }
+  }
 }
 
 struct StoredTokens {
@@ -108,35 +183,13 @@ bool check_sole_writer(Bucket& bucket, replication::ReplicatedLog& log) {
   return !get_tier(*log.get_state()).has_second_writer();
 }
 
-void inspect_foreign_writers(Bucket& bucket, replication::Replica& replica) {
-  std::set<std::string> keys;
-  const std::string current_token_prefix =
-      make_token_prefix(list_key_prefixes(*replica.get_state()).back());
+ForeignTokens read_foreign_tokens(Bucket& bucket, const replication::State& state) {
+  ForeignTokens result;
   // The recovery of an old image writes only under the prefixes that the image knows.
-  for (const std::string& key_prefix : list_ancestor_key_prefixes(*replica.get_state())) {
-    bucket.list_objects(make_token_prefix(key_prefix),
-                        [&](std::string_view key) { keys.emplace(key); });
-    for (const uint64_t token : list_writer_tokens(*replica.get_state())) {
-      keys.erase(make_token_key(key_prefix, token));
-    }
+  for (const std::string& key_prefix : list_ancestor_key_prefixes(state)) {
+    add_foreign_tokens(bucket, state, key_prefix, result);
   }
-  for (const std::string& key : keys) {
-    Bytes content(kMaxTokenBytes, '\0');
-    replication::Membership membership;
-    try {
-      content.resize(read_fully(*bucket.open_object(key, 0, content.size()), content));
-      membership = replication::deserialize<replication::Membership>(
-          replication::unwrap_envelope(content, "writer token"));
-    } catch (const Error& error) {
-      spdlog::debug("writer token {} has no readable membership: {}", key, error.what());
-    }
-    // An inherited prefix also has the tokens of abandoned histories. A count of recoveries, which
-    // release 0.3.0 wrote, does not show whether such a history is later than this one.
-    if (key.starts_with(current_token_prefix) || has_recovery_time(membership)) {
-      replica.inspect_foreign_membership(membership,
-                                         fmt::format("object {} of the object store", key));
-    }
-  }
+  return result;
 }
 
 void adopt_objects(Bucket& bucket, replication::ReplicatedLog& log) {

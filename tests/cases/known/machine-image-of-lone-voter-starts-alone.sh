@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: a voter's whole machine is restored from when it was the only voter.
 # Trigger: a cluster grows from one voter to three. voter1's disk, configuration and membership file are restored from before that.
 #   The others' connections to it fail for the first seconds.
 # Expected: voter1 refuses requests, or serves the current refs.

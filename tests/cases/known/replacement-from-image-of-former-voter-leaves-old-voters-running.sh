@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: a replacement from an image that knows none of the current voters does not stop them.
 # Promise: a voter stops if a token shows a replacement of its cluster.
 # Trigger: the cluster moves from voter1 to voter2 by `member replace`. voter2 goes down, and voter1's disk image from before the move is
 #   recovered with --replace, and writes its token to the bucket. voter2 then starts.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: a recovery with only new URLs and without --replace is taken for a clone.
 # Trigger: voter1's disk is recovered with a new configuration, and writes its token to the bucket. The other two voters then start
 #   with their etcd data.
 # Expected: they read the token and refuse pushes, or recover demands an option.

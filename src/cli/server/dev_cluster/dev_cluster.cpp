@@ -10,6 +10,7 @@
 #include "cli/server/setup/administrator_token.h"
 #include "net/http_client.h"
 #include "replication/model/repositories.h"
+#include "replication/rejoin/membership_file.h"
 #include "util/stop_signal.h"
 #include "util/text.h"
 
@@ -51,6 +52,8 @@ class DevCluster {
       object_store_.emplace(directory, layout_.ports);
     }
     for (const LocalNode& node : layout_.nodes) {
+      // The directory holds the whole cluster, and may have been moved.
+      replication::MembershipFile(node.config.replica).accept_copy();
       processes_.emplace_back(node);
     }
   }
