@@ -11,10 +11,12 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "client/commands/fetch.h"
 #include "client/commands/workspace_lock.h"
 #include "client/host_store/host_store.h"
+#include "client/location/borrowers.h"
 #include "client/promises/pins.h"
 #include "client/store/object_copier.h"
 #include "client/store/pack_merge.h"
@@ -28,6 +30,7 @@
 #include "git/object_walk.h"
 #include "util/retry.h"
 #include "util/text.h"
+#include "wire/large_files.h"
 
 namespace weir::client {
 namespace {
@@ -153,6 +156,16 @@ bool has_promisor_remote(const LocalRepository& repository) {
          config.get_string("extensions.partialclone") == repository.get_remote_name();
 }
 
+// A borrower lacks every object that it found here, and cannot fetch it.
+void check_not_borrowed(const GitDirectory& directory) {
+  if (const std::optional<Path> borrower = find_borrower(directory)) {
+    throw Error(ErrorCode::conflict,
+                "the repository {} borrows this workspace's objects, and eviction would damage "
+                "it; run 'git repack -a -d' there, and then delete its objects/info/alternates",
+                quote_text(borrower->native()));
+  }
+}
+
 // It has an empty file for each hydrated large blob.
 Path get_hydrated_directory(const LocalRepository& repository) {
   return repository.get_directory().get_weir_directory() / "hydrated";
@@ -188,6 +201,7 @@ class Eviction {
     if (options_.is_dry_run || evicted_.empty()) {
       return result_;
     }
+    check_not_borrowed(repository_.get_directory());
     copy_remaining_objects();
     std::vector<File> worktree_locks;
     if (!options_.holds_workspace_lock ||
@@ -290,6 +304,9 @@ class Eviction {
          find_unreachable_objects(repository_.get_algorithm(), fetcher_.get_remote(), candidates)) {
       evicted_.erase(id);
     }
+    if (options_.is_only_whole_packs) {
+      keep_partly_evicted_packs(packs);
+    }
     result_.blob_count = evicted_.size();
     for (const git::ObjectId& id : evicted_) {
       result_.content_bytes += read_size(id);
@@ -299,6 +316,19 @@ class Eviction {
              std::ranges::none_of(evicted_,
                                   [&](const auto& id) { return holds_blob(*old.pack, id); });
     });
+  }
+
+  // Removes from `packs` those with an object that stays, and from `evicted_` the blobs of no
+  // other.
+  void keep_partly_evicted_packs(PackList& packs) {
+    std::erase_if(packs, [&](const PackPointer& pack) {
+      const git::PackIndex& index = pack->get_index();
+      return !std::ranges::all_of(
+          std::views::iota(uint32_t{0}, index.get_entry_count()),
+          [&](uint32_t position) { return evicted_.contains(index.get_id(position)); });
+    });
+    const std::vector<git::ObjectId> ids = list_packed_blobs(objects_, packs);
+    evicted_ = IdSet(ids.begin(), ids.end());
   }
 
   void copy_remaining_objects() {
@@ -414,25 +444,25 @@ EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher,
                 "run 'weir adopt' first",
                 quote_text(repository.get_remote_name()));
   }
-  EvictResult large;
+  EvictResult whole;
   try {
     return fetch_and_evict(repository, fetcher, options);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::io_failure || options.is_dry_run) {
       throw;
     }
-    // The disk may be full. A large blob has a pack of its own, whose removal needs no space.
-    EvictOptions large_options = options;
-    large_options.is_only_large_blobs = true;
-    large = evict_blobs(repository, fetcher, {}, large_options);
-    if (large.blob_count == 0) {
+    // The disk may be full. The removal of a whole pack, such as a large blob's, needs no space.
+    EvictOptions whole_options = options;
+    whole_options.is_only_whole_packs = true;
+    whole = evict_blobs(repository, fetcher, {}, whole_options);
+    if (whole.blob_count == 0) {
       throw;
     }
   }
   const EvictResult rest = fetch_and_evict(repository, fetcher, options);
-  return {.blob_count = large.blob_count + rest.blob_count,
-          .content_bytes = large.content_bytes + rest.content_bytes,
-          .freed_bytes = large.freed_bytes + rest.freed_bytes};
+  return {.blob_count = whole.blob_count + rest.blob_count,
+          .content_bytes = whole.content_bytes + rest.content_bytes,
+          .freed_bytes = whole.freed_bytes + rest.freed_bytes};
 }
 
 EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -445,9 +475,19 @@ EvictResult evict_blobs(LocalRepository& repository, ObjectFetcher& fetcher,
 
 void mark_blobs_hydrated(LocalRepository& repository) {
   const Path directory = get_hydrated_directory(repository);
-  for (const PackPointer& pack : list_rewritable_packs(repository.get_objects())) {
-    if (const std::optional<git::ObjectId> id = find_sole_large_blob(*pack)) {
-      StagedFile(directory).rename_to(directory / id->to_hex());
+  const ObjectStore& objects = repository.get_objects();
+  // A local blob enters a promisor pack, and so becomes evictable, after it has been pushed.
+  PackList packs = objects.get_packs();
+  std::erase_if(packs, [&](const PackPointer& pack) {
+    return pack->get_path().parent_path() != objects.get_directory() / "pack" ||
+           (pack->is_promisor() && !find_sole_large_blob(*pack));
+  });
+  std::vector<git::ObjectId> ids = list_packed_blobs(objects, packs);
+  std::ranges::copy(objects.list_loose_objects(), std::back_inserter(ids));
+  for (const git::ObjectId& id : ids) {
+    if (const auto header = objects.try_read_header(id);
+        header && header->size >= wire::kLargeBlobBytes) {
+      StagedFile(directory).rename_to(directory / id.to_hex());
     }
   }
   create_directories_durably(repository.get_directory().get_weir_directory());

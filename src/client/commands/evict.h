@@ -13,6 +13,8 @@ struct EvictOptions {
   bool is_dry_run = false;
   // Only the packs of large blobs are looked at, so no pack is rewritten.
   bool is_only_large_blobs = false;
+  // Only the packs in which no object stays are removed, which needs no free disk space.
+  bool is_only_whole_packs = false;
   // Nobody has asked for it: hydrated blobs stay, and the host store keeps large blobs' chunks.
   bool is_automatic = false;
   // If not, the WorkspaceLock is taken twice: to list the packs, and to remove them.
@@ -29,7 +31,7 @@ struct EvictResult {
 // that the server then confirms to be reachable from its refs. It keeps the blobs that local
 // commits and staged changes introduce, those of interrupted checkouts and of bases whose promise
 // can expire, and the packs that a running Git uses. Throws conflict unless the remote is a
-// promisor. The caller holds the WorkspaceLock.
+// promisor, and if find_borrower() finds a repository. The caller holds the WorkspaceLock.
 EvictResult evict(LocalRepository& repository, ObjectFetcher& fetcher, const EvictOptions& options);
 
 // The part of evict() after the fetch. `pushed_tips` are commits that the server has.

@@ -8,6 +8,7 @@
 #include "client/promises/absent_blobs.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/former_names.h"
+#include "client/promises/local_work.h"
 #include "client/promises/survey.h"
 #include "client/store/paths.h"
 #include "client/store/promisor_objects.h"
@@ -52,6 +53,15 @@ class TreePairs {
           name.starts_with(kBranchPrefix) ? resolve_upstream(repository_, name) : std::nullopt;
       if (upstream) {
         add_both_sides(commit, *upstream);
+      }
+    }
+    // A file that was renamed in a mount keeps the blob of the commit that it came from.
+    const Bytes mounted_commits =
+        read_file_if_exists(repository_.get_directory().git_dir / kMountedCommitsFile).value_or("");
+    for (const std::string_view line : split_trimmed_lines(mounted_commits)) {
+      if (const auto id = git::ObjectId::try_parse_hex(line);
+          id && repository_.get_objects().contains(*id)) {
+        add_snapshot(*id);
       }
     }
   }

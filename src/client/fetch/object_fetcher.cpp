@@ -280,13 +280,17 @@ void ObjectFetcher::merge_packs() {
     return;
   }
   const PackList old_packs = repository_.get_objects().get_packs();
+  // Maintenance evicts a replaced large blob only from a pack of its own.
+  const auto is_exempt = [](const Pack& pack) { return find_sole_large_blob(pack).has_value(); };
   try {
     // A large sync writes a dozen packs of many megabytes. Merging those after every second sync
     // would take longer than the sync, so they wait until there are many.
-    merge_small_packs(repository_.get_objects(),
-                      {.large_pack_bytes = kMebibyte, .min_age = kMinMergedPackAge});
-    merge_small_packs(repository_.get_objects(),
-                      {.max_small_pack_count = kMaxMediumPackCount, .min_age = kMinMergedPackAge});
+    merge_small_packs(
+        repository_.get_objects(),
+        {.large_pack_bytes = kMebibyte, .min_age = kMinMergedPackAge, .is_exempt = is_exempt});
+    merge_small_packs(repository_.get_objects(), {.max_small_pack_count = kMaxMediumPackCount,
+                                                  .min_age = kMinMergedPackAge,
+                                                  .is_exempt = is_exempt});
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
   }

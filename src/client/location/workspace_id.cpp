@@ -31,8 +31,11 @@ std::optional<std::pair<uint32_t, uint32_t>> read_device(const Path& path) {
                 : std::nullopt;
 }
 
-// Breadth first, over the edges to parents and subdirectories. It enters no other repository.
-std::optional<Path> search_from(const Path& start, const std::string& id) {
+}  // namespace
+
+// Breadth first, over the edges to parents and subdirectories.
+std::optional<Path> find_nearby_directory(const Path& start,
+                                          absl::FunctionRef<bool(const Path&)> is_match) {
   const auto device = read_device(start);
   std::deque<Path> queue = {start};
   Path ancestor = start;  // The highest directory that has been queued.
@@ -43,10 +46,10 @@ std::optional<Path> search_from(const Path& start, const std::string& id) {
     if (read_device(directory) != device) {
       continue;
     }
-    const bool is_repository = exists(symlink_status(directory / ".git", error));
-    if (is_repository && read_workspace_id(directory) == id) {
+    if (is_match(directory)) {
       return directory;
     }
+    const bool is_repository = exists(symlink_status(directory / ".git", error));
     const bool is_ancestor = directory == ancestor;
     for (fs::directory_iterator entry(directory, error);
          (is_ancestor || !is_repository) && entry != fs::directory_iterator() &&
@@ -64,8 +67,6 @@ std::optional<Path> search_from(const Path& start, const std::string& id) {
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 // A device number is no part of an id, because a reboot may change it.
 std::string read_file_id(const Path& path) {
@@ -116,7 +117,10 @@ std::optional<Path> search_for_workspace(const std::string& id, const Path& last
     start = start.parent_path();
   }
   std::error_code removed;
-  return search_from(canonical(start, removed), id);
+  return find_nearby_directory(canonical(start, removed), [&](const Path& directory) {
+    return exists(symlink_status(directory / ".git", removed)) &&
+           read_workspace_id(directory) == id;
+  });
 }
 
 }  // namespace weir::client

@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "util/file.h"
 
 namespace weir::client {
@@ -20,6 +22,11 @@ std::optional<Path> find_mounted_workspace(const std::string& id, const Path& la
 // Also looks at `last_path`. An empty `id`, as release 0.2.0 sends and records, stands for any
 // workspace there.
 std::optional<Path> find_workspace(const std::string& id, const Path& last_path);
+
+// Returns the directory nearest to the canonical `start` that satisfies `is_match`, among a bounded
+// number on its file system. It enters no working tree that does not contain `start`.
+std::optional<Path> find_nearby_directory(const Path& start,
+                                          absl::FunctionRef<bool(const Path&)> is_match);
 
 // Also searches a bounded number of directories of that file system, nearest to `last_path` first.
 std::optional<Path> search_for_workspace(const std::string& id, const Path& last_path);

@@ -52,6 +52,20 @@ void exclude_recent_packs(PackList& packs, Milliseconds min_age) {
   }
 }
 
+void exclude_exempt_packs(PackList& packs, const PackMergeOptions& options) {
+  std::ranges::sort(packs, std::greater<>(), get_pack_size);
+  PackList eligible_packs;
+  size_t exempt_count = 0;
+  for (PackPointer& pack : packs) {
+    if (exempt_count < options.max_exempt_pack_count && options.is_exempt(*pack)) {
+      ++exempt_count;
+    } else {
+      eligible_packs.push_back(std::move(pack));
+    }
+  }
+  packs = std::move(eligible_packs);
+}
+
 // Takes the smallest packs: enough to halve the count, then each that is not much larger than the
 // result, so that the remaining sizes grow geometrically.
 PackList select_packs(const ObjectStore& store, const PackMergeOptions& options) {
@@ -63,6 +77,9 @@ PackList select_packs(const ObjectStore& store, const PackMergeOptions& options)
            pack->get_path().parent_path() != store.get_directory() / "pack" ||
            exists(Path(pack->get_path()).replace_extension(".keep"));
   });
+  if (options.is_exempt) {
+    exclude_exempt_packs(packs, options);
+  }
   exclude_recent_packs(packs, options.min_age);
   exclude_leased_packs(packs, LeasedObjects(store));
   if (packs.size() <= options.max_small_pack_count) {

@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <functional>
+
 #include "client/store/object_store.h"
 #include "util/clock.h"
 
@@ -15,6 +17,10 @@ struct PackMergeOptions {
   // A newer pack is not merged, because a lazy fetch that bypasses the remote helper has no lease
   // (pack_users.h).
   Milliseconds min_age{0};
+  // Selects packs that are worth more by themselves. Only their excess over `max_exempt_pack_count`
+  // is eligible, the smallest first.
+  std::function<bool(const Pack&)> is_exempt;
+  size_t max_exempt_pack_count = 4096;
 };
 
 // Waits for a running merge. No other starts until the result is closed.

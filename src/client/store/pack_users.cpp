@@ -66,7 +66,13 @@ void lease_objects_for_git(const ObjectStore& store, std::span<const git::Object
 }
 
 LeasedObjects::LeasedObjects(const ObjectStore& store) {
-  create_directories_durably(get_lease_directory(store));
+  try {
+    create_directories_durably(get_lease_directory(store));
+  } catch (const Error&) {
+    if (!exists(get_lease_directory(store))) {
+      return;  // As on a full disk, where no lease can be granted either.
+    }
+  }
   lock_ = lock_directory(get_lease_directory(store), LOCK_EX);
   const size_t hash_size = git::get_hash_size(store.get_algorithm());
   for (const Path& path : list_directory(get_lease_directory(store))) {
