@@ -306,11 +306,12 @@ def test_verify_accepts_an_absent_blob_of_the_server_in_an_unpushed_commit(origi
 
 @pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
 @pytest.mark.parametrize("size", [0, 300], ids=["empty", "zeros"])
-def test_a_damaged_config_is_an_error_until_it_is_replaced(origin, options, size):
+def test_a_damaged_config_without_a_backup_is_an_error_until_it_is_replaced(origin, options, size):
     origin.commit({"file": "1"})
     workspace = origin.clone(*options)
     (workspace.path / "file").write_text("mine")
     config = Path(workspace.get_output("rev-parse", "--absolute-git-dir"), "config")
+    config.with_name("weir-saved-config").unlink()
     config.write_bytes(bytes(size))
     for command in (["status", "--offline"], ["verify"], ["sync", "--force", "HEAD"]):
         result = workspace.run_weir(*command, check=False)

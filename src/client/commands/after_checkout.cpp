@@ -5,6 +5,7 @@
 #include "client/commands/clone_builder.h"
 #include "client/commands/maintenance.h"
 #include "client/host_store/host_store.h"
+#include "client/store/config_backup.h"
 #include "client/store/lock_file.h"
 #include "client/store/staged_file.h"
 #include "client/submodules/submodules.h"
@@ -61,6 +62,7 @@ void sync_submodules(const LocalRepository& repository, const CheckoutResult& re
     mark_clone_finished(repository.get_directory().git_dir);
   }
   adapt_submodules_to_mount(repository);
+  back_up_config(repository.get_directory());
 }
 
 void run_sync_hooks(const LocalRepository& repository, const CheckoutResult& result,
@@ -108,6 +110,7 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
     adapt_submodules_to_mount(repository);
     mark_clone_finished(directory.git_dir);
   }
+  back_up_config(directory);
 }
 
 }  // namespace weir::client

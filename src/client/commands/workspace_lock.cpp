@@ -6,6 +6,7 @@
 
 #include "client/commands/open_working_tree.h"
 #include "client/remote_helper/setup.h"
+#include "client/store/config_backup.h"
 #include "client/store/lock_file.h"
 #include "client/store/pack_writer.h"
 #include "util/process_info.h"
@@ -46,6 +47,7 @@ WorkspaceLock::WorkspaceLock(LocalRepository& repository, ObjectFetcher& fetcher
   remove_stale_locks(repository.get_directory());
   remove_stale_pack_files(repository.get_objects());
   add_missing_settings(repository, fetcher.get_progress());
+  back_up_config(repository.get_directory());
   if (purpose == LockPurpose::force_checkout) {
     return;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "client/store/config_backup.h"
 #include "client/store/flush_marker.h"
 #include "client/store/staged_file.h"
 #include "git/filter.h"
@@ -74,6 +75,7 @@ LocalRepository::LocalRepository(GitDirectory directory, Config config)
       remote_name_(choose_remote_name(config_)) {}
 
 LocalRepository LocalRepository::discover(bool allows_unproven_files) {
+  restore_damaged_config_above(std::filesystem::current_path());
   // Each takes a Git process, so they run at once. The directory's errors are the more precise.
   std::future<Config> config = std::async(std::launch::async, Config::discover);
   GitDirectory directory = GitDirectory::discover(std::filesystem::current_path());

@@ -11,6 +11,7 @@
 #include "client/daemon/local_socket.h"
 #include "client/daemon/workspace_registry.h"
 #include "client/fetch/remote_nodes.h"
+#include "client/store/config_backup.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/mount_process.h"
@@ -138,6 +139,7 @@ Config load_mount_config(const VirtualWorkspace& workspace) {
 }
 
 bool mount_workspace(const VirtualWorkspace& workspace) {
+  restore_damaged_config(workspace.find_git_directory());
   const std::vector<std::string> origins = read_token_origins(workspace);
   const std::optional<Bytes> response = offer_token(workspace, origins);
   if (!response) {

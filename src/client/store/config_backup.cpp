@@ -1,0 +1,155 @@
+#include "client/store/config_backup.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "client/store/lock_file.h"
+#include "util/environment.h"
+#include "util/error.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr size_t kBlockBytes = 4 * kKibibyte;
+
+std::array<Path, 2> list_config_paths(const GitDirectory& directory) {
+  return {directory.common_dir / "config", directory.git_dir / "config.worktree"};
+}
+
+// The backup is the result of read_boot_line(), followed by the file's content.
+Path get_backup_path(const Path& path) {
+  return path.parent_path() / ("weir-saved-" + path.filename().native());
+}
+
+Bytes read_first_line(const Path& path) {
+  const Bytes content = read_file_if_exists(path).value_or("");
+  return content.substr(0, content.find('\n'));
+}
+
+Bytes read_boot_line() {
+  return read_first_line("/proc/sys/kernel/random/boot_id") + '\n';
+}
+
+bool is_certainly_damaged(const Path& path, ByteView content) {
+  return content.find('\0') != ByteView::npos || (content.empty() && path.filename() == "config");
+}
+
+bool may_hold_credential(const Bytes& content) {
+  const std::string text = absl::AsciiStrToLower(content);
+  return std::ranges::any_of(split_trimmed_lines(text), [](std::string_view line) {
+    const std::string_view key = line.substr(0, line.find('='));
+    const auto is_in_key = [&](const char* word) { return key.find(word) != key.npos; };
+    return line.find('@', line.find("://")) != line.npos ||
+           std::ranges::any_of(std::array{"extraheader", "pass", "token", "secret"}, is_in_key);
+  });
+}
+
+void back_up_file(const GitDirectory& directory, const Path& path) {
+  const Path backup_path = get_backup_path(path);
+  const std::optional<Bytes> content = read_file_if_exists(path);
+  if (!content || may_hold_credential(*content)) {
+    if (std::error_code absent; exists(backup_path, absent)) {
+      remove_file(backup_path);
+    }
+    return;
+  }
+  const Bytes backup = read_boot_line() + *content;
+  if (!is_certainly_damaged(path, *content) && read_file_if_exists(backup_path) != backup) {
+    directory.check_not_moved();
+    StagedFile staged(directory.get_weir_directory() / "locks", S_IRUSR | S_IWUSR);
+    staged.get_file().write(backup);
+    staged.get_file().sync();
+    staged.rename_to(backup_path);
+    sync_directory(path.parent_path());
+  }
+}
+
+// Returns the content of the backup if the file at `path` is damaged.
+std::optional<Bytes> find_replacement(const Path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || status.st_uid != ::geteuid()) {
+    return std::nullopt;
+  }
+  const Bytes content = read_file(path);
+  const bool is_damaged = is_certainly_damaged(path, content);
+  const std::optional<Bytes> backup = is_damaged || content.size() % kBlockBytes == 0
+                                          ? read_file_if_exists(get_backup_path(path))
+                                          : std::nullopt;
+  if (!backup) {
+    return std::nullopt;
+  }
+  Bytes saved = backup->substr(backup->find('\n') + 1);
+  const bool is_truncated = content.size() < saved.size() && !backup->starts_with(read_boot_line());
+  return is_damaged || is_truncated ? std::optional(std::move(saved)) : std::nullopt;
+}
+
+void restore_file(const GitDirectory& directory, const Path& path) {
+  if (!find_replacement(path)) {
+    return;
+  }
+  remove_stale_locks(directory);
+  LockSet locks(directory);
+  locks.acquire(path);
+  if (const std::optional<Bytes> content = find_replacement(path)) {
+    const Path damaged_path = path.native() + ".damaged";
+    write_file(damaged_path, read_file(path), S_IRUSR | S_IWUSR);
+    locks.replace_file(path, *content);
+    back_up_file(directory, path);
+    fmt::print(stderr,
+               "weir: warning: {} was damaged, as by a power loss, and was restored as the last "
+               "weir command saw it; repeat any later change. The damaged file is {}\n",
+               quote_text(path.native()), quote_text(damaged_path.native()));
+  }
+}
+
+}  // namespace
+
+void back_up_config(const GitDirectory& directory) {
+  for (const Path& path : list_config_paths(directory)) {
+    try {
+      back_up_file(directory, path);
+    } catch (const Error&) {
+      continue;  // A full or read-only disk must not fail the command. The next one repeats this.
+    }
+  }
+}
+
+void restore_damaged_config(const Path& git_dir) {
+  try {
+    const Bytes common_dir = read_first_line(git_dir / "commondir");
+    const GitDirectory directory{.git_dir = git_dir,
+                                 .common_dir = common_dir.empty() ? git_dir : git_dir / common_dir};
+    for (const Path& path : list_config_paths(directory)) {
+      restore_file(directory, path);
+    }
+  } catch (const Error&) {
+    return;  // Opening the repository reports what is wrong with it.
+  }
+}
+
+void restore_damaged_config_above(const Path& start_directory) {
+  constexpr std::string_view kGitFilePrefix = "gitdir: ";
+  std::error_code error;
+  Path directory = start_directory;
+  while (!exists(directory / ".git", error) && directory.has_relative_path()) {
+    directory = directory.parent_path();
+  }
+  const Path entry = directory / ".git";
+  if (find_environment_variable("GIT_DIR") || ::access(entry.c_str(), R_OK) != 0) {
+    return;
+  }
+  if (is_directory(entry, error)) {
+    restore_damaged_config(entry);
+  } else if (const Bytes line = is_regular_file(entry, error) ? read_first_line(entry) : "";
+             line.starts_with(kGitFilePrefix)) {
+    restore_damaged_config(directory / line.substr(kGitFilePrefix.size()));
+  }
+}
+
+}  // namespace weir::client
