@@ -8,7 +8,7 @@ Found by a model that had not written the code, testing the fixes of syncs and m
 
 **Rejected.** Running the driver before the removal: Git writes at the final path. Planning these files in the undo: it would run the driver that has just failed.
 
-**Other places.** In a submodule, a failed driver makes `git checkout` die, which leaves the update marked as interrupted, so the next sync reports the absent files (read, not run). A file with a staged change that the forced sync discards is still absent after the undo (read, not run).
+**Other places.** Submodules and files with a staged change were [fixed later](failed-forced-sync-leaves-filtered-file-absent.md).
 
 **Cost.** One flush of the file system after a failed driver.
 

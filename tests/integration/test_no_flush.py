@@ -248,3 +248,9 @@ def test_writeback_error_on_ext4(origin, tmp_path, feature):
             check_refusal(workspace, "status")
             check_repair(origin, workspace)
         assert read_working_tree(workspace.path) == origin.read_git_checkout("main")
+
+
+def test_a_forced_sync_hashes_every_file_if_no_flusher_has_watched_for_errors(origin, workspace):
+    sync_without_flusher(workspace)
+    damage_file_behind_index(workspace, "src/0/0")
+    check_repair(origin, workspace)

@@ -156,6 +156,8 @@ def list_fault_points(scenario):
 
 
 def kill_before_index_is_replaced(scenario):
+    # A forced sync flushes the kept files of a copy. Without the stamp it does so in both.
+    (scenario.workspace.path / ".git/weir-exact").unlink(missing_ok=True)
     point = list_fault_points(scenario).index(("rename", ".git/index"))
     old_index = (scenario.workspace.path / ".git/index").read_bytes()
     result = scenario.workspace.run_weir(

@@ -1,6 +1,8 @@
 #include "client/commands/clean_check.h"
 
 #include "client/store/paths.h"
+#include "client/virtual/state/layout.h"
+#include "client/workspace/checkout/dirty_records.h"
 #include "client/workspace/checkout/preconditions.h"
 #include "client/workspace/files/untracked_files.h"
 #include "client/workspace/history/replacements.h"
@@ -25,6 +27,13 @@ class DifferenceList {
     add_paths("deleted:", prefix, changes.deleted);
     add_paths("untracked:", prefix, list_untracked_paths(repository.get_directory()));
     const EncodedIndex index = read_index(repository);
+    // A mount runs no filter driver.
+    if (!is_virtual_workspace(repository.get_directory())) {
+      if (const auto path = find_unfiltered_file(
+              WorkingDirectory(repository, TreePurpose::exact_comparison), index)) {
+        add_paths("no smudge:", prefix, {*path});
+      }
+    }
     add_paths("no access:", prefix, list_unreadable_directories(repository.get_directory(), index));
     add_submodules(repository, progress, prefix, index.records);
   }

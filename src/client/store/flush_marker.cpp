@@ -123,6 +123,8 @@ void check_files_proven(const GitDirectory& directory) {
 FlushMarker::FlushMarker(const GitDirectory& directory, Options options)
     : weir_program_(std::move(options.weir_program)) {
   const Path path = directory.git_dir / kMarkerName;
+  // Without a flusher, another program's syncfs(2) may have collected a writeback error.
+  bool was_unwatched = false;
   // A flusher may remove the marker until this process has its lock.
   while (!marker_ || is_marker_removed(*marker_)) {
     marker_ = File::open_if_exists(path, O_RDWR | O_APPEND);
@@ -130,6 +132,7 @@ FlushMarker::FlushMarker(const GitDirectory& directory, Options options)
       return;
     }
     work_tree_ = File::open(directory.work_tree, O_RDONLY | O_DIRECTORY);
+    was_unwatched = marker_ && !is_marker_locked(*marker_);
     if (marker_) {
       marker_->write(is_marker_proven(*marker_, directory.work_tree) ? kCheckoutByte : kErrorByte);
     } else {
@@ -144,7 +147,7 @@ FlushMarker::FlushMarker(const GitDirectory& directory, Options options)
   git_directory_ = File::open(directory.git_dir, O_RDONLY | O_DIRECTORY);
   const Bytes content = read_marker(*marker_);
   marker_size_ = content.size();
-  if (content.find(kErrorByte) == Bytes::npos) {
+  if (content.find(kErrorByte) == Bytes::npos && !(was_unwatched && options.is_forced)) {
     mode_ = options.skips_flush ? FlushMode::defer : FlushMode::wait;
   } else if (options.is_forced) {
     mode_ = FlushMode::repair;

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: "If the driver fails, the files that are equal in both commits and were to be written again are left as stored."
 # Trigger: a submodule has Git LFS pointers (GIT_LFS_SKIP_SMUDGE=1), and `weir sync --force` runs while the LFS store is unavailable.
 # Expected: the pointer still exists. Failure: every pointer is deleted, and each later unforced sync exits with 3.

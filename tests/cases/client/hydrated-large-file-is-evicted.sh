@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Promise: after "weir fetch && weir hydrate", local branches work offline, and hydrated blobs stay until "weir evict".
 # Trigger: a large file of a local branch was staged with "weir add" and pushed before the hydrate. Then a sync switches to main.
 # Expected: with the cluster stopped, "weir sync --no-fetch topic" checks the branch out.

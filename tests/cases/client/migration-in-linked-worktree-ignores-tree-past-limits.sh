@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: a profile that leaves out a directory past the limits for trees still works, also in a workspace of an earlier release.
 # Trigger: the first command after the upgrade runs in a linked worktree whose HEAD lacks that directory.
 # Expected: `git status` works in the main worktree. Failure: the shared index.sparse is removed, and Git expands 2^40 paths until memory is exhausted.

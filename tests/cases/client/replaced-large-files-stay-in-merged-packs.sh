@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Promise: automatic maintenance removes replaced large files; host-store.md: "When a sync or a push has replaced a version, its pack leaves .git".
 # Trigger: the workspace has more than 128 large files below 256 MiB: here 140 of 8 MiB. The control has 100. A sync replaces 10 of them.
 # Expected: after the maintenance, .git has none of the 10 replaced versions.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: "If the driver fails, the files that are equal in both commits and were to be written again are left as stored."
 # Trigger: a file with a required filter driver has a staged change, and the driver fails during `weir sync --force`.
 # Expected: the file exists. Failure: "the checkout was undone", but the file is deleted, and the next sync takes that for the user's deletion.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: `git clone --reference WORKSPACE` borrows blobs from a workspace, in which `weir evict` then runs.
 # Expected: the clone stays intact, as it does under `git gc`, since refs still reach those blobs.
 # Failure: it lacks blobs, and has no promisor remote to fetch them from.

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Promise: after `weir hydrate` the mount works offline ("downloads every file into the Git directory").
 # Trigger: the user keeps a copy of an unedited directory with `mv config config.old`, syncs to a commit that changes those files, and
 #   runs `weir hydrate`. The renamed files are still backed by the blobs of the earlier commit, and hydrate covers only refs.

@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "client/store/git_command.h"
+#include "client/store/paths.h"
+#include "client/workspace/attributes/attributes.h"
 #include "util/child_process.h"
 #include "util/text.h"
 
@@ -83,7 +85,9 @@ class FilterDrivers::HashProcess {
 };
 
 FilterDrivers::FilterDrivers(GitDirectory directory, const Config& config)
-    : directory_(std::move(directory)), hooks_(directory_, config) {
+    : directory_(std::move(directory)),
+      hooks_(directory_, config),
+      global_attributes_path_(config.get_string("core.attributesFile")) {
   constexpr std::string_view kSection = "filter.";
   for (const auto& [key, value] : config.list(kSection)) {
     known_.insert(key.substr(kSection.size(), key.rfind('.') - kSection.size()));
@@ -95,6 +99,11 @@ FilterDrivers::FilterDrivers(GitDirectory directory, const Config& config)
     const auto has_command = [&](std::string_view name) {
       return !config.get_string(get_key(name)).value_or("").empty();
     };
+    for (const char* name : {"process", "smudge", "clean"}) {
+      if (has_command(name)) {
+        commands_[get_key(name)] = config.get_string(get_key(name)).value();
+      }
+    }
     // Git reports a required driver that has no command.
     if (has_command("process") || has_command("smudge") ||
         config.get_bool(get_key("required")).value_or(false)) {
@@ -135,10 +144,65 @@ std::optional<Bytes> FilterDrivers::try_read_smudged_blob(const git::ObjectId& i
   return result.exit_code == 0 ? std::optional(std::move(result.output)) : std::nullopt;
 }
 
-// `git checkout-index` would be simpler, but it does not let a driver delay files. So this resets a
-// private index that has only `files`, and keeps the trees for that out of the repository.
 EncodedIndex FilterDrivers::write_files(std::span<const IndexRecord> files,
                                         std::span<const IndexRecord> attribute_files) const {
+  return run_checkout(files, attribute_files, directory_, {});
+}
+
+void FilterDrivers::stage_files(std::span<const IndexRecord> files,
+                                std::span<const IndexRecord> attribute_files,
+                                absl::FunctionRef<void(const Path&)> consume) const {
+  directory_.check_not_moved();
+  GitDirectory staging = directory_;
+  staging.work_tree = directory_.git_dir / "weir-filtered-files";
+  staging.opened_work_tree.reset();
+  std::filesystem::remove_all(staging.work_tree);
+  const absl::Cleanup remove_staging = [&] {
+    std::error_code error;
+    std::filesystem::remove_all(staging.work_tree, error);
+  };
+  std::set<std::string_view> prefixes;
+  for (const IndexRecord& record : files) {
+    std::string_view prefix = get_parent_prefix(record.get_path());
+    while (prefixes.insert(prefix).second) {
+      prefix = get_parent_prefix(prefix);
+    }
+  }
+  // Git also applies the attribute files that are not in the index.
+  for (const std::string_view prefix : prefixes) {
+    create_directories(staging.work_tree / prefix);
+    const Path source = directory_.work_tree / prefix / kAttributeFileName;
+    if (std::error_code absent; is_regular_file(symlink_status(source, absent))) {
+      write_file(staging.work_tree / prefix / kAttributeFileName, read_file(source));
+    }
+  }
+
+  GitCommand overrides{.added_environment = {"WEIR_WORK_TREE=" + directory_.work_tree.native()}};
+  const auto add_setting = [&](std::string_view key, std::string_view value) {
+    const std::string variable = fmt::format("WEIR_FILTER_SETTING_{}", overrides.arguments.size());
+    overrides.arguments.push_back(fmt::format("--config-env={}={}", key, variable));
+    overrides.added_environment.push_back(fmt::format("{}={}", variable, value));
+  };
+  // Git passes a driver's command to the shell.
+  for (const auto& [key, command] : commands_) {
+    add_setting(
+        key, R"(cd "$WEIR_WORK_TREE" || exit; export GIT_WORK_TREE="$WEIR_WORK_TREE"; )" + command);
+  }
+  // Git expands a leading "~" or "%(prefix)", and resolves any other path in its working tree.
+  if (const std::string path = global_attributes_path_.value_or("");
+      !path.empty() && path.find_first_of("~%") != 0) {
+    add_setting("core.attributesFile", (directory_.work_tree / path).native());
+  }
+  run_checkout(files, attribute_files, staging, overrides);
+  consume(staging.work_tree);
+}
+
+// `git checkout-index` would be simpler, but it does not let a driver delay files. So this resets a
+// private index that has only `files`, and keeps the trees for that out of the repository.
+EncodedIndex FilterDrivers::run_checkout(std::span<const IndexRecord> files,
+                                         std::span<const IndexRecord> attribute_files,
+                                         const GitDirectory& destination,
+                                         const GitCommand& overrides) const {
   const Path scratch = directory_.git_dir / "weir-filter";
   std::filesystem::remove_all(scratch);
   std::filesystem::create_directories(scratch / "objects");
@@ -160,17 +224,19 @@ EncodedIndex FilterDrivers::write_files(std::span<const IndexRecord> files,
       command.arguments.insert(command.arguments.end(),
                                {"-c", "core.hooksPath=" + (scratch / "hooks").native()});
     }
+    std::ranges::copy(overrides.added_environment, std::back_inserter(command.added_environment));
+    std::ranges::copy(overrides.arguments, std::back_inserter(command.arguments));
     std::ranges::copy(arguments, std::back_inserter(command.arguments));
     return command;
   };
   const std::string objects = scratch / "objects";
-  Bytes tree = run_git(directory_, create_command({"write-tree", "--missing-ok"},
-                                                  "GIT_OBJECT_DIRECTORY=" + objects));
+  Bytes tree = run_git(destination, create_command({"write-tree", "--missing-ok"},
+                                                   "GIT_OBJECT_DIRECTORY=" + objects));
   tree.pop_back();
   const GitCommand reset =
       create_command({"read-tree", "--reset", "-u", "--no-recurse-submodules", tree},
                      "GIT_ALTERNATE_OBJECT_DIRECTORIES=" + quote_path(objects));
-  if (try_run_git(directory_, reset).exit_code != 0) {
+  if (try_run_git(destination, reset).exit_code != 0) {
     throw FilterError(
         ErrorCode::invalid_input,
         "a filter driver failed on the files from {} on; to write them as stored, set "

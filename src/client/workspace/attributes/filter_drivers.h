@@ -2,11 +2,15 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <span>
 
+#include "client/store/git_command.h"
 #include "client/store/hooks.h"
 #include "client/workspace/index/encoded_index.h"
 #include "client/workspace/index/index.h"
@@ -48,14 +52,26 @@ class FilterDrivers {
   EncodedIndex write_files(std::span<const IndexRecord> files,
                            std::span<const IndexRecord> attribute_files) const;
 
+  // As write_files(), but it leaves the working tree alone: Git writes below a temporary directory,
+  // which exists until `consume` returns. The drivers still run in the working tree.
+  void stage_files(std::span<const IndexRecord> files, std::span<const IndexRecord> attribute_files,
+                   absl::FunctionRef<void(const Path& staging_directory)> consume) const;
+
  private:
   class HashProcess;
+
+  // Git writes below `destination.work_tree`. `overrides` has its global options and variables.
+  EncodedIndex run_checkout(std::span<const IndexRecord> files,
+                            std::span<const IndexRecord> attribute_files,
+                            const GitDirectory& destination, const GitCommand& overrides) const;
 
   const GitDirectory directory_;
   const Hooks hooks_;
   std::set<std::string> smudging_;
   std::set<std::string> cleaning_;
   std::set<std::string> known_;
+  std::map<std::string, std::string> commands_;  // By configuration key. None is empty.
+  const std::optional<Path> global_attributes_path_;
 
   mutable std::mutex mutex_;
   mutable std::unique_ptr<HashProcess> hash_process_;  // Started on first use.

@@ -68,13 +68,19 @@ class AbandonedCheckoutError final : public Error {
   explicit AbandonedCheckoutError(const Error& cause) : Error(cause) {}
 };
 
+// Marks the checkout of a submodule, which stores every blob and ignores the attribute `lockable`.
+struct SubmoduleSettings {
+  LeaseSupport lease_support = LeaseSupport::none;
+};
+
 // One run of the steps in checkout.h.
 class Checkout {
  public:
   Checkout(LocalRepository& repository, ObjectFetcher& fetcher, CheckoutIntent intent,
            const git::ObjectId& target_tree, const git::SparseProfile& old_cone,
            FlushMode flush_mode = FlushMode::wait,
-           std::optional<uint64_t> initial_dirty_bytes = std::nullopt)
+           std::optional<uint64_t> initial_dirty_bytes = std::nullopt,
+           std::optional<SubmoduleSettings> submodule = std::nullopt)
       : repository_(repository),
         fetcher_(fetcher),
         progress_(fetcher.get_progress()),
@@ -82,11 +88,13 @@ class Checkout {
         intent_(std::move(intent)),
         target_tree_(target_tree),
         flush_mode_(flush_mode),
-        keeps_blobs_(repository.get_config().get_bool("weir.keepblobs").value_or(true)),
+        keeps_blobs_(submodule ||
+                     repository.get_config().get_bool("weir.keepblobs").value_or(true)),
         initial_dirty_bytes_(
             std::min(initial_dirty_bytes.value_or(UINT64_MAX), read_dirty_bytes())),
-        tree_(repository, intent_.is_forced ? TreePurpose::forced_checkout : TreePurpose::general),
-        lockable_(repository),
+        tree_(repository, intent_.is_forced ? TreePurpose::forced_checkout : TreePurpose::general,
+              submodule ? std::optional(submodule->lease_support) : std::nullopt),
+        lockable_(submodule ? LockablePolicy() : LockablePolicy(repository)),
         options_(get_plan_options()),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}
 
@@ -129,6 +137,21 @@ class Checkout {
     write_index();
     progress_.finish_phase("index");
     return get_result();
+  }
+
+  void run_in_submodule(absl::FunctionRef<void()> fetch_blobs) {
+    read_index().get();
+    create_plan();
+    ObjectStore& objects = repository_.get_objects();
+    if (std::ranges::any_of(plan_.changes, [&](const FileChange& change) {
+          return change.writes_blob() && !objects.contains(change.new_record->get_id());
+        })) {
+      fetch_blobs();
+      objects.refresh();
+    }
+    lock_index();
+    recover_temporary_files(tree_.root, plan_.changes, progress_);
+    run_without_intent();
   }
 
   void recover() {
@@ -232,11 +255,11 @@ class Checkout {
       progress_.warn(fmt::format("replacing the index, because {}", error.what()));
       old_index_ = {.algorithm = directory_.algorithm};
     }
-    mark_dirty_records(directory_, tree_,
-                       {.assumes_unchanged = options_.assumes_unchanged,
-                        .trusts_stat_data = flush_mode_ != FlushMode::repair,
-                        .resets_permissions = !is_recovery_},
-                       old_index_);
+    unproven_files_ = mark_dirty_records(directory_, tree_,
+                                         {.assumes_unchanged = options_.assumes_unchanged,
+                                          .trusts_stat_data = flush_mode_ != FlushMode::repair,
+                                          .resets_permissions = !is_recovery_},
+                                         old_index_);
   }
 
   // Marks the files that stay, but that the new attributes give other bytes, as dirty.
@@ -334,7 +357,8 @@ class Checkout {
             policy,
             !keeps_blobs_,
             !intent_.old_head.commit,
-            cleans_};
+            cleans_,
+            options_.head_tree};
   }
 
   // Returns the list for a message, or nothing.
@@ -412,6 +436,7 @@ class Checkout {
       progress_.finish_phase("blobs");
     }
     run_with_repair([&] { writer.finish(); });
+    flush_unproven_files();
     for (const AttributeChange& change : attribute_changes_) {
       if (change.is_read_only) {
         set_read_only(tree_.root, change.path, *change.is_read_only);
@@ -419,6 +444,20 @@ class Checkout {
     }
     // This comes last, so that it sees the saves that were made meanwhile.
     run_with_repair([&] { clear_racy_stat_data(tree_, context.old_attributes, plan_.index); });
+  }
+
+  // A forced checkout keeps the correct files that other programs wrote, and Git syncs none.
+  void flush_unproven_files() const {
+    std::vector<FileChange> kept_files;
+    for (const IndexRecord& record : unproven_files_) {
+      if (!std::ranges::binary_search(plan_.changes, record.get_path(), {},
+                                      &FileChange::get_path)) {
+        kept_files.push_back({.new_record = record});
+      }
+    }
+    if (!kept_files.empty()) {
+      FileFlusher(tree_.root, kept_files, initial_dirty_bytes_, flush_mode_).flush();
+    }
   }
 
   void write_index() {
@@ -519,6 +558,7 @@ class Checkout {
   std::optional<DeferredSignals> deferred_signals_;  // Outlives the lock.
   std::optional<LockSet> index_lock_;
   EncodedIndex old_index_;
+  std::vector<IndexRecord> unproven_files_;  // From mark_dirty_records().
   WorkingTreePlan plan_;
   std::vector<AttributeChange> attribute_changes_;
   std::optional<std::string> full_index_error_;  // Why the plan fell back to a sparse index.
@@ -575,6 +615,17 @@ CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetc
   intent.changes_sparse_state = intent.sparse != SparseState();
   return Checkout(repository, fetcher, std::move(intent), tree, {}, flush_mode)
       .run_without_intent();
+}
+
+void write_submodule_tree(LocalRepository& repository, Progress& progress,
+                          const git::ObjectId& commit, LeaseSupport lease_support,
+                          absl::FunctionRef<void()> fetch_blobs) {
+  ObjectFetcher fetcher(repository, progress);
+  Checkout(repository, fetcher,
+           {.old_head = repository.read_head(), .new_head = {.commit = commit}},
+           read_commit_tree(repository, fetcher, commit), {}, FlushMode::defer, std::nullopt,
+           SubmoduleSettings{lease_support})
+      .run_in_submodule(fetch_blobs);
 }
 
 void complete_interrupted_checkout(LocalRepository& repository, ObjectFetcher& fetcher) {

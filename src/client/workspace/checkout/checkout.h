@@ -27,6 +27,7 @@
 
 #include "client/fetch/object_fetcher.h"
 #include "client/workspace/checkout/move_head.h"
+#include "client/workspace/files/directory.h"
 
 namespace weir::client {
 
@@ -40,6 +41,14 @@ CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
 CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetcher,
                                 const Head& target, const git::ObjectId& tree,
                                 const Selection& selection, FlushMode flush_mode);
+
+// Moves the files and the index of a submodule, which has no sparse checkout, from HEAD to
+// `commit`. It keeps local work as check_out() does. It writes no intent log, flushes no file and
+// does not move HEAD: the caller covers an interruption, after which the call may be repeated.
+// `fetch_blobs` is called if a new blob is not stored, since the remote may be any Git server.
+void write_submodule_tree(LocalRepository& repository, Progress& progress,
+                          const git::ObjectId& commit, LeaseSupport lease_support,
+                          absl::FunctionRef<void()> fetch_blobs);
 
 // Does nothing unless an intent log exists. The caller holds the workspace lock.
 void complete_interrupted_checkout(LocalRepository& repository, ObjectFetcher& fetcher);

@@ -11,6 +11,7 @@
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
+#include "git/hasher.h"
 
 namespace weir::client {
 namespace {
@@ -107,8 +108,9 @@ bool is_unfiltered(const WorkingDirectory& tree, const Attributes& attributes,
 
 }  // namespace
 
-void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
-                        const DirtyCheckOptions& options, EncodedIndex& index) {
+std::vector<IndexRecord> mark_dirty_records(const GitDirectory& git_directory,
+                                            const WorkingDirectory& tree,
+                                            const DirtyCheckOptions& options, EncodedIndex& index) {
   // An edited .gitattributes file could hide other edits, so those of the index count.
   const Attributes attributes = tree.get_checkout_attributes(index, index);
   const FileComparator comparator(tree, attributes, ContentMatch::exact);
@@ -119,7 +121,7 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
   std::mutex mutex;
   std::vector<IndexRecord*> dirty;
   std::vector<std::pair<IndexRecord*, StatData>> stale;
-  const std::vector<bool> is_stamped = read_exact_stamp(git_directory, tree, index);
+  std::vector<bool> is_stamped = read_exact_stamp(git_directory, tree, index);
   const auto is_unmodified = [&](const DiskEntry& entry, const IndexRecord& record) {
     if (options.marks_unfiltered_files && is_unfiltered(tree, attributes, entry, record)) {
       return false;
@@ -164,7 +166,41 @@ void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirector
     entry.stat = stat;
     *record = IndexRecord::create(entry, memory);
     record->mark_racy();
+    is_stamped[record - index.records.data()] = false;
   }
+  std::vector<IndexRecord> unproven;
+  std::ranges::copy_if(index.records, std::back_inserter(unproven), [&](const IndexRecord& record) {
+    return !is_stamped[&record - index.records.data()] && !record.is_dirty() &&
+           !record.skips_worktree();
+  });
+  return unproven;
+}
+
+std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
+                                                const EncodedIndex& index) {
+  if (!tree.filters.has_any_smudge_command()) {
+    return std::nullopt;
+  }
+  const Attributes attributes = tree.get_checkout_attributes(index, index);
+  for (const IndexRecord& record : index.records) {
+    const std::string_view path = record.get_path();
+    if (record.skips_worktree() ||
+        !tree.filters.has_smudge_command(attributes.get_conversion(path).filter_driver)) {
+      continue;
+    }
+    const char* name = get_base_name(path).data();
+    const std::optional<Directory> directory = tree.root.open_below(get_parent_prefix(path));
+    const auto status = directory ? directory->get_status(name) : std::nullopt;
+    if (!status || !is_unfiltered(tree, attributes, {*directory, path, name, *status}, record)) {
+      continue;
+    }
+    const git::ObjectId id = record.get_id();
+    const std::optional<Bytes> content = tree.filters.try_read_smudged_blob(id, path);
+    if (!content || git::hash_object(id.get_algorithm(), git::ObjectType::blob, *content) != id) {
+      return std::string(path);
+    }
+  }
+  return std::nullopt;
 }
 
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index) {

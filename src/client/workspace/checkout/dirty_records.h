@@ -16,9 +16,16 @@ struct DirtyCheckOptions {
 };
 
 // Marks as dirty each record of `index` that is unmerged, or whose file is absent or differs from
-// what a checkout writes. It refreshes the stat data of the others.
-void mark_dirty_records(const GitDirectory& git_directory, const WorkingDirectory& tree,
-                        const DirtyCheckOptions& options, EncodedIndex& index);
+// what a checkout writes. It refreshes the stat data of the others. Returns those others whose file
+// may not be durable, because it has changed since the exact stamp was written.
+std::vector<IndexRecord> mark_dirty_records(const GitDirectory& git_directory,
+                                            const WorkingDirectory& tree,
+                                            const DirtyCheckOptions& options, EncodedIndex& index);
+
+// Returns the path of a file that holds its blob as stored, such as a Git LFS pointer, although its
+// filter driver writes other bytes or fails. It runs the driver once for each candidate.
+std::optional<std::string> find_unfiltered_file(const WorkingDirectory& tree,
+                                                const EncodedIndex& index);
 
 // Only resets the permissions.
 void reset_tracked_permissions(const WorkingDirectory& tree, EncodedIndex& index);

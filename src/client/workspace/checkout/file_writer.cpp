@@ -5,12 +5,14 @@
 #include <unistd.h>
 
 #include "client/large_files/unnamed_file.h"
+#include "client/store/staged_file.h"
 #include "client/workspace/checkout/partial_write.h"
 #include "client/workspace/checkout/temporary_files.h"
 #include "client/workspace/files/batches.h"
 #include "client/workspace/files/file_comparison.h"
 #include "client/workspace/files/lockable.h"
 #include "git/delta.h"
+#include "git/object_walk.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -101,7 +103,9 @@ void FileWriter::finish() {
   try {
     write_filtered_files();
   } catch (const FilterError&) {
-    remove_filtered_files();
+    if (!context_.protects_saves()) {
+      remove_filtered_files();
+    }
     write_unchanged_files_as_stored();
     throw;
   }
@@ -250,6 +254,25 @@ bool FileWriter::try_link_new_file(const Directory& directory, const FileChange&
 
 bool FileWriter::try_create_file(const Directory& directory, const FileChange& change,
                                  std::optional<ByteView> blob) {
+  const git::ObjectId id = change.new_record->get_id();
+  const Conversion conversion = change.is_converted
+                                    ? context_.new_attributes.get_conversion(change.get_path())
+                                    : Conversion();
+  return try_publish_file(directory, change, [&](File& file) {
+    if (blob) {
+      write_converted(*blob, id, conversion, file);
+    } else if (change.new_size > kMaxSingleWriteBytes) {
+      write_whole_sectors(file, [&](Sink& output) {
+        write_converted_blob(context_.tree.objects, id, conversion, output);
+      });
+    } else {
+      write_converted_blob(context_.tree.objects, id, conversion, file);
+    }
+  });
+}
+
+bool FileWriter::try_publish_file(const Directory& directory, const FileChange& change,
+                                  absl::FunctionRef<void(File&)> write_content) {
   const bool is_staged = context_.protects_saves();
   const std::string name = is_staged ? make_staged_name(change.get_name()) : change.get_name();
   std::optional<File> file = directory.try_create_file(name.c_str(), change.get_new_permissions());
@@ -264,19 +287,7 @@ bool FileWriter::try_create_file(const Directory& directory, const FileChange& c
   absl::Cleanup remove_on_failure = [&] {
     ::unlinkat(directory.get_descriptor(), name.c_str(), 0);
   };
-  const git::ObjectId id = change.new_record->get_id();
-  const Conversion conversion = change.is_converted
-                                    ? context_.new_attributes.get_conversion(change.get_path())
-                                    : Conversion();
-  if (blob) {
-    write_converted(*blob, id, conversion, *file);
-  } else if (change.new_size > kMaxSingleWriteBytes) {
-    write_whole_sectors(*file, [&](Sink& output) {
-      write_converted_blob(context_.tree.objects, id, conversion, output);
-    });
-  } else {
-    write_converted_blob(context_.tree.objects, id, conversion, *file);
-  }
+  write_content(*file);
   const struct stat status = get_file_status(*file);
   if (is_staged &&
       directory.rename_entry(name.c_str(), change.get_name()) != RenameResult::renamed) {
@@ -311,6 +322,11 @@ void FileWriter::write_filtered_files() {
                          return get_base_name(record.get_path()) == kAttributeFileName &&
                                 S_ISREG(record.get_mode()) && !record.skips_worktree();
                        });
+  if (context_.protects_saves()) {
+    context_.tree.filters.stage_files(
+        files, attribute_files, [this](const Path& directory) { publish_staged_files(directory); });
+    return;
+  }
   const EncodedIndex written = context_.tree.filters.write_files(files, attribute_files);
   for (const FileChange* change : filtered_changes_) {
     const std::string_view path = change->get_path();
@@ -330,6 +346,20 @@ void FileWriter::write_filtered_files() {
   }
 }
 
+// A copy gets the group and the ACL of its directory, and may be on another file system.
+void FileWriter::publish_staged_files(const Path& staging_directory) {
+  for (FileChange* change : filtered_changes_) {
+    const Path staged_path = staging_directory / change->get_path();
+    const MappedFile staged(staged_path);
+    const auto directory = create_directory(get_parent_prefix(change->get_path()));
+    if (directory && !try_publish_file(*directory, *change,
+                                       [&](File& file) { file.write(staged.get_data()); })) {
+      remover_.keep_local_edit(*change);
+    }
+    remove_file(staged_path);
+  }
+}
+
 // Git may have written any part of them.
 void FileWriter::remove_filtered_files() const {
   for (const FileChange* change : filtered_changes_) {
@@ -340,13 +370,28 @@ void FileWriter::remove_filtered_files() const {
   }
 }
 
-// A forced checkout also writes files whose version stays, such as Git LFS pointers. The undo has
-// no change for them, so they would stay deleted.
+// Without the old trees of the path, it is outside the old profile, and the undo removes it.
+bool FileWriter::is_in_old_commit(const FileChange& change) const {
+  try {
+    return context_.head_tree &&
+           git::find_path(context_.tree.objects, *context_.head_tree, change.get_path()) ==
+               change.new_record->get_version();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found) {
+      throw;
+    }
+    return false;
+  }
+}
+
+// A forced checkout also writes files whose version stays, such as Git LFS pointers and files with
+// a staged change. The undo has no change for them, so they would stay deleted.
 void FileWriter::write_unchanged_files_as_stored() {
   bool has_written_file = false;
   for (const FileChange* change : filtered_changes_) {
-    if (change->old_record &&
-        change->old_record->get_version() == change->new_record->get_version()) {
+    if ((change->old_record &&
+         change->old_record->get_version() == change->new_record->get_version()) ||
+        is_in_old_commit(*change)) {
       const auto directory = root_.create_below(get_parent_prefix(change->get_path()));
       has_written_file |= directory && try_create_file(*directory, *change, std::nullopt);
     }

@@ -31,8 +31,8 @@ class FileWriter {
   // `resembles_old_file` makes it look for pages that need no write. Thread-safe.
   void write_blob(FileChange& change, ByteView blob, bool resembles_old_file);
 
-  // Writes the other files, and makes all changes durable. If a filter driver fails, it removes
-  // the files that have a driver and throws FilterError. After DamagedObjectError it may be called
+  // Writes the other files, and makes all changes durable. If a filter driver fails, it leaves
+  // no output of a driver and throws FilterError. After DamagedObjectError it may be called
   // again.
   void finish();
 
@@ -45,10 +45,14 @@ class FileWriter {
                         std::optional<ByteView> blob);
   bool try_create_file(const Directory& directory, const FileChange& change,
                        std::optional<ByteView> blob);
+  bool try_publish_file(const Directory& directory, const FileChange& change,
+                        absl::FunctionRef<void(File&)> write_content);
   bool try_link_new_file(const Directory& directory, const FileChange& change);
   void clear_outdated_stat_data() const;
   void write_filtered_files();
+  void publish_staged_files(const Path& staging_directory);
   void remove_filtered_files() const;
+  bool is_in_old_commit(const FileChange& change) const;
   void write_unchanged_files_as_stored();
   // `written_status` is from before other programs could write to `file`.
   void finish_file(const File& file, const FileChange& change, const struct stat& written_status,

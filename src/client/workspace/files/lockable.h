@@ -18,6 +18,8 @@ LockedPathSet read_held_paths(const GitDirectory& directory);
 class LockablePolicy {
  public:
   explicit LockablePolicy(const LocalRepository& repository);
+  // Makes no file read-only.
+  LockablePolicy() : is_enabled_(false) {}
 
   bool is_read_only(std::string_view path, const Conversion& conversion) const {
     return conversion.is_lockable && is_enabled_ && !held_paths_.contains(path);

@@ -72,8 +72,10 @@ std::vector<std::string> list_untracked_paths(const GitDirectory& directory,
                         absl::SkipEmpty());
 }
 
+// `reads_index` applies the .gitignore files outside the cone. No path is then in a submodule.
 std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
-                                            std::span<const std::string> paths) {
+                                            std::span<const std::string> paths,
+                                            bool reads_index = false) {
   if (paths.empty()) {
     return {};
   }
@@ -81,8 +83,11 @@ std::vector<std::string> omit_ignored_paths(const GitDirectory& directory,
   for (const std::string& path : paths) {
     input.append("./").append(path).push_back('\0');
   }
-  const GitResult result = try_run_git(
-      directory, {.arguments = {"check-ignore", "--no-index", "-z", "--stdin"}, .input = input});
+  GitCommand command{.arguments = {"check-ignore", "-z", "--stdin"}, .input = input};
+  if (!reads_index) {
+    command.arguments.emplace_back("--no-index");
+  }
+  const GitResult result = try_run_git(directory, command);
   if (result.exit_code != 0 && result.exit_code != 1) {
     throw Error(ErrorCode::io_failure, "cannot find the ignored files: {}",
                 result.describe_errors());
@@ -192,9 +197,60 @@ void remove_empty_sparse_directories(const Path& work_tree, const git::SparsePro
   }
 }
 
+// Git enters a directory of HEAD that is not wholly in the cone, but leaves the directory itself,
+// and its pipes, sockets and `.git`. This removes them at or below `path`, and returns whether it
+// has removed a `.git`, which may have hidden files from Git.
+bool remove_sparse_leftovers(const GitDirectory& directory, const git::SparseProfile& cone,
+                             const CleanScope& scope, const std::string& path) {
+  const git::Coverage coverage = cone.get_coverage(path);
+  const auto is_tree_of_head = [&] {
+    return try_run_git(directory, {{"--literal-pathspecs", "ls-tree", "HEAD", "--", path}})
+        .output.starts_with("040000 ");
+  };
+  if (coverage == git::Coverage::full ||
+      (scope.mode != CleanMode::ignored_too &&
+       std::ranges::count(scope.ignored_directories, Path(path)) > 0) ||
+      (!path.empty() && !is_tree_of_head()) ||
+      std::ranges::count(NestedMounts(directory.work_tree).get_paths(), path) > 0) {
+    return false;
+  }
+  bool has_removed_repository = false;
+  std::vector<std::string> special_paths;
+  for (const Path& entry : list_directory(directory.work_tree / path)) {
+    const std::string child = join_path(path, entry.filename().native());
+    if (const fs::file_status status = fs::symlink_status(entry);
+        entry.filename() == ".git" ? !path.empty() : is_other(status)) {
+      special_paths.push_back(child);
+    } else if (is_directory(status) && child != ".git") {
+      has_removed_repository |= remove_sparse_leftovers(directory, cone, scope, child);
+    }
+  }
+  if (scope.mode != CleanMode::ignored_too) {
+    special_paths = omit_ignored_paths(directory, special_paths, /*reads_index=*/true);
+  }
+  for (const std::string& child : special_paths) {
+    if (const auto parent =
+            Directory::open_root(directory.work_tree).open_below(get_parent_prefix(child))) {
+      parent->remove_recursively(get_base_name(child).data());
+      parent->sync();
+      has_removed_repository |= get_base_name(child) == ".git";
+    }
+  }
+  if (std::error_code not_empty;
+      coverage == git::Coverage::none && fs::remove(directory.work_tree / path, not_empty)) {
+    sync_directory((directory.work_tree / path).parent_path());
+  }
+  return has_removed_repository;
+}
+
 void clean_scope(const GitDirectory& directory, const git::SparseProfile& cone,
                  const CleanScope& scope) {
+  constexpr int kMaxPassCount = 8;
   run_git_clean(directory, scope);
+  for (int pass = 0; pass < kMaxPassCount && remove_sparse_leftovers(directory, cone, scope, "");
+       ++pass) {
+    run_git_clean(directory, scope);
+  }
   if (scope.mode == CleanMode::ignored_too) {
     remove_empty_sparse_directories(directory.work_tree, cone, "");
   }

@@ -48,8 +48,10 @@ bool may_store_executable_bit(const GitDirectory& directory) {
 
 }  // namespace
 
-WorkingDirectory::WorkingDirectory(LocalRepository& repository, TreePurpose purpose)
+WorkingDirectory::WorkingDirectory(LocalRepository& repository, TreePurpose purpose,
+                                   std::optional<LeaseSupport> known_lease_support)
     : root(Directory::open_root(repository.get_directory().work_tree)),
+      lease_support(known_lease_support ? *known_lease_support : root.get_lease_support()),
       objects(repository.get_objects()),
       attribute_settings(
           AttributeSettings::load(repository.get_directory(), repository.get_config())),

@@ -16,9 +16,9 @@ enum class TreePurpose : uint8_t {
 // The root of the working tree, with its blobs and the configuration that maps them to files.
 // Thread-safe.
 struct WorkingDirectory {
-  // `repository` must outlive this object.
-  explicit WorkingDirectory(LocalRepository& repository,
-                            TreePurpose purpose = TreePurpose::general);
+  // `repository` must outlive this object. `known_lease_support` overrides that of the file system.
+  explicit WorkingDirectory(LocalRepository& repository, TreePurpose purpose = TreePurpose::general,
+                            std::optional<LeaseSupport> known_lease_support = std::nullopt);
 
   // Whether a file with `status` has the type and permissions of the tree entry mode `mode`.
   bool matches_mode(uint32_t mode, const struct stat& status) const;
@@ -32,7 +32,7 @@ struct WorkingDirectory {
                                      const EncodedIndex& previous_index) const;
 
   const Directory root;
-  const LeaseSupport lease_support = root.get_lease_support();
+  const LeaseSupport lease_support;
   const ObjectStore& objects;
   const AttributeSettings attribute_settings;
   const FilterDrivers filters;

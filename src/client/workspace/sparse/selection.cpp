@@ -98,13 +98,15 @@ std::vector<ConfigScope> list_default_sparse_index_scopes(const LocalRepository&
   return scopes;
 }
 
-// Whether the tree of HEAD is past the limits for trees or has an unsafe name, so that no full
-// index can list it.
-bool is_head_past_limits(LocalRepository& repository) {
+// Whether the tree of HEAD in the worktree at `git_dir` is past the limits for trees or has an
+// unsafe name, so that no full index can list it.
+bool is_head_past_limits(LocalRepository& repository, const Path& git_dir) {
   const ObjectStore& objects = repository.get_objects();
+  GitDirectory worktree = repository.get_directory();
+  worktree.git_dir = git_dir;
   try {
     bool has_unsafe_name = false;
-    if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
+    if (const std::optional<git::ObjectId> head = RefStore(worktree).resolve("HEAD")) {
       const Bytes content = objects.read(*head, git::ObjectType::commit);
       git::diff_trees(objects, {}, git::parse_commit(objects.get_algorithm(), content).tree,
                       [&](const git::TreeChange& change) {
@@ -283,7 +285,13 @@ void update_sparse_settings(LocalRepository& repository) {
       update_library_guard(repository, is_sparse_checkout_enabled(repository.get_config()));
   const std::vector<ConfigScope> scopes = list_default_sparse_index_scopes(repository);
   std::vector<ConfigChange> removals = {{kSparseAdviceKey, {}}};
-  if (!scopes.empty() && !is_head_past_limits(repository)) {
+  // The key of the repository's scope applies to every worktree.
+  const std::vector<Path> git_dirs = std::ranges::count(scopes, ConfigScope::repository) > 0
+                                         ? list_worktree_directories(repository.get_directory())
+                                         : std::vector{repository.get_directory().git_dir};
+  if (!scopes.empty() && std::ranges::none_of(git_dirs, [&](const Path& git_dir) {
+        return is_head_past_limits(repository, git_dir);
+      })) {
     removals.push_back({kSparseIndexKey, {}});
   }
   for (const ConfigScope scope : scopes | std::views::reverse) {
