@@ -210,6 +210,18 @@ void check_retention_is_kept(const MemberRouteParts& parts, const std::string& n
   }
 }
 
+// Resets the period that a former voter `name` has announced, so that it does not count as the
+// setting of a new voter with that name.
+void reset_announced_retention(const MemberRouteParts& parts, const std::string& name) {
+  const replication::StatePtr state = parts.replica.read_current_state();
+  if (get_membership(*state).find_member(name) == nullptr &&
+      get_announced_retention(*state, name) > Milliseconds(0)) {
+    replication::AnnounceRetention command;
+    command.announcement.set_voter_name(name);
+    parts.replica.submit(command);
+  }
+}
+
 // One change of the membership, on behalf of a caller that waits for it.
 class MemberChange {
  public:
@@ -217,6 +229,7 @@ class MemberChange {
       : parts_(parts), response_(response) {}
 
   void add_member(const Member& member) {
+    reset_announced_retention(parts_, member.name);
     parts_.replica.submit(replication::AddMember{member});
     if (member.role == Role::voter) {
       wait_until([&] { return find_phase(member.name) != MemberPhase::joining; });

@@ -14,6 +14,10 @@ namespace {
 constexpr std::string_view kProbePath = "/peer/v1/object-store/probes/";
 constexpr std::string_view kNoTableMessage = "its configuration has no [object_store] table";
 constexpr std::chrono::seconds kMemberProbeTimeout{3};
+// A probe's write takes two requests to the store and its read three, and each may first wait for
+// a health probe. A store that no voter can write within the first timeout counts as down.
+constexpr std::chrono::seconds kProbeWriteTimeout{15};
+constexpr std::chrono::seconds kProbeReadTimeout{45};
 
 S3Bucket& get_bucket(S3Bucket* bucket) {
   if (bucket == nullptr) {
@@ -123,9 +127,12 @@ std::vector<std::string> list_bucket_problems(const replication::State& state, P
     return problems;
   }
   const std::string target = fmt::format("{}{}", kProbePath, generate_nonce());
-  const auto try_call = [&](const Peer& voter, std::string method) -> std::optional<Error> {
-    net::ClientRequest request = peers.make_request(voter, std::move(method), target);
-    request.deadline = get_deadline_after(kMemberProbeTimeout);
+  const auto try_call = [&](const Peer& voter, std::string method,
+                            Deadline deadline) -> std::optional<Error> {
+    net::ClientRequest request =
+        peers.make_request(voter, std::move(method), target,
+                           {.silent = kMemberProbeTimeout, .busy = kProbeReadTimeout});
+    request.deadline = std::max(deadline, get_deadline_after(kMemberProbeTimeout));
     try {
       peers.send(voter, request);
       return std::nullopt;
@@ -134,22 +141,30 @@ std::vector<std::string> list_bucket_problems(const replication::State& state, P
     }
   };
   const std::vector<Peer> members = get_membership(state).list_active_voters();
-  const auto writer =
-      std::ranges::find_if(members, [&](const Peer& member) { return !try_call(member, "PUT"); });
+  const Deadline write_deadline = get_deadline_after(kProbeWriteTimeout);
+  const auto writer = std::ranges::find_if(
+      members, [&](const Peer& member) { return !try_call(member, "PUT", write_deadline); });
   const bool is_written = writer != members.end();
+  const Deadline read_deadline =
+      get_deadline_after(is_written ? kProbeReadTimeout : kMemberProbeTimeout);
   std::vector<std::optional<Error>> read_errors(voters.size());
-  run_on_threads(voters.size(), voters.size(),
-                 [&](size_t index) { read_errors[index] = try_call(voters[index], "GET"); });
+  run_on_threads(voters.size(), voters.size(), [&](size_t index) {
+    read_errors[index] = try_call(voters[index], "GET", read_deadline);
+  });
+  // The store may have failed since the write.
+  const bool is_store_available =
+      is_written && (std::ranges::none_of(read_errors, &std::optional<Error>::has_value) ||
+                     !try_call(*writer, "GET", get_deadline_after(kProbeReadTimeout)));
   for (size_t index = 0; index < voters.size(); ++index) {
     const std::optional<Error>& error = read_errors[index];
-    if (error && (is_written || std::string_view(error->what()).find(kNoTableMessage) !=
-                                    std::string_view::npos)) {
+    if (error && (is_store_available || std::string_view(error->what()).find(kNoTableMessage) !=
+                                            std::string_view::npos)) {
       problems.push_back(fmt::format("voter {} cannot use the object store: {}", voters[index].name,
                                      error->what()));
     }
   }
   if (is_written) {
-    try_call(*writer, "DELETE");
+    try_call(*writer, "DELETE", get_deadline_after(kProbeWriteTimeout));
   }
   return problems;
 }
