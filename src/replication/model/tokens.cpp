@@ -18,13 +18,17 @@ constexpr std::array<int, 4> kScopeRanks = {0, 1, 3, 2};
 bool has_scope(const std::vector<Grant>& grants, std::optional<RepositoryId> repository_id,
                Scope scope) {
   return std::ranges::any_of(grants, [&](const Grant& grant) {
-    return kScopeRanks.at(static_cast<size_t>(grant.scope)) >=
-               kScopeRanks.at(static_cast<size_t>(scope)) &&
+    return includes_scope(grant.scope, scope) &&
            (!grant.repository_id || grant.repository_id == repository_id);
   });
 }
 
 }  // namespace
+
+bool includes_scope(Scope granted, Scope required) {
+  return kScopeRanks.at(static_cast<size_t>(granted)) >=
+         kScopeRanks.at(static_cast<size_t>(required));
+}
 
 std::string_view to_string(Scope scope) {
   return kScopeNames.at(static_cast<size_t>(scope));

@@ -12,6 +12,7 @@ inline constexpr size_t kMaxIdentityLength = 200;
 // `maintain` needs format level 2: an earlier program would take it for admin.
 enum class Scope : uint8_t { read = 0, write = 1, admin = 2, maintain = 3 };
 
+bool includes_scope(Scope granted, Scope required);
 std::string_view to_string(Scope scope);
 // Throws invalid_input.
 Scope parse_scope(std::string_view name);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "replication/model/groups.h"
 #include "server/admin/grants.h"
 #include "server/http/json_body.h"
@@ -37,7 +39,11 @@ void parse_change(Replica& replica, const nlohmann::json& body, proto::GroupChan
   for (const std::string& identity : get_string_list_field(body, "removed_members")) {
     change.add_removed_members(identity);
   }
-  for (const replication::Grant& grant : parse_grants(replica, body)) {
+  std::vector<replication::Grant> new_grants = parse_grants(replica, body);
+  // ChangeGroup keeps the last grant on each repository, so that must be the highest.
+  std::ranges::stable_sort(new_grants, std::not_fn(replication::includes_scope),
+                           &replication::Grant::scope);
+  for (const replication::Grant& grant : new_grants) {
     proto::GroupGrant& added = *change.add_grants();
     added.set_repository_id(grant.repository_id.value_or(0));
     added.set_scope(static_cast<uint32_t>(grant.scope));
