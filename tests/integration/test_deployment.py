@@ -108,6 +108,11 @@ def test_installed_programs_run_the_main_job(install, git, tmp_path, monkeypatch
     [
         (["--voter", "host"], "NAME=HOST"),
         (["--voter", "a=host", "b=host"], "shares a name or a URL"),
+        (["--voter", "a=host:7000", "b=host:7002"], "share a port"),
+        (["--voter", "a=host:7002", "b=HOST:7000"], "share a port"),
+        (["--voter", "a=127.0.0.1", "b=127.0.0.2"], "share a port"),
+        (["--voter", "a=127.0.0.1", "--edge", "b=localhost"], "share a port"),
+        (["--voter", "a=host:65535"], "also needs the 2 ports after"),
         (["--voter", "../a=host"], "letters"),
         (["--edge", "a=host"], "needs --voter"),
     ],
@@ -126,7 +131,9 @@ def test_init_gives_later_nodes_the_aliases_of_earlier_runs(tmp_path):
     assert b"git.example.com" in certificate
 
 
-@pytest.mark.parametrize("node", [["--voter", "b=host"], ["--edge", "b=host:7444"]])
+@pytest.mark.parametrize(
+    "node", [["--voter", "b=host"], ["--edge", "b=host:7444"], ["--edge", "b=host:7445"]]
+)
 def test_init_refuses_a_later_node_on_a_port_of_an_earlier_one(tmp_path, node):
     command = [find_program("weir-server"), "init", "--dir", tmp_path]
     run_command([*command, "--voter", "a=host"])

@@ -1,7 +1,9 @@
 #include "cli/server/init_cluster.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <set>
 
 #include "cli/server/setup/config_template.h"
@@ -13,11 +15,13 @@ namespace {
 
 using replication::Member;
 using replication::Role;
+using NodeOptionsList = std::vector<replication::ReplicaOptions>;
 
 constexpr uint16_t kDefaultPort = 7443;
 // Relative to the node's port.
 constexpr uint16_t kEtcdPeerPortOffset = 1;
 constexpr uint16_t kEtcdClientPortOffset = 2;
+constexpr const char* kLoopbackHost = "127.0.0.1";
 constexpr const char* kConfigFileName = "node.toml";
 constexpr const char* kAliasFileName = "aliases";
 
@@ -34,43 +38,62 @@ Member parse_node(std::string_view text, Role role) {
                 .role = role,
                 .url = "https://" + address.to_string()};
   if (role == Role::voter) {
+    if (address.port + kEtcdClientPortOffset > std::numeric_limits<uint16_t>::max()) {
+      throw Error(ErrorCode::invalid_input, "voter {} also needs the {} ports after port {}",
+                  quote_text(member.name), kEtcdClientPortOffset, address.port);
+    }
     address.port += kEtcdPeerPortOffset;
     member.etcd_peer_url = "https://" + address.to_string();
   }
   return member;
 }
 
-std::vector<Member> list_existing_nodes(const Path& directory) {
-  std::vector<Member> nodes;
+NodeOptionsList list_existing_nodes(const Path& directory) {
+  NodeOptionsList nodes;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (const Path path = entry.path() / kConfigFileName; std::filesystem::exists(path)) {
-      nodes.push_back(server::load_node_config(path).replica.self);
+      nodes.push_back(server::load_node_config(path).replica);
     }
   }
-  std::ranges::sort(nodes, {}, &Member::name);
+  std::ranges::sort(nodes, {}, [](const auto& node) { return node.self.name; });
   return nodes;
 }
 
-void check_distinct_urls(std::vector<Member> nodes, const std::vector<Member>& new_nodes,
+// Returns HOST:PORT for each port that `node` binds, with one spelling for each host.
+std::vector<std::string> list_bound_addresses(const replication::ReplicaOptions& options) {
+  const Member& node = options.self;
+  net::Address address = net::Url::parse(node.url).address;
+  absl::AsciiStrToLower(&address.host);
+  const std::string host = address.host == "localhost" ? kLoopbackHost : address.host;
+  std::vector<std::string> addresses = {net::Address{host, address.port}.to_string()};
+  if (node.role == Role::voter) {
+    const uint16_t peer_port = net::Url::parse(node.etcd_peer_url).address.port;
+    addresses.push_back(net::Address{host, peer_port}.to_string());
+    // etcd's client port is on kLoopbackHost, which all loopback addresses of a machine share.
+    const uint16_t client_port = options.etcd.client_port;
+    addresses.push_back(
+        net::Address{address.is_loopback() ? kLoopbackHost : host, client_port}.to_string());
+  }
+  return addresses;
+}
+
+void check_distinct_urls(NodeOptionsList nodes, const NodeOptionsList& new_nodes,
                          const Path& directory) {
-  const auto has_url = [](const Member& node, const std::string& url) {
-    return !url.empty() && (url == node.url || url == node.etcd_peer_url);
-  };
-  for (const Member& node : new_nodes) {
-    for (const Member& other : nodes) {
-      if (has_url(other, node.url) || has_url(other, node.etcd_peer_url)) {
+  for (const replication::ReplicaOptions& node : new_nodes) {
+    const std::vector<std::string> addresses = list_bound_addresses(node);
+    for (const replication::ReplicaOptions& other : nodes) {
+      if (std::ranges::find_first_of(addresses, list_bound_addresses(other)) != addresses.end()) {
         throw Error(ErrorCode::conflict,
                     "node {} at {} would share a port with node {}; if that node is no longer a "
                     "member, delete {}",
-                    quote_text(node.name), node.url, quote_text(other.name),
-                    quote_text((directory / other.name).string()));
+                    quote_text(node.self.name), node.self.url, quote_text(other.self.name),
+                    quote_text((directory / other.self.name).string()));
       }
     }
     nodes.push_back(node);
   }
 }
 
-// Returns the text of the node's file, after checking that the server accepts it.
 std::string make_config_text(const Member& node, const std::vector<Member>& voters,
                              const InitOptions& options) {
   const net::Address address = net::Url::parse(node.url).address;
@@ -84,9 +107,7 @@ std::string make_config_text(const Member& node, const std::vector<Member>& vote
     }
   }
   add_tls_config(config, net::CertificateAuthority::get_node_files(""), "");
-  std::string text = format_config(config);
-  server::parse_node_config(Path(options.directory) / node.name / kConfigFileName, text);
-  return text;
+  return format_config(config);
 }
 
 std::vector<Member> parse_new_nodes(const InitOptions& options) {
@@ -123,8 +144,13 @@ void init_cluster(const InitOptions& options) {
   const Path directory = options.directory;
   const std::vector<Member> nodes = parse_new_nodes(options);
   create_directories_durably(directory);
-  const std::vector<Member> existing_nodes = list_existing_nodes(directory);
-  std::vector<Member> voters = replication::Membership{.members = existing_nodes}.list_voters();
+  const NodeOptionsList existing_nodes = list_existing_nodes(directory);
+  std::vector<Member> voters;
+  for (const replication::ReplicaOptions& node : existing_nodes) {
+    if (node.self.role == Role::voter) {
+      voters.push_back(node.self);
+    }
+  }
   if (voters.empty()) {
     voters.assign(nodes.begin(), nodes.begin() + std::ssize(options.voters));
   }
@@ -133,17 +159,20 @@ void init_cluster(const InitOptions& options) {
   }
   std::vector<std::string> config_texts;
   config_texts.reserve(nodes.size());
+  NodeOptionsList new_nodes;
   for (const Member& node : nodes) {
     config_texts.push_back(make_config_text(node, voters, options));
+    const Path path = directory / node.name / kConfigFileName;
+    new_nodes.push_back(server::parse_node_config(path, config_texts.back()).replica);
   }
-  check_distinct_urls(existing_nodes, nodes, directory);
+  check_distinct_urls(existing_nodes, new_nodes, directory);
 
   // The existing nodes would reject the certificates of a new authority.
   if (const Path path = net::CertificateAuthority::get_node_files(directory).ca_file;
       !existing_nodes.empty() && !std::filesystem::exists(path)) {
     throw Error(ErrorCode::invalid_input, "{} is absent; copy it back from {}",
                 quote_text(path.string()),
-                quote_text((directory / existing_nodes.front().name).string()));
+                quote_text((directory / existing_nodes.front().self.name).string()));
   }
 
   const std::set<std::string> aliases = list_aliases(options);
