@@ -88,3 +88,43 @@ def test_last_step_brings_what_the_old_server_got_during_the_import(migration, g
     assert git.list_remote_refs(migration.url) == git.list_remote_refs(migration.old_url)
     protections = run_weir("admin", "ref", "protections", "game", env=migration.env).stdout
     assert "HEAD" in protections
+
+
+LFS_ATTRIBUTES = "filter=lfs diff=lfs merge=lfs -text"
+TEXT_RULE = "* text=auto eol=crlf"
+
+
+@pytest.mark.parametrize(
+    "root_lines, nested_line, is_committed",
+    [
+        ([f"*.obj {LFS_ATTRIBUTES}", TEXT_RULE], "", True),
+        ([TEXT_RULE, "*.obj filter=lfs diff=lfs merge=lfs-text -text"], "", True),
+        (["*.obj filter=lfs text=auto eol=crlf"], "", True),
+        ([f"*.obj {LFS_ATTRIBUTES}", "small.obj !filter text", TEXT_RULE], "", True),
+        ([f"*.obj {LFS_ATTRIBUTES}"], TEXT_RULE, False),
+        ([f"*.obj {LFS_ATTRIBUTES} lockable", "small.obj -lockable"], "", False),
+    ],
+)
+def test_repair_commits_only_attributes_that_keep_the_bytes(
+    git, tmp_path, root_lines, nested_line, is_committed
+):
+    repository = git.init(tmp_path / "game")
+    repository.commit_files(
+        {
+            ".gitattributes": "\n".join([*root_lines, "* !text !filter !merge !diff"]),
+            "my art/.gitattributes": nested_line,
+            "my art/mesh.obj": "line\n",
+            "small.obj": "line\n",
+        }
+    )
+    old_tip = repository.resolve_revision()
+    manual = (PROJECT_ROOT / "docs/operators/migration.md").read_text()
+    script = re.search(r"&& cd game\n(.*?) && weir submit\n```", manual, re.DOTALL)[1]
+
+    result = run_command(["bash", "-e", "-c", script], cwd=repository.path, check=False)
+
+    assert (repository.resolve_revision() != old_tip) == is_committed
+    if is_committed:
+        assert repository.get_output("check-attr", "text", "my art/mesh.obj").endswith("unset")
+    else:
+        assert ".obj" in result.stdout
