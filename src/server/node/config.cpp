@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "replication/etcd/etcd_process.h"
 #include "server/node/config_table.h"
 #include "util/memory_limit.h"
 #include "util/text.h"
@@ -18,6 +19,7 @@ using replication::Member;
 using replication::Role;
 
 constexpr size_t kMaxNodeNameLength = 63;
+constexpr uint64_t kMinEtcdQuotaBytes = kMebibyte;
 
 std::string parse_node_name(const std::string& name) {
   const auto is_allowed = [](unsigned char character) {
@@ -53,6 +55,21 @@ auto make_choice_parser(std::vector<std::pair<std::string_view, Value>> choices)
   };
 }
 
+// Reads the path of a file that detects the loss or the rollback of a voter's data directory.
+void read_external_path(ConfigTable& table, const std::string& key,
+                        const replication::ReplicaOptions& options, Path& path) {
+  table.read_path(key, path);
+  if (path.empty() || options.self.role != Role::voter) {
+    return;
+  }
+  std::error_code error;  // The component that opens a path reports why it is inaccessible.
+  const Path relative_path = std::filesystem::relative(path, options.data_directory, error);
+  if (!relative_path.empty() && *relative_path.begin() != "..") {
+    table.fail(key, fmt::format("expected a path outside data_directory {}",
+                                quote_text(options.data_directory.string())));
+  }
+}
+
 void read_identity(ConfigTable& table, NodeConfig& config) {
   for (const char* key : {"name", "url", "data_directory"}) {
     table.require_key(key);
@@ -65,8 +82,8 @@ void read_identity(ConfigTable& table, NodeConfig& config) {
   config.listen_address = net::Url::parse(self.url).address;
   table.read_parsed("listen", config.listen_address, net::Address::parse);
   table.read_path("data_directory", config.replica.data_directory);
-  table.read_path("runtime_directory", config.replica.runtime_directory);
-  table.read_path("membership_file", config.replica.membership_file);
+  read_external_path(table, "runtime_directory", config.replica, config.replica.runtime_directory);
+  read_external_path(table, "membership_file", config.replica, config.replica.membership_file);
 }
 
 // The package makes /etc/weir read-only for the node, and creates the other directory. A shell
@@ -88,7 +105,6 @@ Path get_default_membership_file(const Path& config_path, const std::string& nod
 }
 
 void read_voters(ConfigTable& table, std::vector<Member>& voters) {
-  table.require_key("voters");
   for (size_t index = 0; index < table.get_table_count("voters"); ++index) {
     const auto get_key = [&](std::string_view field) {
       std::string key = fmt::format("voters[{}].{}", index, field);
@@ -112,6 +128,9 @@ void read_voters(ConfigTable& table, std::vector<Member>& voters) {
 // A founding voter finds its own etcd URL in the list. A voter that joins later states it.
 void read_etcd(ConfigTable& table, replication::ReplicaOptions& options) {
   table.read_byte_count("etcd.quota", options.etcd.quota_bytes);
+  if (options.etcd.quota_bytes < kMinEtcdQuotaBytes) {
+    table.fail("etcd.quota", "expected at least 1MiB");
+  }
   Member& self = options.self;
   table.read_parsed("etcd.peer_url", self.etcd_peer_url, parse_origin);
   const auto listed = std::ranges::find(options.initial_voters, self.name, &Member::name);
@@ -130,9 +149,19 @@ void read_etcd(ConfigTable& table, replication::ReplicaOptions& options) {
 }
 
 void read_cluster(ConfigTable& table, replication::ReplicaOptions& options) {
+  // A voter with a log may have outlived all of the voters that it listed. Without a log, an
+  // omitted list must not found a cluster.
+  std::error_code error;
+  if (options.self.role != Role::voter ||
+      !std::filesystem::exists(get_etcd_directory(options) / "member", error)) {
+    table.require_key("voters");
+  }
   read_voters(table, options.initial_voters);
   if (options.self.role == Role::voter) {
     read_etcd(table, options);
+  }
+  if (options.initial_voters.empty()) {
+    options.initial_voters.push_back(options.self);
   }
   const auto listed = std::ranges::find(options.initial_voters, options.self.name, &Member::name);
   if (listed != options.initial_voters.end() && *listed != options.self) {
@@ -178,6 +207,9 @@ void read_storage(ConfigTable& table, NodeConfig& config) {
 }
 
 void read_object_store(ConfigTable& table, TierOptions& options) {
+  if (table.has_key("object_store")) {
+    table.require_key("object_store.url");
+  }
   table.read_parsed("object_store.url", options.url, [](std::string url) {
     net::Url::parse(url);
     return url.erase(url.find_last_not_of('/') + 1);

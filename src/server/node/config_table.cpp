@@ -78,7 +78,7 @@ size_t ConfigTable::get_table_count(const std::string& key) {
 }
 
 void ConfigTable::require_key(const std::string& key) const {
-  if (!root_.at_path(key)) {
+  if (!has_key(key)) {
     fail(key, "this key is required");
   }
 }

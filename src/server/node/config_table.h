@@ -51,6 +51,7 @@ class ConfigTable {
   // The number of tables in the array `key`.
   size_t get_table_count(const std::string& key);
 
+  bool has_key(const std::string& key) const { return static_cast<bool>(root_.at_path(key)); }
   void require_key(const std::string& key) const;
   // Throws for the first key that no method has asked for, which is probably misspelt.
   void reject_unknown_keys() const;

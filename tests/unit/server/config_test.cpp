@@ -65,6 +65,11 @@ TEST(NodeConfigTest, NamesTheLineAndKeyOfABadValue) {
       {"retention = '3M'", "node.toml:1: retention: invalid duration '3M'"},
       {"retention = '3m'", "node.toml:1: retention: the unit m could mean minutes or months"},
       {"runtime_directory = '~/run'", "node.toml:1: runtime_directory: a leading ~"},
+      {"runtime_directory = 'data/run'", "runtime_directory: expected a path outside"},
+      {"runtime_directory = '/etc/weir/data/'", "runtime_directory: expected a path outside"},
+      {"membership_file = 'run/../data/members'", "membership_file: expected a path outside"},
+      {"etcd.quota = 8", "node.toml:1: etcd.quota: expected at least 1MiB"},
+      {"object_store.access_key = 'key'", "object_store.url: this key is required"},
       {"cache.objects = -1", "node.toml:1: cache.objects: expected a size"},
       {"cache.open_files = 0", "node.toml:1: cache.open_files: expected an integer from 1"},
       {"role = 'master'", "node.toml:1: role: 'master' is not one of voter, edge"},
@@ -75,6 +80,17 @@ TEST(NodeConfigTest, NamesTheLineAndKeyOfABadValue) {
     EXPECT_THAT([&] { parse_with_prefix(test_case.first); },
                 ThrowsError(ErrorCode::invalid_input, test_case.second));
   }
+}
+
+TEST(NodeConfigTest, AcceptsAPathThatOnlyStartsLikeTheDataDirectory) {
+  EXPECT_EQ(parse_with_prefix("runtime_directory = 'data.run'").replica.runtime_directory,
+            "/etc/weir/data.run");
+}
+
+TEST(NodeConfigTest, RequiresTheVotersOfANodeWithoutALog) {
+  const std::string_view text = kMinimalConfig.substr(0, kMinimalConfig.find("[[voters]]"));
+  EXPECT_THAT([&] { parse_node_config("/etc/weir/node.toml", text); },
+              ThrowsError(ErrorCode::invalid_input, "voters: this key is required"));
 }
 
 TEST(NodeConfigTest, RejectsMissingAndContradictoryKeys) {
