@@ -87,9 +87,15 @@ class LockModel:
     last_tips: dict[str, Commit] = field(default_factory=dict)  # Also of deleted refs.
     owners: dict[str, str] = field(default_factory=dict)
     edit_branches: dict[str, set[str]] = field(default_factory=dict)
+    pushers: dict[str, set[str]] = field(default_factory=dict)  # By ref.
+    deleters: dict[str, str] = field(default_factory=dict)  # By ref: who deleted it last.
 
     def get_tips(self, ref: str) -> Tips:
         return [self.refs[ref]] if ref in self.refs else []
+
+    def get_unabandoned_tips(self, ref: str) -> Tips:
+        is_abandoned = ref not in self.refs and self.deleters[ref] in self.pushers[ref]
+        return [] if is_abandoned else [self.last_tips[ref]]
 
     def list_unmerged_branches(self, path: str, trunk: Tips) -> list[str]:
         return [
@@ -105,9 +111,9 @@ class LockModel:
         if self.owners.get(path, user) != user:
             return "held"
         trunk, own_tips = self.get_tips(TRUNK), self.get_tips(branch)
+        edit_tips = map(self.get_unabandoned_tips, self.list_unmerged_branches(path, trunk))
         if not is_forced and not all(
-            includes_version(workspace_tips, self.get_tips(ref), path)
-            for ref in [TRUNK, branch, *self.list_unmerged_branches(path, trunk)]
+            includes_version(workspace_tips, tips, path) for tips in [trunk, own_tips, *edit_tips]
         ):
             return "stale"
         self.owners[path] = user
@@ -225,6 +231,19 @@ class LockModel:
             is_added = any(self.last_tips[ref].files[path] == version for ref in branches)
         return bool(edits) or is_copied, removed, {update.ref} if is_added else set()
 
+    def list_merged_branches(self, update: Update, path: str) -> set[str]:
+        """Returns the edit branches of `path` that `update` ends, whoever pushes it."""
+        old = update.submit_base or self.refs.get(TRUNK)
+        if update.ref != TRUNK or not (old and update.tip):
+            return set()
+        return {
+            ref
+            for ref in self.edit_branches.get(path, ())
+            for tips in ([update.tip], self.get_tips(TRUNK))
+            if old.files[path] != update.tip.files[path]
+            and includes_version(tips, [self.last_tips[ref]], path)
+        }
+
     def check_update(self, user: str, update: Update) -> Optional[str]:
         """Returns the broken rule, or None."""
         paths = [path for path, owner in self.owners.items() if owner != user and update.tip]
@@ -232,19 +251,25 @@ class LockModel:
 
     def apply_updates(self, user: str, updates: list[Update], unlocks: bool) -> None:
         """Each of the accepted `updates` is judged by the state before the push."""
-        for path in [path for path, owner in self.owners.items() if owner == user]:
+        for path in {*self.owners, *self.edit_branches}:
             changes = [
                 self.find_record_change(update, path)
                 for update in updates
                 if update.tip and update.ref.startswith("refs/heads/")
+                if self.owners.get(path) == user
             ]
             branches = self.edit_branches.setdefault(path, set())
+            branches.difference_update(*(self.list_merged_branches(item, path) for item in updates))
             branches.difference_update(*(removed for _, removed, _ in changes))
             branches.update(*(added for _, _, added in changes))
             if unlocks and any(is_edited for is_edited, _, _ in changes):
                 del self.owners[path]
         for update in updates:
             self.set_ref(update.ref, update.tip)
+            if update.tip:
+                self.pushers.setdefault(update.ref, set()).add(user)
+            else:
+                self.deleters[update.ref] = user
 
     def set_ref(self, ref: str, tip: Optional[Commit]) -> None:
         if tip:

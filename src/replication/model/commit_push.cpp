@@ -38,6 +38,26 @@ void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last
   });
 }
 
+// The merged edits of `command`, without the branches that have changed since its checks.
+google::protobuf::RepeatedPtrField<proto::LockedEdit> list_merged_edits(const State& state,
+                                                                        const CommitPush& command) {
+  google::protobuf::RepeatedPtrField<proto::LockedEdit> edits;
+  if (get_format_level(state) < kMergedEditBranchFormatLevel) {
+    return edits;
+  }
+  for (const proto::LockedEdit& merged_edit : command.details.merged_edits()) {
+    proto::LockedEdit& edit = *edits.Add() = merged_edit;
+    edit.clear_obsolete_branches();
+    for (const std::string& branch : merged_edit.obsolete_branches()) {
+      const auto change = find_latest_ref_change(state, command.push.repository_id, branch);
+      if (!change || change->id <= command.push.lock_fence.last_checked_id) {
+        edit.add_obsolete_branches(branch);
+      }
+    }
+  }
+  return edits;
+}
+
 }  // namespace
 
 UpdateRefsResult CommitPush::apply(State& state) const {
@@ -47,7 +67,9 @@ UpdateRefsResult CommitPush::apply(State& state) const {
     return {.is_check_outdated = true};
   }
   const uint64_t last_id = state.get_last_id();
+  const auto merged_edits = list_merged_edits(state, *this);
   UpdateRefsResult result = push.apply(state);
+  record_locked_edits(state, repository.id, last_id, merged_edits);
   record_locked_edits(state, repository.id, last_id, details.locked_edits());
   return result;
 }

@@ -9,6 +9,7 @@ namespace weir::replication {
 namespace {
 
 constexpr FormatLevel kOwnLockFenceFormatLevel = 4;
+constexpr FormatLevel kFoldedPathFenceFormatLevel = 4;
 
 // Every path in these tables is the result of qualify_path().
 constexpr RepositoryTable<LockRecord> kLocks{TableId::locks};  // By path.
@@ -47,6 +48,24 @@ bool covers_path(const std::vector<uint64_t>& hashes, std::string_view path) {
     path = path.substr(0, slash == std::string_view::npos ? 0 : slash);
   }
   return true;
+}
+
+template <typename Record>
+bool has_key_with_prefix(const State& state, const Key<Record>& prefix) {
+  bool has_key = false;
+  state.scan(prefix, [&](ByteView /*key*/, const Record& /*record*/) {
+    has_key = true;
+    return false;
+  });
+  return has_key;
+}
+
+// A lock from format level 1 has none, and the result is its own path.
+std::string get_folded_path(const State& state, RepositoryId repository_id,
+                            const LockRecord& lock) {
+  const auto spelling = state.find(kSpellingsById.make_key(repository_id, lock.id));
+  const size_t offset = qualify_path(lock.scope, "").size();
+  return spelling ? spelling->substr(offset, spelling->size() - offset - 1) : lock.path;
 }
 
 }  // namespace
@@ -116,6 +135,12 @@ bool has_lock_with_prefix(const State& state, RepositoryId repository_id, std::s
   return has_lock;
 }
 
+bool has_lock_with_folded_prefix(const State& state, RepositoryId repository_id,
+                                 std::string_view scope, std::string_view folded_prefix) {
+  return has_key_with_prefix(
+      state, kIdsBySpelling.make_key(repository_id, qualify_path(scope, folded_prefix)));
+}
+
 uint64_t add_lock(State& state, RepositoryId repository_id, LockRecord lock,
                   std::string_view folded_path) {
   lock.id = state.allocate_id();
@@ -135,6 +160,12 @@ std::vector<std::string> list_edit_branches(const State& state, RepositoryId rep
   const std::string names =
       state.find(kEditBranches.make_key(repository_id, qualify_path(scope, path))).value_or("");
   return absl::StrSplit(names, ' ', absl::SkipEmpty());
+}
+
+bool may_have_edit_branches(const State& state, RepositoryId repository_id, std::string_view scope,
+                            std::string_view prefix) {
+  return has_key_with_prefix(state,
+                             kEditBranches.make_key(repository_id, qualify_path(scope, prefix)));
 }
 
 void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
@@ -163,11 +194,14 @@ void erase_edit_branches(State& state, RepositoryId repository_id,
 bool LockFence::is_outdated(const State& state, RepositoryId repository_id,
                             std::string_view author) const {
   const bool counts_own_locks = get_format_level(state) >= kOwnLockFenceFormatLevel;
+  const bool counts_folded_paths = get_format_level(state) >= kFoldedPathFenceFormatLevel;
   bool is_covered = false;
   if (!path_hashes.empty()) {
     visit_locks_after(state, repository_id, last_checked_id, [&](const LockRecord& lock) {
-      is_covered =
-          (counts_own_locks || lock.owner != author) && covers_path(path_hashes, lock.path);
+      is_covered = (counts_own_locks || lock.owner != author) &&
+                   (covers_path(path_hashes, lock.path) ||
+                    (counts_folded_paths &&
+                     covers_path(path_hashes, get_folded_path(state, repository_id, lock))));
       return !is_covered;
     });
   }

@@ -43,18 +43,25 @@ void visit_locks_after(const State& state, RepositoryId repository_id, uint64_t 
 
 bool has_lock_with_prefix(const State& state, RepositoryId repository_id, std::string_view scope,
                           std::string_view prefix);
+// The same for the folded paths of the locks, each followed by a NUL.
+bool has_lock_with_folded_prefix(const State& state, RepositoryId repository_id,
+                                 std::string_view scope, std::string_view folded_prefix);
 
 // For commands: stores `lock` under a new id, and returns that. `folded_path` may be empty.
 uint64_t add_lock(State& state, RepositoryId repository_id, LockRecord lock,
                   std::string_view folded_path);
 
 inline constexpr FormatLevel kEditBranchListFormatLevel = 3;
+inline constexpr FormatLevel kMergedEditBranchFormatLevel = 4;
 
 // The branches, other than the scope's own, to which the owners of its locks have pushed an edit of
 // `path` that may be unmerged; oldest first. The record outlives the lock, since the edit may be
 // merged later.
 std::vector<std::string> list_edit_branches(const State& state, RepositoryId repository_id,
                                             std::string_view scope, std::string_view path);
+// False if no path of `scope` that starts with `prefix` has an edit branch.
+bool may_have_edit_branches(const State& state, RepositoryId repository_id, std::string_view scope,
+                            std::string_view prefix);
 // For commands. Below format level 3, `branches` has at most one name.
 void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
                        std::string_view path, std::span<const std::string> branches);
@@ -67,7 +74,8 @@ void erase_edit_branches(State& state, RepositoryId repository_id,
 // only on the number of such locks.
 struct LockFence {
   uint64_t last_checked_id = 0;  // State::get_last_id() at the check.
-  // Sorted hash_path() of each file that the push changes, or of a directory above it.
+  // Sorted hash_path() of each file that the push changes, or of a directory above it. From
+  // format level 4 on, a hash also matches the folded path of a lock.
   std::vector<uint64_t> path_hashes;
 
   // Whether a path that the push may change has since been locked. Below format level 4 a lock of

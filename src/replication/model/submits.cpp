@@ -1,6 +1,7 @@
 #include "replication/model/submits.h"
 
 #include <algorithm>
+#include <set>
 
 #include "replication/model/refs.h"
 #include "replication/model/retention.h"
@@ -37,6 +38,31 @@ std::optional<proto::LandedCommit> find_landed_commit(const State& state,
                                                       const git::ObjectId& submitted_id) {
   return state.find(
       kCommits.make_key(repository_id, make_commit_key(branch, submitted_id.get_bytes())));
+}
+
+std::vector<proto::LandedCommit> list_landed_commits(const State& state, RepositoryId repository_id,
+                                                     std::span<const git::ObjectId> submitted_ids) {
+  std::set<Bytes> ids;
+  for (const git::ObjectId& id : submitted_ids) {
+    ids.emplace(id.get_bytes());
+  }
+  std::vector<proto::LandedCommit> commits;
+  for (std::optional<Bytes> next_key = Bytes(); next_key;) {
+    const auto first_key = kCommits.make_key(repository_id, *std::exchange(next_key, std::nullopt));
+    state.scan(kCommits.make_key(repository_id), first_key,
+               [&](ByteView key, const proto::LandedCommit& commit) {
+                 const Bytes& id = commit.submitted_id();
+                 if (ids.contains(id)) {
+                   commits.push_back(commit);
+                 }
+                 // After the last id, go past every key of this branch.
+                 const auto next_id = ids.upper_bound(id);
+                 next_key = Bytes(key.substr(0, key.size() - id.size())) +
+                            (next_id != ids.end() ? *next_id : Bytes(id.size() + 1, '\xff'));
+                 return false;
+               });
+  }
+  return commits;
 }
 
 uint64_t get_latest_change_id(const State& state, RepositoryId repository_id,

@@ -17,6 +17,11 @@ std::optional<proto::LandedCommit> find_landed_commit(const State& state,
                                                       const std::string& branch,
                                                       const git::ObjectId& submitted_id);
 
+// The records of all branches for `submitted_ids`, which have one hash algorithm. For each branch
+// with records it makes one seek for each of those or each of the ids, whichever are fewer.
+std::vector<proto::LandedCommit> list_landed_commits(const State& state, RepositoryId repository_id,
+                                                     std::span<const git::ObjectId> submitted_ids);
+
 // The value for SubmitBatch::base_change_id.
 uint64_t get_latest_change_id(const State& state, RepositoryId repository_id,
                               std::string_view branch);

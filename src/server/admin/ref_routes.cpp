@@ -122,9 +122,10 @@ void execute_restoration(const RefRouteParts& parts, Repository& repository, Pus
 void restore_ref(const RefRouteParts& parts, net::Request& request, net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
   const RefSnapshot refs = repository->read_refs();
+  const RefChangeRecord change = find_change_to_undo(refs, request);
   execute_restoration(
       parts, *repository,
-      {.updates = {make_restoring_update(refs, find_change_to_undo(refs, request))}}, request,
+      {.updates = {make_restoring_update(refs, change)}, .undone_value = change.new_value}, request,
       response);
 }
 
@@ -142,7 +143,8 @@ void commit_restoration(const RefRouteParts& parts, net::Request& request,
                         net::Response& response) {
   const RepositoryPointer repository = parts.repositories.get_repository(request);
   const RefSnapshot refs = repository->read_refs();
-  replication::RefUpdate update = make_restoring_update(refs, find_change_to_undo(refs, request));
+  const RefChangeRecord change = find_change_to_undo(refs, request);
+  replication::RefUpdate update = make_restoring_update(refs, change);
   update.old_value =
       git::ObjectId::parse_hex(repository->get_algorithm(), request.get_parameter("old_value"));
   const replication::PushIdentity identity{request.get_unsigned_parameter("nonce"),
@@ -153,7 +155,8 @@ void commit_restoration(const RefRouteParts& parts, net::Request& request,
   execute_restoration(parts, *repository,
                       {.updates = {update},
                        .identity = identity,
-                       .is_repeated = request.parameters.contains("repeated")},
+                       .is_repeated = request.parameters.contains("repeated"),
+                       .undone_value = change.new_value},
                       request, response);
 }
 

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "replication/model/refs.h"
+#include "server/checks/portable_names.h"
+#include "util/outage.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -57,8 +59,10 @@ void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
   absl::flat_hash_set<git::ObjectId> accepted_tips;
   for (const auto& [scope, branches] : branches_by_scope) {
     check_scope(scope, branches, /*are_branches=*/true);
-    for (const CheckedUpdate* branch : branches) {
+    for (CheckedUpdate* branch : branches) {
       if (branch->refusal.empty()) {
+        // An unreadable edit branch stays recorded.
+        skip_if_unreadable([&] { record_merged_edits(*branch); });
         accepted_tips.insert(branch->get_tip());
       }
     }
@@ -69,6 +73,48 @@ void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
   });
   if (!other_refs.empty()) {
     check_scope("", other_refs, /*are_branches=*/false);
+  }
+}
+
+void LockCheck::check_restorations(std::span<CheckedUpdate> updates,
+                                   const git::ObjectId& undone_value) {
+  for (CheckedUpdate* checked : list_open_updates(updates)) {
+    const replication::RefUpdate& update = checked->update;
+    git::ObjectId old_tip = update.old_value;
+    if (old_tip.is_zero()) {
+      const auto deletion =
+          find_latest_ref_change(context_.state, context_.repository.id, update.name);
+      old_tip = deletion ? deletion->old_value : old_tip;
+    }
+    scope_ = replication::get_lock_scope(context_.rules, context_.repository, update.name);
+    if (!checked->is_branch() || old_tip.is_zero() || !select_path("", /*is_directory=*/true)) {
+      continue;
+    }
+    // A restoration is also the remedy for a branch whose objects are lost, so only an outage,
+    // which passes, may fail it.
+    PathSet paths;
+    try {
+      // The log refuses an old value that is not stored.
+      if (context_.stored.has_commit(old_tip)) {
+        paths = list_changed_paths({checked->get_tip()}, {old_tip});
+      }
+      if (!paths.empty() && !undone_value.is_zero()) {
+        const PathSet changed_paths = std::exchange(paths, {});
+        paths =
+            list_differing_paths(context_.objects, changed_paths, checked->get_tip(), undone_value);
+      }
+    } catch (const Error& error) {
+      if (is_outage(error) || !is_unreadable(error)) {
+        throw;
+      }
+    }
+    erase_paths(paths, list_own_paths(paths));
+    if (!paths.empty()) {
+      checked->refusal = fmt::format(
+          "{}; the restoration would change it. Ask the owner to unlock it, or break the lock with "
+          "'weir unlock --force'",
+          describe_violation(*paths.begin()));
+    }
   }
 }
 
@@ -90,6 +136,9 @@ void LockCheck::check_scope(const std::string& scope, const UpdateList& updates,
         (old_value.is_zero() || context_.stored.has_commit(old_value))) {
       const BranchChange change = read_branch_change(*checked, new_commits);
       checked->refusal = check_branch_change(change);
+      if (checked->refusal.empty() && has_other_spelling_) {
+        checked->refusal = check_added_spellings(change);
+      }
       if (checked->refusal.empty()) {
         record_locked_edits(change);
       }
@@ -129,8 +178,8 @@ LockCheck::BranchChange LockCheck::read_branch_change(const CheckedUpdate& check
     return context_.stored.has_commit(id) ? CommitIds{id} : CommitIds();
   };
   BranchChange change{.name = checked.update.name, .is_trunk = checked.update.name == trunk_name};
-  change.old_tips =
-      list_if_stored(find_previous_value(context_, checked, change.is_trunk, new_commits));
+  change.old_tips = list_if_stored(
+      find_previous_value(context_, checked, change.is_trunk || lacks_trunk(), new_commits));
   const CommitIds trunk_tips = list_if_stored(context_.find_tip(trunk_name));
   change.trunk =
       MergeSide::from_stored(trunk_tips.empty() && change.is_trunk ? change.old_tips : trunk_tips);
@@ -212,6 +261,16 @@ PathSet LockCheck::list_changed_paths(const CommitIds& commits, const CommitIds&
 }
 
 std::string LockCheck::check_branch_change(const BranchChange& change) const {
+  if (lacks_trunk()) {
+    for (const std::string& path : change.changed_paths) {
+      if (get_lock(path).owner != context_.author) {
+        return fmt::format(
+            "{}; only the owner can change it until an administrator runs 'weir admin repo "
+            "set-default-branch'",
+            describe_violation(path));
+      }
+    }
+  }
   // A merge of the trunk may change many files. Those that only follow it need no edit branch.
   PathSet paths = unite_paths({change.changed_paths, change.dropped_paths, change.copied_paths});
   erase_paths(paths, change.tracked_paths);
@@ -256,6 +315,48 @@ std::string LockCheck::check_branch_change(const BranchChange& change) const {
       describe_violation(path),
       discarded_paths.contains(path) ? "discard the owner's latest version"
                                      : "change it to a version other than the latest");
+}
+
+// Where the branch or the trunk has either spelling already, the two are distinct files, or the
+// change is a rename, which the other rules judge.
+std::string LockCheck::check_added_spellings(const BranchChange& change) {
+  const replication::RepositoryId repository_id = context_.repository.id;
+  std::vector<git::ObjectId> old_trees;
+  for (const git::ObjectId& commit : concatenate(change.old_tips, change.trunk.tips)) {
+    old_trees.push_back(git::peel_to_tree(context_.objects, commit));
+  }
+  const auto is_new_file = [&](std::string_view path) {
+    return std::ranges::none_of(old_trees, [&](const git::ObjectId& tree) {
+      return find_file(context_.objects, tree, path).has_value();
+    });
+  };
+  const auto select_folded_path = [&](std::string_view path, bool is_directory) {
+    const std::string folded_path = fold_name(path);
+    if (is_directory &&
+        has_lock_with_folded_prefix(context_.state, repository_id, scope_, folded_path + '/')) {
+      return true;
+    }
+    path_hashes_.insert(LockFence::hash_path(folded_path));
+    return !is_directory;
+  };
+  std::string refusal;
+  visit_edits(
+      context_.objects, git::peel_to_tree(context_.objects, change.result.tips.front()), old_trees,
+      select_folded_path, [&](std::string_view path, const FileVersion& version) {
+        for (const LockRecord& lock :
+             list_locks_by_folded_path(context_.state, repository_id, scope_, fold_name(path))) {
+          if (refusal.empty() && version && lock.path != path && lock.owner != context_.author &&
+              is_new_file(path) && is_new_file(lock.path)) {
+            refusal = fmt::format("{}; {} differs from it only in case or Unicode normalization",
+                                  describe_violation(lock.path), quote_text(path));
+          }
+        }
+      });
+  return refusal;
+}
+
+bool LockCheck::lacks_trunk() const {
+  return scope_.empty() && has_branches_without_default(context_.state, context_.repository);
 }
 
 PathSet LockCheck::list_discarded_paths(const BranchChange& change,
@@ -342,14 +443,67 @@ void LockCheck::record_locked_edits(const BranchChange& change) {
   }
 }
 
+void LockCheck::record_merged_edits(CheckedUpdate& checked) {
+  const replication::State& state = context_.state;
+  const replication::RefUpdate& update = checked.update;
+  if (get_format_level(state) < replication::kMergedEditBranchFormatLevel || lacks_trunk() ||
+      update.name != get_scope_branch(state, context_.repository, scope_) ||
+      !may_have_edit_branches(state, context_.repository.id, scope_, "") ||
+      !context_.stored.has_commit(update.old_value)) {
+    return;
+  }
+  const git::ObjectId& tip = checked.get_tip();
+  PathSet paths;
+  visit_edits(
+      context_.objects, git::peel_to_tree(context_.objects, tip),
+      {{git::peel_to_tree(context_.objects, update.old_value)}},
+      [&](std::string_view path, bool is_directory) {
+        return may_have_edit_branches(state, context_.repository.id, scope_,
+                                      std::string(path) + (is_directory ? "/" : ""));
+      },
+      [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
+  const std::vector<EditBranch> branches =
+      read_edit_branches(state, context_.repository, scope_, paths);
+  if (branches.empty()) {
+    return;
+  }
+  NewCommits new_commits(context_, {&checked}, "refs/heads/");
+  const MergeSide result{
+      {tip}, new_commits.list_stored_tips(tip), new_commits.list_unstored_members(tip)};
+  const MergeSide trunk = MergeSide::from_stored({context_.find_tip(update.name)});
+  for (const EditBranch& branch : branches) {
+    std::vector<EditBranch> unmerged = {branch};
+    erase_merged_paths(comparison_, result, unmerged);
+    if (!trunk.tips.front().is_zero()) {
+      erase_merged_paths(comparison_, trunk, unmerged);
+    }
+    for (const std::string& path : branch.paths) {
+      if (unmerged.empty() || !unmerged.front().paths.contains(path)) {
+        proto::LockedEdit& edit = merged_edits_.emplace_back();
+        edit.set_scope(scope_);
+        edit.set_path(path);
+        edit.set_branch(update.name);
+        edit.set_is_scope_branch(true);
+        edit.add_obsolete_branches(branch.name);
+      }
+    }
+  }
+}
+
 bool LockCheck::select_path(std::string_view path, bool is_directory) {
   const replication::RepositoryId repository_id = context_.repository.id;
   if (is_directory && has_lock_with_prefix(context_.state, repository_id, scope_,
                                            path.empty() ? "" : std::string(path) + '/')) {
     return true;
   }
-  path_hashes_.insert(LockFence::hash_path(path));
-  return !is_directory && find_lock(context_.state, repository_id, path, scope_);
+  const std::string folded_path = fold_name(path);
+  path_hashes_.insert({LockFence::hash_path(path), LockFence::hash_path(folded_path)});
+  if (!is_directory && find_lock(context_.state, repository_id, path, scope_)) {
+    return true;
+  }
+  has_other_spelling_ |= has_lock_with_folded_prefix(context_.state, repository_id, scope_,
+                                                     folded_path + (is_directory ? '/' : '\0'));
+  return false;
 }
 
 LockRecord LockCheck::get_lock(std::string_view path) const {
@@ -376,12 +530,18 @@ void LockCheck::add_to_command(replication::CommitPush& command) const {
   }
   std::ranges::sort(fence.path_hashes);
   command.details.mutable_locked_edits()->Assign(locked_edits_.begin(), locked_edits_.end());
+  command.details.mutable_merged_edits()->Assign(merged_edits_.begin(), merged_edits_.end());
 }
 
 std::vector<uint64_t> LockCheck::list_released_locks(const ParsedPushOptions& options) const {
   std::set<uint64_t> ids =
       options.unlocks_edited_files ? edited_own_lock_ids_ : std::set<uint64_t>();
   for (const std::string& scope : scopes_.empty() ? std::set<std::string>{""} : scopes_) {
+    for (const std::string& path : options.kept_paths) {
+      if (const auto lock = find_lock(context_.state, context_.repository.id, path, scope)) {
+        ids.erase(lock->id);
+      }
+    }
     for (const std::string& path : options.unlocked_paths) {
       const std::optional<LockRecord> lock =
           find_lock(context_.state, context_.repository.id, path, scope);

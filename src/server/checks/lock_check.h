@@ -9,6 +9,9 @@
 //      the latest. One that gains any edit and does not change must have the trunk's or the latest.
 //   4. A branch that has merged an edit branch's current version may change only to the latest.
 //
+// No branch may gain another spelling of a locked file that does not exist. While the repository
+// has no default branch there is no trunk, and no branch may change the path at all.
+//
 // For the author's own locks it records the edit branches. tests/support/lock_model.py is the
 // reference. It reads only the changed directories that have a lock below them, so its cost follows
 // the size of the push and not the number of locks.
@@ -35,6 +38,12 @@ class LockCheck {
       : context_(context), comparison_(context.stored, context.objects) {}
 
   void check_updates(std::span<CheckedUpdate> updates);
+
+  // For an administrator's restoration of refs, which may publish any commit: refuses only an
+  // update that changes, on a branch, a file that someone else has locked and that the undone
+  // change, to `undone_value`, has changed. Removing another commit drops the later ones, and the
+  // lock must outlast that, so that its owner can submit the edit again.
+  void check_restorations(std::span<CheckedUpdate> updates, const git::ObjectId& undone_value);
 
   // Adds the fence of this check, and the author's edits of the files that the author has locked.
   void add_to_command(replication::CommitPush& command) const;
@@ -70,6 +79,11 @@ class LockCheck {
   std::string check_commit(const git::ObjectId& commit, bool is_on_branch);
   std::string check_branch_change(const BranchChange& change) const;
 
+  std::string check_added_spellings(const BranchChange& change);
+
+  // Whether the current scope is the default one, and any branch may be its trunk.
+  bool lacks_trunk() const;
+
   // The paths of `branch` that `change` may not leave at a version other than the latest.
   PathSet list_discarded_paths(const BranchChange& change, const EditBranch& branch) const;
 
@@ -77,6 +91,9 @@ class LockCheck {
   // is unmerged, and no independent edit supersedes it.
   PathSet list_kept_paths(const BranchChange& change, const EditBranch& branch) const;
   void record_locked_edits(const BranchChange& change);
+  // If `checked` updates the trunk: ends the edit branches that it includes, of the files that it
+  // changes. They would otherwise count again after a revert, or if their names are used again.
+  void record_merged_edits(CheckedUpdate& checked);
 
   // A PathSelector that also records `path` for the fence.
   bool select_path(std::string_view path, bool is_directory);
@@ -93,9 +110,12 @@ class LockCheck {
   absl::flat_hash_map<git::ObjectId, VersionMap> edits_by_commit_;
 
   std::set<std::string> scopes_;
+  // select_path() has skipped another spelling of a locked file, or of a directory above one.
+  bool has_other_spelling_ = false;
   absl::flat_hash_set<uint64_t> path_hashes_;
   std::set<uint64_t> edited_own_lock_ids_;
   std::vector<proto::LockedEdit> locked_edits_;
+  std::vector<proto::LockedEdit> merged_edits_;
 };
 
 }  // namespace weir::server

@@ -248,8 +248,17 @@ class PortablePathCheck {
 }  // namespace
 
 std::string check_added_paths(const git::ObjectSource& objects, const git::ObjectId& old_tree,
-                              const git::ObjectId& new_tree) {
-  const auto is_exempt = [](std::span<const std::string> /*paths*/) { return false; };
+                              const git::ObjectId& new_tree,
+                              const std::function<CommitIds()>& list_exempt_commits) {
+  std::optional<CommitIds> exempt_commits;
+  const auto is_exempt = [&](std::span<const std::string> paths) {
+    if (!exempt_commits) {
+      exempt_commits = list_exempt_commits ? list_exempt_commits() : CommitIds();
+    }
+    return std::ranges::any_of(*exempt_commits, [&](const git::ObjectId& commit) {
+      return has_paths(objects, git::peel_to_tree(objects, commit), paths);
+    });
+  };
   return PathScan(objects, old_tree, is_exempt).find_refusal(new_tree);
 }
 

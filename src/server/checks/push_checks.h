@@ -17,6 +17,11 @@ class PushChecks {
   // names, and that the new values exist.
   void check_updates(std::span<CheckedUpdate> updates);
 
+  // The only check of an administrator's restoration of refs.
+  void check_restorations(std::span<CheckedUpdate> updates, const git::ObjectId& undone_value) {
+    lock_check_.check_restorations(updates, undone_value);
+  }
+
   // The command for those of `updates` that are not refused, with no segments.
   replication::CommitPush make_command(std::span<const CheckedUpdate> updates) const;
 

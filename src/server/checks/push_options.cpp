@@ -15,6 +15,14 @@ ParsedPushOptions parse_push_options(std::span<const std::string> options) {
       result.unlocks_edited_files = true;
     } else if (option.starts_with(kUnlockPathPrefix)) {
       result.unlocked_paths.push_back(option.substr(kUnlockPathPrefix.size()));
+    } else if (option.starts_with(wire::kKeepLockOptionPrefix)) {
+      result.kept_paths.push_back(option.substr(wire::kKeepLockOptionPrefix.size()));
+    } else if (option.starts_with(wire::kCancelOptionPrefix)) {
+      const auto nonce = parse_unsigned(option.substr(wire::kCancelOptionPrefix.size()));
+      if (!nonce) {
+        throw Error(ErrorCode::invalid_input, "push option {} has no nonce", quote_text(option));
+      }
+      result.cancelled_nonces.push_back(*nonce);
     } else if (option == "import") {
       result.is_import = true;
     } else if (option == wire::kReapplyOption) {

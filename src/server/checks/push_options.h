@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +13,8 @@ struct ParsedPushOptions {
   std::vector<std::string> unlocked_paths;  // unlock=PATH
   bool is_import = false;                   // import
   bool reapplies_commits = false;           // reapply
+  std::vector<std::string> kept_paths;      // wire::kKeepLockOptionPrefix
+  std::vector<uint64_t> cancelled_nonces;   // wire::kCancelOptionPrefix
   std::vector<std::string> ignored_options;
 };
 

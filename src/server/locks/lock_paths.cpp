@@ -52,7 +52,9 @@ Listing list_directories(const git::ObjectSource& objects, const git::ObjectId& 
   return listing;
 }
 
-void check_spelling(const Listing& listing, const std::string& path) {
+// `listing` lacks `path`. A name that `own_listing` has passes, since it may have been renamed
+// there.
+void check_spelling(const Listing& listing, const Listing& own_listing, const std::string& path) {
   if (is_windows_path(path)) {
     throw Error(ErrorCode::invalid_input,
                 "cannot lock {}: a path starts at the repository's root, and has '/' between names",
@@ -63,7 +65,8 @@ void check_spelling(const Listing& listing, const std::string& path) {
     end = path.find('/', end + 1);
   }
   if (const auto other = listing.paths_by_folded_path.find(fold_name(path.substr(0, end)));
-      other != listing.paths_by_folded_path.end()) {
+      other != listing.paths_by_folded_path.end() &&
+      !own_listing.paths.contains(path.substr(0, end))) {
     throw Error(ErrorCode::invalid_input, "cannot lock {}: the repository spells {} as {}",
                 quote_text(path), quote_text(path.substr(0, end)), quote_text(other->second));
   }
@@ -72,14 +75,27 @@ void check_spelling(const Listing& listing, const std::string& path) {
 }  // namespace
 
 void check_lock_paths(const git::ObjectSource& objects, const git::ObjectId& tree,
-                      const PathSet& paths) {
+                      std::span<const git::ObjectId> other_trees, const PathSet& paths) {
   for (const std::string& path : paths) {
     check_syntax(path);
   }
   const Listing listing = list_directories(objects, tree, paths);
+  PathSet new_paths;
   for (const std::string& path : paths) {
     if (!listing.paths.contains(path)) {
-      check_spelling(listing, path);
+      check_spelling(listing, listing, path);
+      new_paths.insert(path);
+    }
+  }
+  if (new_paths.empty()) {
+    return;
+  }
+  for (const git::ObjectId& other_tree : other_trees) {
+    const Listing other_listing = list_directories(objects, other_tree, new_paths);
+    for (const std::string& path : new_paths) {
+      if (!other_listing.paths.contains(path)) {
+        check_spelling(other_listing, listing, path);
+      }
     }
   }
 }

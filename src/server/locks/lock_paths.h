@@ -9,8 +9,9 @@ namespace weir::server {
 inline constexpr size_t kMaxLockPathBytes = 4096;
 
 // Throws invalid_input if one of `paths` is malformed, is a directory of `tree`, or is another
-// spelling of a name in it. `tree` may be zero.
+// spelling of a name in it. `tree` may be zero. A name that `tree` lacks is also compared with
+// `other_trees`.
 void check_lock_paths(const git::ObjectSource& objects, const git::ObjectId& tree,
-                      const PathSet& paths);
+                      std::span<const git::ObjectId> other_trees, const PathSet& paths);
 
 }  // namespace weir::server

@@ -48,24 +48,42 @@ class WorkspaceCheck {
     } else if (const auto ref = find_ref(*snapshot_.state, snapshot_.record.id, scope_branch_)) {
       tree = git::peel_to_tree(history_, ref->value);
     }
-    check_lock_paths(history_, tree, paths_);
+    // The workspace may not have synced since one of these gained a file.
+    std::vector<git::ObjectId> other_trees;
+    for (const std::string& name : PathSet{scope_branch_, branch_}) {
+      for (const git::ObjectId& tip : get_side(name).tips) {
+        other_trees.push_back(git::peel_to_tree(history_, tip));
+      }
+    }
+    std::erase(other_trees, tree);
+    check_lock_paths(history_, tree, other_trees, paths_);
   }
 
   void check_latest_edits() const {
     std::map<std::string, std::string> lines_by_path;
-    const auto add_lines = [&](const std::string& name, const PathSet& paths) {
+    const auto add_lines = [&](const std::string& name, const MergeSide& side, const PathSet& paths,
+                               std::string_view suffix = "") {
       for (const std::string& path : paths) {
         lines_by_path.try_emplace(
-            path, fmt::format("\n  {} in commit {:.12} on branch {}", quote_text(path),
-                              get_side(name).tips.front(),
-                              escape_text(name.substr(kBranchPrefix.size()))));
+            path,
+            fmt::format("\n  {} in commit {:.12} on branch {}{}", quote_text(path),
+                        side.tips.front(), escape_text(name.substr(kBranchPrefix.size())), suffix));
       }
     };
     for (const std::string& name : {scope_branch_, branch_}) {
-      add_lines(name, comparison_.list_missing_paths(workspace_, get_side(name), paths_));
+      add_lines(name, get_side(name),
+                comparison_.list_missing_paths(workspace_, get_side(name), paths_));
     }
+    const std::map<std::string, std::string> deleters = list_foreign_deleters();
     for (const EditBranch& branch : missing_branches_) {
-      add_lines(branch.name, branch.is_deleted ? PathSet() : branch.paths);
+      if (!branch.is_deleted) {
+        add_lines(branch.name, branch.get_side(), branch.paths);
+      } else if (const auto deleter = deleters.find(branch.name); deleter != deleters.end()) {
+        add_lines(branch.name, branch.get_side(), branch.paths,
+                  fmt::format(", which {} deleted without having pushed to it. Fetch {} and merge "
+                              "it, or have a maintainer abandon it with 'weir lock --force'",
+                              escape_text(deleter->second), branch.tip));
+      }
     }
     if (lines_by_path.empty()) {
       return;
@@ -105,6 +123,39 @@ class WorkspaceCheck {
   }
 
  private:
+  // Only someone who has worked on a branch abandons its edits by deleting it. Returns, by name,
+  // the deleter of each missing branch whose retained pushes are all by others.
+  std::map<std::string, std::string> list_foreign_deleters() const {
+    const replication::State& state = *snapshot_.state;
+    std::map<std::string, PathSet> authors_by_name;
+    for (const EditBranch& branch : missing_branches_) {
+      if (branch.is_deleted) {
+        authors_by_name.try_emplace(branch.name);
+      }
+    }
+    // Below that level a forced lock would not end the record.
+    if (authors_by_name.empty() ||
+        get_format_level(state) < replication::kEditBranchListFormatLevel) {
+      return {};
+    }
+    std::map<std::string, std::string> deleters;
+    visit_ref_changes(state, snapshot_.record.id, 0,
+                      [&](const replication::RefChangeRecord& change) {
+                        if (const auto entry = authors_by_name.find(change.name);
+                            entry != authors_by_name.end()) {
+                          PathSet& authors = entry->second;
+                          deleters.erase(change.name);
+                          if (!change.new_value.is_zero()) {
+                            authors.insert(change.author);
+                          } else if (!authors.empty() && !authors.contains(change.author)) {
+                            deleters.emplace(change.name, change.author);
+                          }
+                        }
+                        return true;
+                      });
+    return deleters;
+  }
+
   // It has no tip unless `name` is a branch that exists.
   MergeSide get_side(const std::string& name) const {
     const auto ref = find_ref(*snapshot_.state, snapshot_.record.id, name);
@@ -181,10 +232,18 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   }
   const auto ticket = admission_.admit(CostClass::push);
   const WorkspaceCheck check(repository_, snapshot, paths, branch, bases);
-  check.check_paths();
   replication::ChangeLocks command = make_command();
   command.change.set_scope(get_lock_scope(snapshot, branch));
   check.add_acquired_paths(command.change);
+  try {
+    check.check_paths();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::invalid_input) {
+      throw;
+    }
+    refuse_acquisition(command.change, error);
+    return {};
+  }
   if (std::vector<LockRecord> conflicts = command.find_conflicts(*snapshot.state);
       !conflicts.empty()) {
     revoke_earlier_grant(command.change);
@@ -218,12 +277,13 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
       return {};
     }
     const WorkspaceCheck later_check(repository_, std::move(later), paths, branch, bases);
+    later_check.check_paths();
     if (!is_forced) {
       later_check.check_latest_edits();
     }
     later_check.add_acquired_paths(amendment.change);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::conflict) {
+    if (error.get_code() != ErrorCode::conflict && error.get_code() != ErrorCode::invalid_input) {
       throw net::make_unknown_outcome_error("the request", error);
     }
     add_revocation(amendment.change, list_held_ids(command.change), result.new_lock_ids);

@@ -4,6 +4,7 @@
 #include "server/http/native_pattern.h"
 #include "server/locks/lock_service.h"
 #include "server/metrics/work_counters.h"
+#include "server/repository/push_cancellation.h"
 #include "wire/lock_requests.pb.h"
 #include "wire/locks.h"
 
@@ -70,6 +71,9 @@ std::vector<LockRecord> list_released_locks(const LockExchange& exchange,
 
 proto::LockResponse change_locks(const LockExchange& exchange, const proto::LockRequest& query) {
   check_path_count(query.acquired_paths_size() + query.released_paths_size());
+  cancel_pushes(exchange.repository, exchange.request.identity,
+                {query.cancelled_push_nonces().data(),
+                 static_cast<size_t>(query.cancelled_push_nonces_size())});
   LockTransaction transaction(exchange.repository, exchange.admission,
                               {exchange.request.identity,
                                may_break_locks(*exchange.repository.get_replica().get_state(),

@@ -221,7 +221,9 @@ class Push {
                               /*submit_base=*/{},
                               request_.is_administrator};
     PushChecks checks(context, request_.options);
-    if (!request_.overrides_protection) {
+    if (request_.overrides_protection) {
+      checks.check_restorations(updates, request_.undone_value);
+    } else {
       if (checks_losses && !request_.options.is_import) {
         check_lost_files(context, repository_, snapshot.objects, updates);
       }

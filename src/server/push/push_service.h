@@ -19,6 +19,7 @@ struct PushRequest {
   std::string author;
   bool is_administrator = false;
   bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
+  git::ObjectId undone_value;         // Of a restoration: the new value of the undone change.
   ParsedPushOptions options;
 
   // Verifies the pushed objects and stages their segments. Empty if the push carries no objects.

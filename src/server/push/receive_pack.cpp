@@ -8,6 +8,7 @@
 #include "server/push/read_ahead_source.h"
 #include "server/push/submit_push.h"
 #include "server/repository/disk_probe.h"
+#include "server/repository/push_cancellation.h"
 #include "util/text.h"
 #include "wire/protocol.h"
 
@@ -168,6 +169,12 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
       }
       return parts.admission.admit(
           CostClass::push, {.deadline = Deadline::max(), .has_keepalives = commands.uses_sideband});
+    });
+    run_unfinalized_step(push, [&] {
+      if (!push.options.cancelled_nonces.empty()) {
+        read_refs_for_push(*repository, push);  // Spools the pack while there is no quorum.
+        cancel_pushes(*repository, push.author, push.options.cancelled_nonces);
+      }
     });
     rejections = is_submit(push)
                      ? execute_submit(parts.pushes, *submits, *repository, push, reporter)

@@ -1,8 +1,11 @@
 #include "server/push/submit_push.h"
 
 #include "git/ref_name.h"
+#include "replication/model/resent_pushes.h"
 #include "replication/model/submits.h"
 #include "server/checks/rule_check.h"
+#include "server/locks/lock_service.h"
+#include "server/repository/push_cancellation.h"
 #include "wire/submit.h"
 
 namespace weir::server {
@@ -20,6 +23,8 @@ proto::SubmitRequest make_submit_request(const Repository& repository, const Pus
   submit.set_unlocks_edited_files(request.options.unlocks_edited_files);
   const std::vector<std::string>& paths = request.options.unlocked_paths;
   submit.mutable_unlocked_paths()->Assign(paths.begin(), paths.end());
+  submit.mutable_kept_paths()->Assign(request.options.kept_paths.begin(),
+                                      request.options.kept_paths.end());
   submit.set_is_import(request.options.is_import);
   submit.set_reapplies_commits(request.options.reapplies_commits);
   return submit;
@@ -29,6 +34,26 @@ bool may_submit(const RefSnapshot& refs, const proto::SubmitRequest& submit) {
   return check_access(*refs.state, refs.record, get_rules(*refs.state, refs.record.id),
                       proto::Rule::SUBMIT, submit.author(), submit.branch())
       .empty();
+}
+
+// For a submit that had nothing left to land. Once a repetition has been answered the submit is
+// finalized, so a late copy does not release a lock that its author has taken since.
+void release_named_locks(Repository& repository, const proto::SubmitRequest& submit) {
+  const RefSnapshot refs = repository.read_refs();
+  if (is_push_finalized(*refs.state, refs.record.id, {submit.nonce()})) {
+    return;
+  }
+  const std::string scope = get_lock_scope(refs, submit.branch());
+  replication::ReleaseLocks command{refs.record.id};
+  for (const std::string& path : submit.unlocked_paths()) {
+    const auto lock = find_lock(*refs.state, refs.record.id, path, scope);
+    if (lock && lock->owner == submit.author()) {
+      command.lock_ids.push_back(lock->id);
+    }
+  }
+  if (!command.lock_ids.empty()) {
+    repository.get_replica().submit(command);
+  }
 }
 
 void report_commits(const proto::SubmitResult& result, const std::string& branch,
@@ -58,16 +83,28 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
     throw Error(ErrorCode::invalid_input, "a submit must be the only ref of its push");
   }
   const proto::SubmitRequest submit = make_submit_request(repository, request);
+  const bool is_upload = request.updates.front().name == wire::kUploadRef;
   run_unfinalized_step(request, [&] {
-    if (may_submit(read_refs_for_push(repository, request), submit)) {
+    if (is_upload || may_submit(read_refs_for_push(repository, request), submit)) {
       pushes.execute_push(
           repository,
           {.author = request.author, .ingest = request.ingest, .spool_pack = request.spool_pack});
     }
   });
+  if (is_upload) {
+    return {};
+  }
   proto::SubmitResult result;
   try {
     result = submits.land_submit(repository, submit, request.is_repeated);
+    if (!submit.unlocked_paths().empty() && result.refusal().empty()) {
+      if (result.has_landed_before()) {
+        release_named_locks(repository, submit);
+      }
+      if (request.is_repeated) {
+        cancel_pushes(repository, submit.author(), {{submit.nonce()}});
+      }
+    }
   } catch (const Error& error) {
     throw UnknownPushOutcome(fmt::format("{}; it is safe to submit again", error.what()));
   }

@@ -6,6 +6,7 @@
 #include "replication/model/refs.h"
 #include "server/metrics/work_counters.h"
 #include "util/outage.h"
+#include "util/text.h"
 
 namespace weir::server {
 namespace {
@@ -25,8 +26,18 @@ std::optional<BranchIndex::Match> BranchIndex::find_protected_commit(
   const graph::CommitList positions = get_positions(snapshot, commits);
   const std::scoped_lock lock(mutex_);
   update_index(snapshot);
-  return find_reached_commit(snapshot, protected_tips_.list_tips(positions.back(), target),
-                             positions);
+  auto match =
+      find_reached_commit(snapshot, protected_tips_.list_tips(positions.back(), target), positions);
+  for (const std::string& branch : unreadable_protected_branches_) {
+    if (!match && branch != target) {
+      throw Error(ErrorCode::invalid_input,
+                  "the protected branch {} has an unreadable commit, so the server cannot tell "
+                  "whether the submit would land commits of it. If all are your own, use 'weir "
+                  "submit --reapply' or 'git push -o reapply'",
+                  quote_text(branch));
+    }
+  }
+  return match;
 }
 
 std::optional<BranchIndex::Match> BranchIndex::find_dropped_commit(
@@ -90,11 +101,21 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
     graph::CommitList positions;
     const auto read_position = [&] { positions = get_positions(snapshot, {&value, 1}); };
     unreadable_tips_.erase(std::string(branch));
-    if (is_protected(branch)) {
+    unreadable_protected_branches_.erase(std::string(branch));
+    try {
       read_position();
-      protected_tips_.set_tip(std::string(branch), positions);
-    } else if (!run_unless_unreadable(read_position)) {
+    } catch (const Error& error) {
+      // An outage passes, and the request waits for that.
+      if (!is_unreadable(error) || (is_outage(error) && is_protected(branch))) {
+        throw;
+      }
       unreadable_tips_.emplace(branch, value);
+      if (is_protected(branch)) {
+        unreadable_protected_branches_.emplace(branch);
+      }
+    }
+    if (is_protected(branch)) {
+      protected_tips_.set_tip(std::string(branch), positions);
     }
     all_tips_.set_tip(std::string(branch), positions);
   };
@@ -105,6 +126,7 @@ void BranchIndex::update_index(const Snapshot& snapshot) {
     protected_tips_ = all_tips_ = {};
     possible_rewinds_.clear();
     unreadable_tips_.clear();
+    unreadable_protected_branches_.clear();
     visit_refs(state, id, kBranchPrefix,
                [&](std::string_view name, const auto& ref) { set_tip(name, ref.value); });
   }

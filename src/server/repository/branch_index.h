@@ -29,6 +29,7 @@ class BranchIndex {
   };
 
   // Matches a commit that the default branch or a protected branch other than `target` reaches.
+  // Throws invalid_input if there is no match and one of those branches is unreadable.
   std::optional<Match> find_protected_commit(const Snapshot& snapshot, const std::string& target,
                                              std::span<const git::ObjectId> commits);
 
@@ -80,9 +81,10 @@ class BranchIndex {
   uint64_t last_change_id_ = 0;  // The changes up to it have been read.
   BranchTips protected_tips_;    // The default branch is one of them.
   BranchTips all_tips_;
-  // The unprotected branches with an unreadable commit. They reach nothing, which permits no more
-  // than the true answer would. Each query reads them again.
+  // The branches with an unreadable commit. They reach nothing, which permits no more than the true
+  // answer would, except in find_protected_commit(). Each query reads them again.
   absl::flat_hash_map<std::string, git::ObjectId> unreadable_tips_;
+  absl::btree_set<std::string> unreadable_protected_branches_;
   // The branch and id of each change that is not yet known to be a fast-forward.
   absl::btree_set<std::pair<std::string, uint64_t>> possible_rewinds_;
   size_t pruned_rewind_count_ = 0;  // Its size when the expired changes were last erased.

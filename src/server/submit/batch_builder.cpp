@@ -85,6 +85,7 @@ proto::SubmitResult BatchBuilder::add_submit(const proto::SubmitRequest& request
 proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& request) {
   const ObjectId submitted_tip = ObjectId::from_bytes(request.tip());
   proto::SubmitResult result;
+  copies_.clear();
   if (const std::optional<ObjectId> landed_id = find_landed_id(submitted_tip, request.nonce())) {
     add_commit(result, submitted_tip, *landed_id);
     result.set_has_landed_before(true);
@@ -100,8 +101,10 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
     throw Error(ErrorCode::invalid_input, "{} is not a commit, or was not sent", submitted_tip);
   }
   const IdList new_commits = list_commits(submitted_tip, {stored_tip_});
-  if (new_commits.empty()) {
-    add_commit(result, submitted_tip, submitted_tip);
+  copies_ = list_commit_copies(*snapshot_.state, snapshot_.record.id, new_commits);
+  if (const std::optional<ObjectId> landed_id =
+          new_commits.empty() ? submitted_tip : find_landed_id(submitted_tip, request.nonce())) {
+    add_commit(result, submitted_tip, *landed_id);
     result.set_has_landed_before(true);
     return result;
   }
@@ -136,8 +139,7 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   ObjectOverlay objects(static_cast<const git::ObjectSource&>(objects_));
   const IdList landed_ids = is_fast_forward ? commits : replay_commits(commits, objects);
   if (find_rule(rules_, proto::Rule::PORTABLE_PATHS) != nullptr && !request.is_import()) {
-    throw_if_refused(check_added_paths(objects, git::peel_to_tree(objects, tip_),
-                                       git::peel_to_tree(objects, landed_ids.back())));
+    check_landed_paths(objects, landed_ids.back(), new_commits);
   }
 
   step.push.updates = {{branch_, tip_, landed_ids.back()}};
@@ -239,19 +241,19 @@ std::optional<ObjectId> BatchBuilder::find_removed_commit(const IdList& commits)
   }
   // The branch had a replayed commit under another id.
   IdList former_ids;
+  IdList originals;  // Of each of `former_ids`.
   for (const ObjectId& id : commits) {
     former_ids.push_back(id);
-    if (const auto record =
-            find_landed_commit(*snapshot_.state, snapshot_.record.id, branch_, id)) {
-      former_ids.push_back(ObjectId::from_bytes(record->landed_id()));
+    if (const auto entry = copies_.find(id); entry != copies_.end()) {
+      std::ranges::copy(entry->second, std::back_inserter(former_ids));
     }
+    originals.resize(former_ids.size(), id);
   }
   const auto match = repository_.get_branches().find_dropped_commit(snapshot_, branch_, former_ids);
   if (!match) {
     return std::nullopt;
   }
-  const auto position = std::ranges::find(former_ids, match->commit);
-  return std::ranges::count(commits, *position) > 0 ? *position : *std::prev(position);
+  return originals[std::ranges::find(former_ids, match->commit) - former_ids.begin()];
 }
 
 BatchBuilder::IdList BatchBuilder::list_merged_commits(const IdList& commits) const {
@@ -329,6 +331,33 @@ BatchBuilder::IdList BatchBuilder::replay_commits(const IdList& commits,
   return landed_ids;
 }
 
+// As for a push, a branch other than the default one may gain the paths of published commits.
+void BatchBuilder::check_landed_paths(const ObjectOverlay& objects, const ObjectId& landed_tip,
+                                      const IdList& new_commits) const {
+  const auto list_exempt_commits = [&]() -> IdList {
+    const std::string default_branch = get_head_branch(*snapshot_.state, snapshot_.record);
+    if (branch_ == default_branch) {
+      return {};
+    }
+    const graph::CommitList positions = stored_.get_positions(new_commits);
+    graph::CommitSet unreached(positions.begin(), positions.end());
+    repository_.get_branches().erase_reached_commits(snapshot_, unreached);
+    IdList commits;
+    for (size_t index = 0; index < positions.size(); ++index) {
+      if (!unreached.contains(positions[index])) {
+        commits.push_back(new_commits[index]);
+      }
+    }
+    commits = stored_.list_merge_bases(commits, commits);
+    if (const auto ref = find_ref(*snapshot_.state, snapshot_.record.id, default_branch)) {
+      commits.push_back(ref->value);
+    }
+    return commits;
+  };
+  throw_if_refused(check_added_paths(objects, git::peel_to_tree(objects, tip_),
+                                     git::peel_to_tree(objects, landed_tip), list_exempt_commits));
+}
+
 // A replay makes the same change to the same versions as the submitted commits, so the checks read
 // those, which are stored.
 replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& request,
@@ -342,9 +371,10 @@ replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& requ
   const PushContext context{*snapshot_.state, snapshot_.record, rules_,           stored_, stored_,
                             get_blob_size,    are_on_branches,  request.author(), base};
   const ParsedPushOptions options{
-      request.unlocks_edited_files(),
-      {request.unlocked_paths().begin(), request.unlocked_paths().end()},
-      request.is_import()};
+      .unlocks_edited_files = request.unlocks_edited_files(),
+      .unlocked_paths = {request.unlocked_paths().begin(), request.unlocked_paths().end()},
+      .is_import = request.is_import(),
+      .kept_paths = {request.kept_paths().begin(), request.kept_paths().end()}};
   CheckedUpdate checked{{branch_, base, ObjectId::from_bytes(request.tip())}};
   if (!options.is_import) {
     check_lost_files(context, repository_, snapshot_.objects, {&checked, 1});
@@ -363,16 +393,21 @@ std::optional<ObjectId> BatchBuilder::find_landed_id(const ObjectId& id, uint64_
   if (const auto landed = landed_ids_.find(id); landed != landed_ids_.end()) {
     return landed->second;
   }
-  const auto record = find_landed_commit(*snapshot_.state, snapshot_.record.id, branch_, id);
-  if (!record) {
-    return std::nullopt;
+  if (const auto record = find_landed_commit(*snapshot_.state, snapshot_.record.id, branch_, id)) {
+    const ObjectId landed_id = ObjectId::from_bytes(record->landed_id());
+    if (std::ranges::count(record->nonces(), nonce) > 0 ||
+        (stored_.has_commit(landed_id) && list_commits(landed_id, {stored_tip_}).empty())) {
+      return landed_id;
+    }
   }
-  const ObjectId landed_id = ObjectId::from_bytes(record->landed_id());
-  const bool is_copy = std::ranges::count(record->nonces(), nonce) > 0;
-  return is_copy ||
-                 (stored_.has_commit(landed_id) && list_commits(landed_id, {stored_tip_}).empty())
-             ? std::optional(landed_id)
-             : std::nullopt;
+  if (const auto entry = copies_.find(id); entry != copies_.end()) {
+    for (const ObjectId& copy : entry->second) {
+      if (const auto landed = landed_ids_.find(copy); landed != landed_ids_.end()) {
+        return landed->second;
+      }
+    }
+  }
+  return find_reached_copy(stored_, copies_, id, stored_tip_);
 }
 
 void BatchBuilder::record_landing(const ObjectId& submitted_id, const ObjectId& landed_id,

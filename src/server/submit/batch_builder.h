@@ -4,6 +4,7 @@
 #include "server/checks/push_context.h"
 #include "server/repository/branch_index.h"
 #include "server/repository/repository.h"
+#include "server/submit/commit_copies.h"
 #include "server/submit/object_overlay.h"
 #include "wire/submit.pb.h"
 
@@ -16,7 +17,8 @@ class BatchBuilder {
   // `snapshot` has the objects of every submit. The references must outlive the builder.
   BatchBuilder(Repository& repository, const Snapshot& snapshot, const std::string& branch);
 
-  // The result holds once get_command() has taken effect, or if that has no steps.
+  // The result holds once get_command() has taken effect, or if that has no steps. After an
+  // exception, the command is as it was.
   proto::SubmitResult add_submit(const proto::SubmitRequest& request);
 
   // False after the replay of a merge. `stored_tip_` does not reach the merged commits, so a later
@@ -49,6 +51,9 @@ class BatchBuilder {
   std::optional<git::ObjectId> find_removed_commit(const IdList& commits) const;
   // Returns the new id of each of `commits`.
   IdList replay_commits(const IdList& commits, ObjectOverlay& objects) const;
+  // The rule portable-paths, for the commit `landed_tip` in `objects`.
+  void check_landed_paths(const ObjectOverlay& objects, const git::ObjectId& landed_tip,
+                          const IdList& new_commits) const;
   // Checks the change from `base` to the request's tip against the rules and the locks.
   replication::CommitPush make_step(const proto::SubmitRequest& request,
                                     const git::ObjectId& base) const;
@@ -70,6 +75,7 @@ class BatchBuilder {
   git::ObjectId tip_;         // After the submits so far. Zero if the branch does not exist.
   git::ObjectId stored_tip_;  // The last value of `tip_` that is not a replayed commit.
   absl::flat_hash_map<git::ObjectId, git::ObjectId> landed_ids_;  // Of this batch.
+  CommitCopies copies_;  // Of the new commits of the current submit.
   bool has_replayed_merge_ = false;
 };
 

@@ -95,7 +95,13 @@ size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch) {
   for (; count < batch.size() && builder.can_add_submit() &&
          builder.get_objects().get_size_bytes() < kMaxBatchBytes;
        ++count) {
-    batch[count]->result = builder.add_submit(batch[count]->request);
+    Entry& entry = *batch[count];
+    entry.error = nullptr;
+    try {
+      entry.result = builder.add_submit(entry.request);
+    } catch (const Error&) {
+      entry.error = std::current_exception();
+    }
   }
   replication::CommitSubmits& command = builder.get_command();
   if (command.steps.empty()) {

@@ -8,6 +8,7 @@
 #include "server/checks/file_edits.h"
 #include "server/http/native_pattern.h"
 #include "server/peer/node_history.h"
+#include "server/submit/commit_copies.h"
 #include "util/text.h"
 #include "wire/submit.h"
 
@@ -108,8 +109,16 @@ void SubmitService::serve_landing(net::Request& request, net::Response& response
            history.list_commits({{submitted_id}}, {{ref->value}}).empty();
   };
   proto::Landing landing;
-  if (commit && !is_on_branch()) {
-    landing.set_landed_id(commit->landed_id());
+  const CommitCopies copies =
+      list_commit_copies(*snapshot.state, snapshot.record.id, {submitted_id});
+  if (!copies.empty() && !is_on_branch()) {
+    const auto copy =
+        ref ? find_reached_copy(history, copies, submitted_id, ref->value) : std::nullopt;
+    if (copy) {
+      landing.set_landed_id(Bytes(copy->get_bytes()));
+    } else if (commit) {
+      landing.set_landed_id(commit->landed_id());
+    }
   }
   response.send(wire::kContentType, landing.SerializeAsString());
 }
