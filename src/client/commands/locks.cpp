@@ -8,6 +8,7 @@
 
 #include "client/commands/unsubmitted_edits.h"
 #include "client/location/workspace_id.h"
+#include "client/push/unanswered_pushes.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/files/lockable.h"
@@ -28,6 +29,7 @@ namespace {
 // Enough to get past the unpushed commits on every side of a merge.
 constexpr size_t kMaxBaseCount = 1000;
 constexpr int kMaxSupersededCount = 100;
+constexpr Milliseconds kRelockQueryTimeout{5000};
 constexpr std::string_view kGlobCharacters = "*?[";
 
 proto::LockResponse send_message(ObjectFetcher& fetcher, std::string_view endpoint,
@@ -141,6 +143,8 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   request.set_branch(get_server_branch(repository, options.branch));
   request.set_workspace_id(get_workspace_id(repository));
   request.set_command_id(generate_nonce());
+  const std::vector<uint64_t> cancelled_nonces = list_unanswered_pushes(repository);
+  request.mutable_cancelled_push_nonces()->Assign(cancelled_nonces.begin(), cancelled_nonces.end());
   const uint64_t repetition_count = count_repetitions(fetcher);
   // Without a random delay, parallel commands would supersede each other at every attempt.
   RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount,
@@ -149,6 +153,7 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   do {
     proto::LockResponse response = send_lock_request(fetcher, request, repetition_count);
     if (response.superseding_number() == 0) {
+      erase_unanswered_pushes(repository, cancelled_nonces);
       return response;
     }
     request.set_request_number(
@@ -167,6 +172,55 @@ std::vector<std::string> list_paths(const proto::LockResponse& response) {
   std::vector<std::string> paths;
   for (const proto::HeldLock& lock : response.locks()) {
     paths.push_back(lock.path());
+  }
+  return paths;
+}
+
+// The server has changed the locks by now, so an error says so.
+void record_lock_change(LocalRepository& repository, std::span<const std::string> paths,
+                        bool is_held) {
+  const auto throw_failure = [&](ErrorCode code, std::string_view cause) {
+    throw Error(
+        code,
+        "the files were {0}ed on the server, but recording that in the workspace failed, so "
+        "lockable files may stay {1}. Run 'weir {0}' on them again. The cause: {2}",
+        is_held ? "lock" : "unlock", is_held ? "read-only" : "writable", cause);
+  };
+  try {
+    record_held_locks(repository, paths, is_held);
+  } catch (const Error& error) {
+    throw_failure(error.get_code(), error.what());
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw_failure(ErrorCode::io_failure, error.what());
+  }
+}
+
+// Records the release of the sorted `paths`, and returns those that no other command of the
+// user has locked since the release listed the locks up to `max_lock_id`. Such a command
+// either records its lock after this one's change, or was granted it before the query.
+std::vector<std::string> record_release(LocalRepository& repository, ObjectFetcher& fetcher,
+                                        std::vector<std::string> paths, uint64_t max_lock_id,
+                                        const std::optional<std::string>& branch) {
+  record_lock_change(repository, paths, /*is_held=*/false);
+  std::vector<std::string> relocked_paths;
+  try {
+    for (const HeldLock& lock :
+         find_locks(repository, fetcher, paths, branch, get_deadline_after(kRelockQueryTimeout))) {
+      if (lock.is_own && lock.id > max_lock_id && std::ranges::binary_search(paths, lock.path)) {
+        relocked_paths.push_back(lock.path);
+      }
+    }
+  } catch (const Error& error) {
+    fetcher.get_progress().warn(fmt::format(
+        "cannot check whether another command has locked the files again: {}", error.what()));
+  }
+  if (!relocked_paths.empty()) {
+    record_lock_change(repository, relocked_paths, /*is_held=*/true);
+    fetcher.get_progress().warn("another command has locked these files again:" +
+                                format_list(relocked_paths));
+    std::erase_if(paths, [&](const std::string& path) {
+      return std::ranges::binary_search(relocked_paths, path);
+    });
   }
   return paths;
 }
@@ -351,7 +405,7 @@ void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                     ? ""
                     : '\n' + wire::describe_kept_locks(response.kept_lock_count()));
   }
-  record_held_locks(repository, paths, /*is_held=*/true);
+  record_lock_change(repository, paths, /*is_held=*/true);
 }
 
 std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -393,9 +447,11 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
   if (request.is_forced()) {
     fetcher.get_progress().warn("released the locks of others:" + format_list(foreign_lines));
   }
-  record_held_locks(repository, all_paths, /*is_held=*/false);
   // After a retry, an attempt whose answer was lost may have released them.
-  if (!paths.empty() && count_repetitions(fetcher) == 0) {
+  const bool is_repeated = count_repetitions(fetcher) > 0;
+  all_paths = record_release(repository, fetcher, std::move(all_paths), request.max_lock_id(),
+                             options.branch);
+  if (!paths.empty() && !is_repeated) {
     throw Error(ErrorCode::not_found, "these paths were not locked:{}",
                 format_list(std::vector(paths.begin(), paths.end())));
   }
@@ -414,8 +470,7 @@ std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFet
   // A copy whose response was lost may have released these.
   std::ranges::transform(locks, std::back_inserter(paths), &HeldLock::path);
   sort_and_deduplicate(paths);
-  record_held_locks(repository, paths, /*is_held=*/false);
-  return paths;
+  return record_release(repository, fetcher, std::move(paths), request.max_lock_id(), {});
 }
 
 std::vector<HeldLock> list_locks(ObjectFetcher& fetcher, const std::string& path,

@@ -3,9 +3,10 @@
 #include "client/commands/workspace_lock.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/survey.h"
-#include "client/workspace/checkout/preconditions.h"
+#include "client/workspace/checkout/unnamed_tips.h"
 #include "client/workspace/files/uncommitted_edits.h"
 #include "client/workspace/history/tracking.h"
+#include "util/text.h"
 
 namespace weir::client {
 namespace {
@@ -20,11 +21,9 @@ std::map<std::string, std::string> find_committed_edits(
       find_tracking_ref(read_refspecs(repository), server_branch)
           .value_or(fmt::format("refs/remotes/{}/HEAD", repository.get_remote_name())));
   const FetchingReader objects(repository, fetcher);
-  std::vector<LocalRef> refs = list_local_work(repository, true);
+  std::vector<LocalRef> refs = list_local_work(repository, false);
   std::ranges::copy(list_stash_commits(repository), std::back_inserter(refs));
-  if (const auto tip = find_original_tip_of_rebase(repository.get_directory())) {
-    refs.push_back({"ORIG_HEAD", *tip});
-  }
+  std::ranges::copy(list_unnamed_tips(repository), std::back_inserter(refs));
   for (auto [ref, bases] : list_unpushed_work(fetcher, refs, remote_tips)) {
     if (bases.empty()) {
       bases.emplace_back(repository.get_algorithm());
@@ -51,8 +50,9 @@ std::map<std::string, std::string> find_unsubmitted_edits(LocalRepository& repos
                                                           const std::string& server_branch) {
   const WorkspaceLock lock(repository, fetcher, LockPurpose::inspect);
   std::map<std::string, std::string> locations;
-  for (const std::string& path : list_uncommitted_edits(repository, fetcher, paths)) {
-    locations.emplace(path, "uncommitted");
+  for (const auto& [path, root] : find_uncommitted_edits(repository, fetcher, paths)) {
+    locations.emplace(path,
+                      root.empty() ? "uncommitted" : "uncommitted in " + quote_text(root.native()));
   }
   locations.merge(find_uncovered_work(repository, [&](const auto& tips) {
     return find_committed_edits(repository, fetcher, paths, server_branch, tips);

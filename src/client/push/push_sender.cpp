@@ -6,21 +6,29 @@
 #include "client/push/other_promisors.h"
 #include "client/push/receive_pack_client.h"
 #include "client/store/paths.h"
+#include "wire/submit.h"
 
 namespace weir::client {
 namespace {
+
+// A larger pack is sent ahead of ref updates that release locks, since it may take long enough for
+// a locked file to be saved again.
+constexpr uint64_t kMaxBytesWithUnlock = 256 * kKibibyte;
+// The server accepts 1,000 options.
+constexpr size_t kMaxKeptPathCount = 800;
 
 // Not thread-safe.
 class PushSender {
  public:
   PushSender(LocalRepository& repository, ObjectFetcher& fetcher, std::span<RefPush* const> updates,
-             const PushOptions& options, PushResult& result)
+             const PushOptions& options, PushResult& result, UnlockCheck& unlock_check)
       : repository_(repository),
         fetcher_(fetcher),
         remote_(fetcher.get_remote()),
         updates_(updates),
         options_(options),
-        result_(result) {}
+        result_(result),
+        unlock_check_(unlock_check) {}
 
   void send_and_explain_failure() {
     try {
@@ -44,12 +52,42 @@ class PushSender {
           if (is_repeated) {
             remove_cluster_bases(objects);
           }
-          send_ref_updates(repository_, fetcher_, updates_, objects, options_);
+          if (unlock_check_.held_paths.empty()) {
+            send_ref_updates(repository_, fetcher_, updates_, objects, options_);
+          } else {
+            send_unlocking_updates(std::move(objects));
+          }
         },
         [](const Error& error) {
           return error.get_code() == ErrorCode::conflict ? RetryAction::other_node
                                                          : RetryAction::none;
         });
+  }
+
+  // The files are checked again once only a small request is left.
+  void send_unlocking_updates(std::vector<OutgoingObject> objects) {
+    uint64_t pack_bytes = 0;
+    for (const OutgoingObject& object : objects) {
+      pack_bytes += object.size;
+    }
+    if (pack_bytes > kMaxBytesWithUnlock) {
+      send_objects(repository_, fetcher_, *updates_.front(), objects, options_);
+      objects =
+          find_outgoing_objects(remote_, repository_.get_objects(), list_tips()).small_objects;
+      remove_cluster_bases(objects);
+    }
+    unlock_check_ = reject_unlock_of_edited_files(fetcher_, options_, result_.refs);
+    if (updates_.front()->status == PushStatus::rejected) {
+      return;
+    }
+    // Which commits count for `unlock` depends on the server's refs, and those may change.
+    PushOptions options = options_;
+    for (const std::string& path : unlock_check_.edited_paths) {
+      if (options.server_options.size() < kMaxKeptPathCount) {
+        options.server_options.push_back(std::string(wire::kKeepLockOptionPrefix) + path);
+      }
+    }
+    send_ref_updates(repository_, fetcher_, updates_, objects, options);
   }
 
   void check_no_object_expired() const {
@@ -71,10 +109,15 @@ class PushSender {
     }
   }
 
-  // Uploads the large blobs, and returns the objects that are left for the pack.
-  std::vector<OutgoingObject> upload_objects() {
+  std::vector<git::ObjectId> list_tips() const {
     std::vector<git::ObjectId> tips(updates_.size());
     std::ranges::transform(updates_, tips.begin(), &RefPush::new_id);
+    return tips;
+  }
+
+  // Uploads the large blobs, and returns the objects that are left for the pack.
+  std::vector<OutgoingObject> upload_objects() {
+    const std::vector<git::ObjectId> tips = list_tips();
     fetch_from_other_promisors(repository_, remote_, tips);
     OutgoingObjects outgoing = find_outgoing_objects(remote_, repository_.get_objects(), tips);
     absent_paths_ = std::move(outgoing.absent_paths);
@@ -92,6 +135,7 @@ class PushSender {
   const std::span<RefPush* const> updates_;
   const PushOptions& options_;
   PushResult& result_;
+  UnlockCheck& unlock_check_;
   std::map<git::ObjectId, std::string> absent_paths_;  // Of the last attempt.
 };
 
@@ -109,8 +153,9 @@ void propagate_rejection(std::vector<RefPush>& pushes) {
 
 }  // namespace
 
-void send_pending_refs(LocalRepository& repository, ObjectFetcher& fetcher,
-                       const PushOptions& options, PushResult& result) {
+UnlockCheck send_pending_refs(LocalRepository& repository, ObjectFetcher& fetcher,
+                              const PushOptions& options, PushResult& result) {
+  UnlockCheck unlock_check = reject_unlock_of_edited_files(fetcher, options, result.refs);
   if (options.is_atomic) {
     propagate_rejection(result.refs);
   }
@@ -121,8 +166,10 @@ void send_pending_refs(LocalRepository& repository, ObjectFetcher& fetcher,
     }
   }
   if (!updates.empty()) {
-    PushSender(repository, fetcher, updates, options, result).send_and_explain_failure();
+    PushSender(repository, fetcher, updates, options, result, unlock_check)
+        .send_and_explain_failure();
   }
+  return unlock_check;
 }
 
 }  // namespace weir::client

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "client/fetch/verification.h"
+#include "client/push/released_locks.h"
+#include "client/push/unanswered_pushes.h"
 #include "git/pkt_line.h"
 #include "util/text.h"
 #include "wire/protocol.h"
+#include "wire/submit.h"
 
 namespace weir::client {
 namespace {
@@ -28,8 +31,11 @@ Bytes encode_commands(std::span<RefPush* const> updates, const PushOptions& opti
 }
 
 void print_messages(ByteView messages, const PushOptions& options) {
+  const std::string ignored_option_warning =
+      fmt::format("warning: ignoring the unknown push option '{}", wire::kClientOptionPrefix);
   for (const std::string_view line : split_trimmed_lines(messages)) {
-    if (!line.empty() && (options.shows_messages || line.starts_with("warning:"))) {
+    if (!line.empty() && !line.starts_with(ignored_option_warning) &&
+        (options.shows_messages || line.starts_with("warning:"))) {
       fmt::print(stderr, "remote: {}\n", escape_text(line));
     }
   }
@@ -78,10 +84,20 @@ std::optional<std::string> read_report(Source& body, std::span<RefPush* const> u
 void send_ref_updates(LocalRepository& repository, ObjectFetcher& fetcher,
                       std::span<RefPush* const> updates, std::span<const OutgoingObject> objects,
                       const PushOptions& options) {
+  // Any other push is a compare-and-swap of refs, and changes nothing else.
+  const bool is_recorded =
+      may_release_locks(options) || (updates.front()->name.starts_with(wire::kSubmitRefPrefix) &&
+                                     updates.front()->name != wire::kUploadRef);
+  PushOptions sent_options = options;
+  const std::vector<uint64_t> cancelled_nonces =
+      is_recorded ? list_unanswered_pushes(repository) : std::vector<uint64_t>();
+  for (const uint64_t nonce : cancelled_nonces) {
+    sent_options.server_options.push_back(fmt::format("{}{}", wire::kCancelOptionPrefix, nonce));
+  }
   // The request is kept in a file, so that it can be repeated whatever its size.
   File file = File::create_anonymous(repository.get_directory().git_dir);
   BufferedSink output(file);
-  output.write(encode_commands(updates, options));
+  output.write(encode_commands(updates, sent_options));
   if (std::ranges::any_of(updates,
                           [](const RefPush* update) { return !update->new_id.is_zero(); })) {
     write_outgoing_pack(repository.get_objects(), objects, output);
@@ -89,19 +105,36 @@ void send_ref_updates(LocalRepository& repository, ObjectFetcher& fetcher,
   output.flush();
 
   const MappedFile body(file);
+  const uint64_t nonce = generate_nonce();
+  const std::optional<File> record =
+      is_recorded ? std::optional(record_unanswered_push(repository, nonce)) : std::nullopt;
   std::optional<std::string> refusal;
   fetcher.get_remote().stream_write(
       {.endpoint = "git-receive-pack",
        .body = body.get_data(),
        .is_git_service = true,
-       .headers = {{wire::kPushNonceHeader, std::to_string(generate_nonce())},
+       .headers = {{wire::kPushNonceHeader, std::to_string(nonce)},
                    {wire::kRefsVersionHeader, std::to_string(updates.front()->refs_version)}}},
       "the push", [&](Source& response) { refusal = read_report(response, updates, options); });
+  if (record) {
+    erase_unanswered_pushes(repository, {&nonce, 1});
+  }
   if (refusal) {
     throw Error(ErrorCode::conflict, "the server did not accept the objects: {}", *refusal);
   }
+  erase_unanswered_pushes(repository, cancelled_nonces);
   fetcher.get_progress().add_received(TransferPhase::upload, objects.size(),
                                       body.get_data().size());
+}
+
+void send_objects(LocalRepository& repository, ObjectFetcher& fetcher, const RefPush& update,
+                  std::span<const OutgoingObject> objects, const PushOptions& options) {
+  RefPush upload{.name = std::string(wire::kUploadRef),
+                 .old_id = git::ObjectId(repository.get_algorithm()),
+                 .new_id = objects.front().id,
+                 .refs_version = update.refs_version};
+  send_ref_updates(repository, fetcher, {{&upload}}, objects,
+                   {.shows_messages = options.shows_messages});
 }
 
 }  // namespace weir::client

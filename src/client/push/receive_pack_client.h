@@ -13,4 +13,9 @@ void send_ref_updates(LocalRepository& repository, ObjectFetcher& fetcher,
                       std::span<RefPush* const> updates, std::span<const OutgoingObject> objects,
                       const PushOptions& options);
 
+// Stores `objects` of the push that has `update`, and changes no ref. It throws as the above does.
+// An earlier release may store nothing, if a rule forbids submits.
+void send_objects(LocalRepository& repository, ObjectFetcher& fetcher, const RefPush& update,
+                  std::span<const OutgoingObject> objects, const PushOptions& options);
+
 }  // namespace weir::client

@@ -3,10 +3,13 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "client/promises/expiring_bases.h"
+#include "client/promises/survey.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
-#include "client/workspace/checkout/preconditions.h"
+#include "client/workspace/checkout/unnamed_tips.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/files/uncommitted_edits.h"
 #include "util/schema.h"
@@ -21,6 +24,7 @@ namespace {
 constexpr std::string_view kUnlockPathPrefix = "unlock=";
 
 using Paths = std::set<std::string>;
+using Locations = std::map<std::string, std::string>;  // Where each path has an edit.
 
 Paths query_held_paths(Remote& remote) {
   proto::LockQuery query;
@@ -40,21 +44,16 @@ Paths query_held_paths(Remote& remote) {
   return paths;
 }
 
-bool may_release_locks(const PushOptions& options) {
-  return std::ranges::any_of(options.server_options, [](const std::string& option) {
-    return option.starts_with("unlock");
-  });
-}
-
-// Those of `paths` that the commits edit. `revisions` are arguments of `git rev-list`. It avoids
-// `git diff-tree`, which in Git 2.39 expands a sparse index to the whole tree.
-Paths list_edited_paths(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
-                        std::vector<std::string> revisions) {
+// Visits each commit with those of `paths` that it edits, until `visit` returns false. `revisions`
+// are arguments of `git rev-list`. It avoids `git diff-tree`, which in Git 2.39 expands a sparse
+// index to the whole tree.
+void visit_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                 std::vector<std::string> revisions,
+                 absl::FunctionRef<bool(const git::ObjectId&, Paths)> visit) {
   revisions.insert(revisions.begin(), {"rev-list", "--parents"});
   revisions.emplace_back("--");
   const Bytes output = run_git(repository.get_directory(), {std::move(revisions)});
   const FetchingReader objects(repository, fetcher);
-  Paths edited_paths;
   for (const std::string_view line : split_trimmed_lines(output)) {
     std::vector<git::ObjectId> ids;  // The commit, then its parents.
     const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ');
@@ -69,8 +68,20 @@ Paths list_edited_paths(LocalRepository& repository, ObjectFetcher& fetcher, con
     for (const git::ObjectId& parent : std::span(ids).subspan(2)) {
       changed_paths = list_changed_files(objects, parent, ids[0], changed_paths);
     }
-    edited_paths.merge(changed_paths);
+    if (!visit(ids[0], std::move(changed_paths))) {
+      return;
+    }
   }
+}
+
+Paths list_edited_paths(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                        std::vector<std::string> revisions) {
+  Paths edited_paths;
+  visit_edits(repository, fetcher, paths, std::move(revisions),
+              [&](const git::ObjectId& /*commit*/, Paths changed_paths) {
+                edited_paths.merge(changed_paths);
+                return true;
+              });
   return edited_paths;
 }
 
@@ -112,72 +123,102 @@ bool is_sent(const RefPush& ref) {
   return ref.status != PushStatus::rejected && !ref.new_id.is_zero();
 }
 
-// Those of `paths` that change in unpushed commits of HEAD, of a stopped rebase, or of a branch
-// that continues a pushed commit. With `includes_all_branches`, of any branch.
-Paths list_withheld_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
-                          std::span<const RefPush> refs, bool includes_all_branches = false) {
-  GitCommand list_branches{{"for-each-ref", "--format=%(objectname)", "refs/heads/"}};
+// Those of `paths` whose version in `tip` was not made by a commit that `refs` have and `tip`
+// lacks. A squash, a rebase or a replay leaves such an original behind.
+Paths list_uncopied_paths(LocalRepository& repository, ObjectFetcher& fetcher, Paths paths,
+                          const git::ObjectId& tip, std::span<const RefPush> refs) {
+  std::vector<std::string> revisions = {"--reverse", '^' + tip.to_hex()};
+  for (const RefPush& ref : refs) {
+    if (is_sent(ref)) {
+      revisions.push_back(ref.new_id.to_hex());
+    }
+  }
+  const FetchingReader objects(repository, fetcher);
+  visit_edits(repository, fetcher, paths, std::move(revisions),
+              [&](const git::ObjectId& commit, const Paths& edited_paths) {
+                const Paths differing_paths =
+                    list_changed_files(objects, commit, tip, edited_paths);
+                std::erase_if(paths, [&](const std::string& path) {
+                  return edited_paths.contains(path) && !differing_paths.contains(path);
+                });
+                return !paths.empty();
+              });
+  return paths;
+}
+
+// Those of `paths` that change in unpushed commits of a branch, a detached HEAD or a stopped
+// rebase, each with the name of that.
+Locations find_withheld_edits(LocalRepository& repository, ObjectFetcher& fetcher,
+                              const Paths& paths, std::span<const RefPush> refs) {
+  std::vector<LocalRef> tips = repository.get_refs().list(kBranchPrefix);
+  std::ranges::copy(list_unnamed_tips(repository), std::back_inserter(tips));
   std::vector<std::string> exclusions = {"--not", "--remotes=" + repository.get_remote_name()};
   for (const RefPush& ref : refs) {
     if (is_sent(ref)) {
       exclusions.push_back(ref.new_id.to_hex());
-      if (!includes_all_branches) {
-        list_branches.arguments.push_back("--contains=" + ref.new_id.to_hex());
+      std::erase_if(tips, [&](const LocalRef& tip) { return tip.id == ref.new_id; });
+    }
+  }
+  // Usually the push sends them all, and Git need not read the remote-tracking refs.
+  if (tips.empty()) {
+    return {};
+  }
+  std::vector<std::string> revisions;
+  revisions.reserve(tips.size());
+  for (const LocalRef& tip : tips) {
+    revisions.push_back(tip.id.to_hex());
+  }
+  std::ranges::copy(exclusions, std::back_inserter(revisions));
+  const Paths edited_paths = list_edited_paths(repository, fetcher, paths, revisions);
+  if (edited_paths.empty()) {
+    return {};
+  }
+  // The server has commits that no remote-tracking ref reaches, as in a shallow workspace.
+  std::vector<git::ObjectId> remote_tips = list_remote_tips(repository);
+  std::ranges::copy(list_untracked_tips(repository), std::back_inserter(remote_tips));
+  Locations locations;
+  for (const auto& [tip, bases] : list_unpushed_work(fetcher, tips, remote_tips)) {
+    revisions = {tip.id.to_hex()};
+    std::ranges::copy(exclusions, std::back_inserter(revisions));
+    for (const git::ObjectId& base : bases) {
+      revisions.push_back(base.to_hex());
+    }
+    if (Paths own_paths = list_edited_paths(repository, fetcher, edited_paths, revisions);
+        !own_paths.empty()) {
+      for (const std::string& path :
+           list_uncopied_paths(repository, fetcher, std::move(own_paths), tip.id, refs)) {
+        locations.emplace(path, "a commit that is not being pushed, on " + escape_text(tip.name));
       }
     }
   }
-  std::vector<std::string> revisions =
-      absl::StrSplit(run_git(repository.get_directory(), list_branches), '\n', absl::SkipEmpty());
-  if (const std::optional<git::ObjectId> head = repository.read_head().commit) {
-    revisions.push_back(head->to_hex());
-  }
-  if (const auto tip = find_original_tip_of_rebase(repository.get_directory())) {
-    revisions.push_back(tip->to_hex());
-  }
-  // Usually the push sends them all, and Git need not read the remote-tracking refs.
-  std::erase_if(revisions, [&](const std::string& revision) {
-    return std::ranges::count(exclusions, revision) > 0;
-  });
-  if (revisions.empty()) {
-    return {};
-  }
-  std::ranges::move(exclusions, std::back_inserter(revisions));
-  return list_edited_paths(repository, fetcher, paths, std::move(revisions));
+  return locations;
 }
 
 // Those of `paths` that have an edit which a push of `refs` does not send.
-Paths list_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
-                        std::span<const RefPush> refs) {
-  Paths edited_paths = list_uncommitted_edits(repository, fetcher, paths);
-  edited_paths.merge(list_stashed_edits(repository, fetcher, paths));
-  edited_paths.merge(list_withheld_edits(repository, fetcher, paths, refs));
-  return edited_paths;
+Locations find_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+                            std::span<const RefPush> refs) {
+  Locations locations;
+  for (const auto& [path, root] : find_uncommitted_edits(repository, fetcher, paths)) {
+    locations.emplace(path, "an uncommitted edit in " +
+                                (root.empty() ? "the working tree" : quote_text(root.native())));
+  }
+  for (const std::string& path : list_stashed_edits(repository, fetcher, paths)) {
+    locations.emplace(path, "an uncommitted edit in a stash");
+  }
+  locations.merge(find_withheld_edits(repository, fetcher, paths, refs));
+  return locations;
 }
 
-// Returns one of `held_paths` whose lock the push would release, and that has an unsent edit.
-std::optional<std::string> find_endangered_path(ObjectFetcher& fetcher, const PushOptions& options,
-                                                const Paths& held_paths,
+// Returns one of `edited_paths` whose lock the push would release.
+std::optional<std::string> find_endangered_path(LocalRepository& repository, ObjectFetcher& fetcher,
+                                                const PushOptions& options,
+                                                const Paths& edited_paths,
                                                 std::span<const RefPush> refs) {
-  LocalRepository repository = LocalRepository::discover();
   std::vector<std::string> released_paths;
   for (const std::string& option : options.server_options) {
     if (option.starts_with(kUnlockPathPrefix)) {
       released_paths.push_back(option.substr(kUnlockPathPrefix.size()));
     }
-  }
-  // An edit on an unrelated branch conflicts with a pushed edit already, but not with a push that
-  // only names the file.
-  if (!released_paths.empty()) {
-    for (const std::string& path : list_withheld_edits(repository, fetcher, held_paths, refs,
-                                                       /*includes_all_branches=*/true)) {
-      if (std::ranges::count(released_paths, path) > 0) {
-        return path;
-      }
-    }
-  }
-  const Paths edited_paths = list_unsent_edits(repository, fetcher, held_paths, refs);
-  if (edited_paths.empty()) {
-    return std::nullopt;
   }
   if (std::ranges::count(options.server_options, "unlock") > 0) {
     for (const RefPush& ref : refs) {
@@ -202,8 +243,8 @@ void reject_pending_refs(std::span<RefPush> refs, const std::string& reason) {
 
 void warn_of_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
                           const Paths& released_paths, std::span<const RefPush> refs) {
-  const Paths paths = list_unsent_edits(repository, fetcher, released_paths, refs);
-  if (!paths.empty()) {
+  const Locations locations = find_unsent_edits(repository, fetcher, released_paths, refs);
+  if (const auto paths = std::views::keys(locations); !paths.empty()) {
     fetcher.get_progress().warn(fmt::format(
         "these files were edited during the push, which has released their locks; run 'weir "
         "lock' on them again:{}",
@@ -213,9 +254,14 @@ void warn_of_unsent_edits(LocalRepository& repository, ObjectFetcher& fetcher,
 
 }  // namespace
 
-std::set<std::string> reject_unlock_of_edited_files(ObjectFetcher& fetcher,
-                                                    const PushOptions& options,
-                                                    std::span<RefPush> refs) {
+bool may_release_locks(const PushOptions& options) {
+  return std::ranges::any_of(options.server_options, [](const std::string& option) {
+    return option.starts_with("unlock");
+  });
+}
+
+UnlockCheck reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOptions& options,
+                                          std::span<RefPush> refs) {
   if (!may_release_locks(options)) {
     return {};
   }
@@ -229,18 +275,26 @@ std::set<std::string> reject_unlock_of_edited_files(ObjectFetcher& fetcher,
   if (!location.starts_with("true")) {
     return {};
   }
-  Paths held_paths = query_held_paths(fetcher.get_remote());
-  const std::optional<std::string> path =
-      held_paths.empty() ? std::nullopt : find_endangered_path(fetcher, options, held_paths, refs);
-  if (path) {
+  UnlockCheck check{query_held_paths(fetcher.get_remote())};
+  if (check.held_paths.empty()) {
+    return check;
+  }
+  LocalRepository repository = LocalRepository::discover();
+  const Locations locations = find_unsent_edits(repository, fetcher, check.held_paths, refs);
+  if (locations.empty()) {
+    return check;
+  }
+  for (const auto& [path, location] : locations) {
+    check.edited_paths.insert(path);
+  }
+  if (const auto path =
+          find_endangered_path(repository, fetcher, options, check.edited_paths, refs)) {
     reject_pending_refs(
         refs,
-        fmt::format("it would unlock {}, which has an uncommitted edit in the working tree or a "
-                    "stash, or a "
-                    "commit that is not being pushed; send or discard the edit, or keep the locks",
-                    quote_text(*path)));
+        fmt::format("it would unlock {}, which has {}; send or discard the edit, or keep the locks",
+                    quote_text(*path), locations.at(*path)));
   }
-  return held_paths;
+  return check;
 }
 
 // The record is read before the query, so a lock that is taken meanwhile stays in it.

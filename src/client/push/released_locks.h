@@ -7,15 +7,21 @@
 
 namespace weir::client {
 
+bool may_release_locks(const PushOptions& options);
+
+// Both are empty if the push releases no lock, or has no working tree.
+struct UnlockCheck {
+  std::set<std::string> held_paths;    // By the user.
+  std::set<std::string> edited_paths;  // Those with an edit that the push does not send.
+};
+
 // Before a push with `options`: rejects the pending `refs` if it would release the lock of a file
-// that has an edit which it does not send. Returns the paths that the user has locked, if it may
-// release any. The current directory is the working tree's root.
-std::set<std::string> reject_unlock_of_edited_files(ObjectFetcher& fetcher,
-                                                    const PushOptions& options,
-                                                    std::span<RefPush> refs);
+// that has an edit which it does not send. The current directory is the working tree's root.
+UnlockCheck reject_unlock_of_edited_files(ObjectFetcher& fetcher, const PushOptions& options,
+                                          std::span<RefPush> refs);
 
 // After that push: removes the released locks from the workspace's record, makes their lockable
-// files read-only, and warns of those that were edited meanwhile. `old_held_paths` is the result of
+// files read-only, and warns of those that were edited meanwhile. `old_held_paths` is from
 // the call above. A failure is a warning.
 void record_released_locks(const GitDirectory& directory, ObjectFetcher& fetcher,
                            const PushOptions& options, const std::set<std::string>& old_held_paths,

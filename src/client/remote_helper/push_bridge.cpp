@@ -79,8 +79,7 @@ std::string PushBridge::push(const std::vector<std::string>& refspecs) {
   if (!is_dry_run_) {
     std::set<std::string> held_paths;
     run_reported([&] {
-      held_paths = reject_unlock_of_edited_files(fetcher_, options_, result.refs);
-      send_pending_refs(repository_, fetcher_, options_, result);
+      held_paths = send_pending_refs(repository_, fetcher_, options_, result).held_paths;
     });
     record_released_locks(repository_.get_directory(), fetcher_, options_, held_paths, result.refs);
   }

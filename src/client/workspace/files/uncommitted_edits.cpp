@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/location/worktrees.h"
 #include "client/workspace/files/local_changes.h"
 #include "git/commit.h"
 #include "git/object_walk.h"
@@ -26,6 +27,23 @@ std::vector<git::ObjectId> read_parents(LocalRepository& repository, const git::
   return {parents.begin(), parents.end()};
 }
 
+Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
+                             const Paths& paths) {
+  Paths edited_paths;
+  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher), paths,
+                                std::inserter(edited_paths, edited_paths.end()));
+  const git::ObjectId zero_id(repository.get_algorithm());
+  const Paths tracked_paths =
+      list_changed_files(FetchingReader(repository, fetcher), zero_id,
+                         repository.read_head().commit.value_or(zero_id), paths);
+  for (const std::string& path : paths) {
+    if (!tracked_paths.contains(path) && has_file(repository.get_directory().work_tree / path)) {
+      edited_paths.insert(path);
+    }
+  }
+  return edited_paths;
+}
+
 }  // namespace
 
 Paths list_changed_files(const git::ObjectSource& objects, const git::ObjectId& old_commit,
@@ -46,21 +64,22 @@ Paths list_changed_files(const git::ObjectSource& objects, const git::ObjectId& 
   return changed_paths;
 }
 
-Paths list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
-                             const Paths& paths) {
-  Paths edited_paths;
-  std::ranges::set_intersection(list_uncommitted_paths(repository, fetcher), paths,
-                                std::inserter(edited_paths, edited_paths.end()));
-  const git::ObjectId zero_id(repository.get_algorithm());
-  const Paths tracked_paths =
-      list_changed_files(FetchingReader(repository, fetcher), zero_id,
-                         repository.read_head().commit.value_or(zero_id), paths);
-  for (const std::string& path : paths) {
-    if (!tracked_paths.contains(path) && has_file(repository.get_directory().work_tree / path)) {
-      edited_paths.insert(path);
+std::map<std::string, Path> find_uncommitted_edits(LocalRepository& repository,
+                                                   ObjectFetcher& fetcher, const Paths& paths) {
+  std::map<std::string, Path> roots;
+  for (const std::string& path : list_uncommitted_edits(repository, fetcher, paths)) {
+    roots.try_emplace(path);
+  }
+  for (const GitDirectory& directory : list_other_worktrees(repository.get_directory())) {
+    LocalRepository worktree(directory);
+    // `git worktree add --no-checkout` writes no index, and every file would count as deleted.
+    if (exists(symlink_status(worktree.get_index_path()))) {
+      for (const std::string& path : list_uncommitted_edits(worktree, fetcher, paths)) {
+        roots.try_emplace(path, directory.work_tree);
+      }
     }
   }
-  return edited_paths;
+  return roots;
 }
 
 std::vector<LocalRef> list_stash_commits(LocalRepository& repository) {
@@ -80,9 +99,13 @@ std::vector<LocalRef> list_stash_commits(LocalRepository& repository) {
   for (size_t index = 1; index < log.size() / 2; ++index) {
     add_stash(fmt::format("stash@{{{}}}", index), log[log.size() - 1 - 2 * index]);
   }
-  for (const char* name : kAutostashFiles) {
-    const Bytes text = read_file_if_exists(repository.get_directory().git_dir / name).value_or("");
-    add_stash(name, git::ObjectId::try_parse_hex(text.substr(0, text.find('\n'))));
+  std::vector<GitDirectory> worktrees = list_other_worktrees(repository.get_directory());
+  worktrees.push_back(repository.get_directory());
+  for (const GitDirectory& worktree : worktrees) {
+    for (const char* name : kAutostashFiles) {
+      const Bytes text = read_file_if_exists(worktree.git_dir / name).value_or("");
+      add_stash(name, git::ObjectId::try_parse_hex(text.substr(0, text.find('\n'))));
+    }
   }
   return commits;
 }

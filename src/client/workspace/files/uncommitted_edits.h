@@ -1,8 +1,9 @@
-// Finds the edits of given files that no branch has: those in the working tree, the index or a
-// stash.
+// Finds the edits of given files that no branch has: those in the working tree or the index
+// of any worktree, or in a stash.
 
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/fetch/object_fetcher.h"
@@ -16,8 +17,10 @@ std::set<std::string> list_changed_files(const git::ObjectSource& objects,
                                          const std::set<std::string>& paths);
 
 // The files among `paths` that are modified, staged, deleted or new, whatever the index's bits say.
-std::set<std::string> list_uncommitted_edits(LocalRepository& repository, ObjectFetcher& fetcher,
-                                             const std::set<std::string>& paths);
+// Each has the root of a worktree with the edit, or an empty path for that of `repository`.
+std::map<std::string, Path> find_uncommitted_edits(LocalRepository& repository,
+                                                   ObjectFetcher& fetcher,
+                                                   const std::set<std::string>& paths);
 
 // The commits of the working tree, the index and the untracked files, for every stash and for
 // the autostash of a stopped merge or rebase. Each has the name of its stash.
