@@ -1,10 +1,17 @@
-# A commit that was replayed on another branch lands again (open)
+# A commit that was replayed on another branch lands again
 
 **Found by** a model that had not written the code, testing submits. A was replayed on a team's branch, which landed on main, where the copy was reverted. A's author merged main and submitted, which undid the revert.
 
-**Cause.** The records of landed commits are keyed by branch, and a submit reads only those of its target.
+**Cause.** The records of landed commits are keyed by branch, and a submit read only those of its target.
 
-**Not fixed.** Reading every branch's records would cost a lookup for each branch and commit. A fix needs an index by submitted id, and so a new format level. The landing query and the check for removed
-commits must use it too.
+**Fix.** A submit lists the copies of its new commits on all branches, and the copies of those, since the team's branch may be replayed in turn. A copy that the target reaches stands for the commit. The check for removed
+commits and the landing query use the same list.
 
-**Test:** `tests/cases/trunk/commit-replayed-on-team-branch-undoes-revert.sh`, expected to fail.
+**Wrong guess.** This was first left open as needing an index by submitted id and a new format level. Alternating seeks in the sorted records and the sorted ids cost, for each branch with records, the smaller of the two counts.
+That works at every level, and on the records that exist, which an index would have missed.
+
+**Still open.** Two replays of one commit on two branches are not recognised as copies of each other. That needs a lookup by landed id.
+
+**Cost.** A few seeks for each branch that has had a submit within the retention period. Not measured.
+
+**Tests:** `commit-replayed-on-team-branch-undoes-revert.sh`, `test_submit.py`. `second-replay-of-commit-undoes-revert.sh` is expected to fail.

@@ -537,3 +537,44 @@ def test_status_names_the_owner_of_an_edited_file(alice, bob):
     assert f"{HERO} by alice" in bob.run_weir("status").stdout
     locks = json.loads(bob.run_weir("--json", "status").stdout)["locks"]
     assert locks == [{"path": HERO, "owner": "alice", "is_own": False}]
+
+
+def test_other_spelling_of_a_reserved_name_reaches_no_branch(alice, bob):
+    bob.clone.commit_files({"New/Villain.psd": "v1"})
+    bob.push("HEAD:refs/heads/early")
+    alice.run_weir("lock", "--new", "new/villain.psd")
+    for refspec in ("HEAD:main", "HEAD:refs/submit/main"):
+        assert "differs from it only in case" in bob.get_push_error(refspec)
+    bob.clone.commit_files({"src/main.c": "v2"})
+    bob.push("HEAD:early")
+
+
+def test_existing_file_with_another_spelling_is_not_locked(alice, bob):
+    alice.clone.commit_files({"art/HERO.psd": "v1"})
+    alice.push()
+    alice.run_weir("lock", HERO)
+    bob.switch("main")
+    bob.clone.commit_files({"art/HERO.psd": "v2"})
+    bob.push()
+
+
+def test_edit_branch_that_another_user_has_deleted_blocks_a_lock_until_it_is_merged(alice, bob):
+    push_two_versions(alice)
+    alice.run_weir("unlock", HERO)
+    bob.push(":art")
+    tip = alice.clone.resolve_revision()
+    assert f"which bob deleted without having pushed to it. Fetch {tip}" in bob.get_weir_error(
+        "lock", HERO
+    )
+    bob.clone.run("pull", "-q", "--ff-only", "origin", tip)
+    bob.run_weir("lock", HERO)
+
+
+def test_restoration_changes_no_locked_file_but_brings_back_a_deleted_branch(alice, bob, run_admin):
+    push_two_versions(alice)
+    assert "is locked by alice" in run_admin("ref", "restore", "art", check=False).stderr
+    bob.push(":art")
+    run_admin("ref", "restore", "art")
+    push_unrelated_commits(alice, 1)
+    run_admin("ref", "restore", "art")
+    assert bob.list_locks() == {HERO: "alice"}

@@ -363,3 +363,32 @@ def test_submit_refuses_the_name_of_a_remote_tracking_branch(alice):
     assert "local name for the remote's 'main'" in alice.get_weir_error("submit", "origin/main")
     alice.push("HEAD^:refs/heads/origin/main")
     alice.run_weir("submit", "refs/heads/origin/main")
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_commit_is_recognised_by_the_copy_of_its_copy(alice, bob, run_admin, is_removed):
+    bob.clone.commit_files({"team": "1"}, "Team")
+    bob.push("HEAD:refs/heads/team")
+    land(bob, {"other": "1"}, "Other")
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.push("HEAD:refs/submit/team")
+    bob.switch("team", "origin/team")
+    bob.push(SUBMIT)
+    if is_removed:
+        run_admin("ref", "restore", "main")
+        assert "which was removed from main" in alice.get_weir_error("submit")
+        return
+    bob.switch("main")
+    copy = bob.clone.resolve_revision()
+    land(bob, {HERO: "v1"}, "Revert")
+    assert json.loads(alice.run_weir("--json", "submit").stdout)["landed"] == copy
+    assert list_subjects(alice)[0] == "Revert"
+
+
+def test_commit_that_was_replayed_on_an_unmerged_branch_lands(alice, bob):
+    bob.clone.commit_files({"team": "1"}, "Team")
+    bob.push("HEAD:refs/heads/team")
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.push("HEAD:refs/submit/team")
+    alice.run_weir("submit")
+    assert list_subjects(alice) == ["Edit", "Change files"]

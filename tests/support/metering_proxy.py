@@ -11,7 +11,7 @@ from typing import Any, Callable, Optional
 
 from .cluster import Cluster
 
-_FORWARDED_HEADERS = ("Content-Type", "Git-Protocol", "Weir-")
+_FORWARDED_HEADERS = ("Authorization", "Content-Type", "Git-Protocol", "Weir-")
 
 
 class MeteringProxy:

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Needs root, for a private tmpfs.
 # Trigger: the workspace's file system is full when `weir lock` runs.
 # Expected: it exits with 0, takes no lock, or says that the lock was granted.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: the locked file has an uncommitted edit. `weir push -o unlock` sends a topic whose earlier edit of the file main already has,
 #   so it would release nothing. During the upload, main is force-pushed to before that edit. A proxy only stalls the upload.
 # Expected: the push is refused, or the lock stays.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: a local branch has an unpushed edit of the locked file, and another edit of it is pushed with plain `-o unlock`.
 # Expected: the push is refused, as `weir unlock` and `-o unlock=PATH` are, or the lock stays.
 # Failure: the lock is released with no warning.

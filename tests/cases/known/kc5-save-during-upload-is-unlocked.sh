@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: the locked file is saved while `weir submit --unlock` uploads. A proxy only stalls the upload.
 # Expected: the file is still locked afterwards, since it has an unsubmitted edit.
 # Failure: the lock is released, with a warning, and another user is granted it.

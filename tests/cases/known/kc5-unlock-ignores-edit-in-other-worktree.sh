@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: the locked file has an uncommitted edit in a linked worktree, and `weir unlock` runs in the main one.
 # Expected: exit code 3, and the lock stays.
 # Failure: the lock is released, and another user is granted it.

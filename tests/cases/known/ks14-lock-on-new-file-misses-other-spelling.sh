@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: ada locks a file that does not exist yet. bob pushes that name in another case, and in another Unicode normalization.
 # Expected: his pushes are refused.
 # Failure: they are accepted, and portable-paths then refuses the lock owner's own files.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # RELEASE_BIN names the programs of release 0.2.0.
 # Trigger: under 0.2.0, a repository has `trunk` and no default branch, bob has an edit on `unlocked-edit`, and ada locks the file.
 #   After the upgrade, bob copies `unlocked-edit` to `aaa`, which sorts first, and pushes it to `trunk`.

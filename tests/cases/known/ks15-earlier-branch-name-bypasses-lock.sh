@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: ada locks a new file in an empty repository, and pushes two versions to `trunk`, so no default branch is set. bob creates
 #   the branch `aaa`, which sorts first, from her first version, merges `trunk` with `-s ours`, and pushes that to both.
 # Expected: a push of his is refused, and `trunk` keeps her latest version.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: ada pushes an edit under a lock to `repaint`, and unlocks. bob, who is refused the lock, deletes her branch.
 # Expected: the deletion is refused, or the lock still is, since his HEAD lacks her unmerged edit.
 # Failure: he is granted the lock and pushes a conflicting version to main.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: "Administrators are checked too".
 # Trigger: ada holds a lock and has pushed v2 to main. An administrator runs `weir admin ref restore game main`.
 # Expected: it is refused and names the lock, or the lock is broken explicitly.

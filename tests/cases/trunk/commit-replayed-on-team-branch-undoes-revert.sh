@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the record of a replay counts only for its own branch.
 # Promise: docs/users/submit.md (a commit lands a second time only if it is amended, or with `reapply`).
 # Trigger: ada's commit is replayed on the branch team, which lands on main. The copy is reverted there. She runs `git pull origin main`, commits and submits to main.
 # Expected: a refusal, as if she had first submitted to main.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: a lock path is refused if it differs from a file of the repository only in case or normalization.
 # Trigger: bob adds art/Villain.psd to main, and ada, who has not synced since, runs `weir lock --new art/villain.psd`.
 # Expected: the lock is refused.

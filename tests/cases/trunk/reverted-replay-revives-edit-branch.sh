@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: an edit branch counts only until the trunk includes its version.
 # Trigger: ada pushes a locked edit to the branch paint and unlocks. cy submits that branch, which is replayed, and then reverts the edit on main.
 # Expected: bob, at the tip of main, can lock the file, since main has merged the edit.

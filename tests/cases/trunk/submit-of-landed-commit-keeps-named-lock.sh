@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: `-o unlock=PATH` releases the lock on PATH, "edited or not", if every ref update succeeds.
 # Trigger: ada submits with `-o unlock=art/hero.psd` a commit that has landed before.
 # Expected: the push succeeds and the lock is released, or the push is refused.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: "Paths that are there already can be edited, and carried to other branches than the default one"; rules apply alike to pushes and submits.
 # Trigger: main has an imported file aux.c, and a merge of main is submitted to the branch release.
 # Expected: it lands, as the same commit does with a push.

@@ -1,0 +1,17 @@
+# A lock is released after a save or a force-push during the upload
+
+**Known from the journal**, and reproduced by a model that had not written the code. A file that was saved while `weir submit --unlock` uploaded lost its lock. So did an edited file whose older commit began to count because the trunk was rewound meanwhile.
+
+**Cause.** The only check came before the upload, and the server chooses the released locks from its refs at the end.
+
+**Fix.** The check runs again after the large files are sent. A pack of over 256 KiB is sent first too, as a submit that only stores objects; earlier servers store them and refuse it, with the same effect.
+The push also names each locked file that has an unsent edit (`weir-keep-lock`, up to 800), so no change of the refs releases it.
+
+**Rejected.** Releasing in a second request ends the promise of one transaction. Holding back the last bytes of the request checks too early, by the size of the socket buffers. Replacing `unlock` by the
+client's list of paths would release files that only the trunk has edited.
+
+**Still open.** A save during the last small request cannot be told from one just after the command. It gets the warning.
+
+**Cost.** A second check for each push that may release locks, and two more requests if its pack is large.
+
+**Tests:** the two `kc5-*-during-upload-*` scripts, `test_lock_release.py`.
