@@ -1,6 +1,6 @@
 # Limits of a workspace that were examined and stay (open)
 
-All are known from the journal. None has a test that is expected to fail.
+All are known from the journal. The cases `kc9-*`, `kc18-*`, `kc20-*` and `kc21-*` show four of them, and are expected to fail.
 
 | Limit | Finding |
 |---|---|

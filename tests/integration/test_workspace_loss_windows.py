@@ -62,7 +62,7 @@ def test_untracked_attributes_select_a_filter_driver(origin, name):
     (workspace.path / "src").mkdir()
     (workspace.path / name).write_text("*.txt filter=upper\n")
     workspace.run("config", "core.attributesFile", "relative-attributes")
-    origin.commit({"src/c.txt": "new\n"})
+    origin.commit({"src/c.txt": "new\n", "src/empty.txt": ""})
     workspace.run_weir("sync")
     assert (workspace.path / "src/c.txt").read_text() == "NEW\n"
 
@@ -99,6 +99,22 @@ def test_a_save_during_the_checkout_of_a_submodule_is_kept(git, origin, library,
     assert (submodule.path / "b").read_text() == "mine\n"
     assert submodule.resolve_revision("HEAD") == commit
     assert submodule.get_git_status() == [" M b"]
+
+
+def test_a_partial_submodule_of_another_server_is_updated(git, origin, library, tmp_path):
+    mirror = git.clone(library.url, tmp_path / "mirror.git", "--mirror")
+    mirror.run("config", "uploadpack.allowFilter", "true")
+    origin.commit({".gitmodules": f'[submodule "lib"]\npath = lib\nurl = file://{mirror.path}\n'})
+    workspace = origin.clone("--filter", "blob:none")
+    workspace.run("config", "clone.filterSubmodules", "true")
+    env = {"GIT_ALLOW_PROTOCOL": "file:http:weir"}
+    workspace.run_weir("sync", "--recurse-submodules", env=env)
+    assert list((workspace.path / ".git/modules/lib/objects/pack").glob("*.promisor"))
+    origin.commit({"lib": make_submodule(library.commit({"file": "2", "a/new": "\0", "b": ""}))})
+    mirror.run("fetch")
+    workspace.run_weir("sync", "--recurse-submodules", env=env)
+    assert (workspace.path / "lib/file").read_text() == "2"
+    workspace.run_weir("verify", "--clean")
 
 
 @pytest.mark.parametrize("end", [signal.SIGCONT, signal.SIGKILL], ids=["continued", "killed"])
@@ -169,6 +185,8 @@ def test_a_forced_sync_flushes_only_the_files_that_git_wrote(origin):
 def test_a_damaged_configuration_is_restored(origin, kind, content):
     origin.commit({"in/file": "1", "out/file": "1"})
     workspace = origin.clone("--sparse-file", origin.write_sparse_file("in"), *kind)
+    workspace.run("config", "branch.bypass.remote", "ssh://git@example.invalid/other")
+    workspace.run_weir("status")
     expected_content = (get_git_directory(workspace) / "config").read_bytes()
     if kind:
         run_weir("unmount", workspace.path)

@@ -43,9 +43,11 @@ bool is_certainly_damaged(const Path& path, ByteView content) {
 bool may_hold_credential(const Bytes& content) {
   const std::string text = absl::AsciiStrToLower(content);
   return std::ranges::any_of(split_trimmed_lines(text), [](std::string_view line) {
-    const std::string_view key = line.substr(0, line.find('='));
+    // A section header may have the name of a branch.
+    const size_t key_start = line.starts_with('[') ? line.rfind(']') + 1 : 0;
+    const std::string_view key = line.substr(key_start, line.find('=', key_start) - key_start);
     const auto is_in_key = [&](const char* word) { return key.find(word) != key.npos; };
-    return line.find('@', line.find("://")) != line.npos ||
+    return line.find('@', line.find("://", line.find("http"))) != line.npos ||
            std::ranges::any_of(std::array{"extraheader", "pass", "token", "secret"}, is_in_key);
   });
 }
