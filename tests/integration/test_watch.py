@@ -200,3 +200,25 @@ def test_cut_watch_is_repeated_from_its_last_position(start_cluster):
                 assert watcher.stdout.readline().split()[1] == b"refs/heads/1"
             finally:
                 watcher.kill()
+
+
+def test_head_selects_the_default_branch_at_the_time_of_each_update(cluster, repository):
+    url = cluster.get_url(repository)
+    tips = {}
+
+    def push_branches(content):
+        for branch in ("main", "next"):
+            old_id = tips.get(branch, "0" * 40)
+            tips[branch] = push_change(url, f"refs/heads/{branch}", content, old_id)[0].id
+
+    push_branches(b"first")
+    expected = [("refs/heads/main", tips["main"])]
+    for branch in ("next", "main"):
+        path = f"repositories/{repository}/default-branch"
+        cluster.nodes[0].call_admin("PUT", path, {"default_branch": branch})
+        push_branches(branch.encode())
+        expected.append((f"refs/heads/{branch}", tips[branch]))
+
+    events = read_events(url, "--from=0", "-n3", "HEAD")
+
+    assert [(event["ref"], event["new"]) for event in events] == expected

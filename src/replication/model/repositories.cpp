@@ -13,6 +13,9 @@ namespace {
 
 constexpr FormatLevel kErasureRecordFormatLevel = 3;
 constexpr FormatLevel kCheckedErasureFormatLevel = 4;
+constexpr FormatLevel kFormerDefaultBranchFormatLevel = 4;
+// The name by FormerDefaultBranch::end_id.
+constexpr RepositoryTable<std::string> kFormerDefaultBranches{TableId::former_default_branches};
 
 // The rows stay for good, since a node may return with the files at any time.
 constexpr Table<Empty> kErasedRepositories{TableId::erased_repositories};
@@ -146,14 +149,32 @@ Empty EraseRepository::apply(State& state) const {
   return {};
 }
 
+std::vector<FormerDefaultBranch> list_former_default_branches(const State& state,
+                                                              RepositoryId repository_id,
+                                                              uint64_t after_id) {
+  std::vector<FormerDefaultBranch> branches;
+  state.scan(kFormerDefaultBranches.make_key(repository_id),
+             kFormerDefaultBranches.make_key(repository_id, after_id + 1),
+             [&](ByteView key_suffix, std::string name) {
+               branches.push_back(
+                   {Decoder(key_suffix, "a table key").read_fixed<uint64_t>(), std::move(name)});
+             });
+  return branches;
+}
+
 Empty SetDefaultBranch::apply(State& state) const {
   check_branch_name(default_branch);
   RepositoryRecord repository = get_repository(state, repository_id);
-  repository.default_branch = default_branch;
+  const std::string former_branch = std::exchange(repository.default_branch, default_branch);
   repository.is_default_branch_final = true;
   check_lock_scopes(state, repository, get_rules(state, repository_id));
   repository.refs_version = state.allocate_id();
   put_repository(state, repository);
+  if (former_branch != default_branch &&
+      get_format_level(state) >= kFormerDefaultBranchFormatLevel) {
+    state.put(kFormerDefaultBranches.make_key(repository_id, repository.refs_version),
+              former_branch);
+  }
   return {};
 }
 

@@ -94,6 +94,18 @@ struct EraseRepository {
   static auto get_fields(auto& self) { return std::tie(self.repository_id); }
 };
 
+// A branch that was the default until the id `end_id` was allocated.
+struct FormerDefaultBranch {
+  uint64_t end_id = 0;
+  std::string name;
+};
+
+// Returns those that ended after `after_id`, oldest first. They are recorded from format level 4
+// on.
+std::vector<FormerDefaultBranch> list_former_default_branches(const State& state,
+                                                              RepositoryId repository_id,
+                                                              uint64_t after_id);
+
 // Throws conflict if the branch has locks in a scope of its own.
 struct SetDefaultBranch {
   static constexpr std::string_view kName = "set_default_branch";

@@ -69,6 +69,8 @@ enum class TableId : uint8_t {
   restore_parts = 67,
   erased_repositories = 70,
   last_backup = 71,
+  former_default_branches = 72,
+  last_pin_removal_clock = 73,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.

@@ -35,7 +35,8 @@ class RecentChanges {
       : repository_(find_repository(state, repository_id)),
         is_complete_(repository_ &&
                      get_ref_history_start_id(state, repository_id) <= start_position &&
-                     get_last_expired_change_id(state, repository_id) <= start_position) {
+                     get_last_expired_change_id(state, repository_id) <= start_position &&
+                     list_former_default_branches(state, repository_id, start_position).empty()) {
     visit_ref_changes(state, repository_id, start_position, [&](const auto& change) {
       ref_names_.push_back(change.name);
       return is_complete_;
@@ -76,7 +77,7 @@ class RecentChanges {
   }
 
   const std::optional<replication::RepositoryRecord> repository_;
-  bool is_complete_;                    // Whether `ref_names_` has every ref that differs.
+  bool is_complete_;  // Whether `ref_names_` has every ref that differs, also HEAD.
   std::vector<std::string> ref_names_;  // Sorted.
   absl::flat_hash_map<std::string_view, bool> results_by_pattern_;
 };

@@ -52,6 +52,24 @@ class ChangeCursor {
   bool is_at_end() const { return is_at_end_; }
 
  private:
+  // The changes below `end_id` that were made under one default branch, that of `repository`.
+  struct Period {
+    uint64_t end_id;
+    replication::RepositoryRecord repository;
+  };
+
+  // Returns the periods after `position_`, oldest first.
+  std::vector<Period> list_periods(const State& state,
+                                   const replication::RepositoryRecord& repository) const {
+    std::vector<Period> periods;
+    for (auto& former : list_former_default_branches(state, repository_id_, position_)) {
+      periods.push_back({former.end_id, repository});
+      periods.back().repository.default_branch = std::move(former.name);
+    }
+    periods.push_back({UINT64_MAX, repository});
+    return periods;
+  }
+
   void add_events(const State& state, proto::WatchFrame& frame) {
     const replication::RepositoryRecord repository = get_live_repository(state, repository_id_);
     const uint64_t start_id = get_ref_history_start_id(state, repository_id_);
@@ -62,14 +80,19 @@ class ChangeCursor {
                   "watch from position {}",
                   repository.name, position_, start_id);
     }
-    if (position_ != 0 && has_missed_changes(state, repository)) {
+    const std::vector<Period> periods = list_periods(state, repository);
+    if (position_ != 0 && has_missed_changes(state, periods)) {
       throw Error(ErrorCode::expired, "the changes after position {} are past the retention period",
                   position_);
     }
     position_ = std::max(position_, start_id);
     size_t count = 0;
+    auto period = periods.begin();
     visit_ref_changes(state, repository_id_, position_, [&](const RefChangeRecord& change) {
-      if (is_selected(repository, change.name)) {
+      while (period->end_id < change.id) {
+        ++period;
+      }
+      if (is_selected(period->repository, change.name)) {
         proto::RefEvent& event = *frame.add_events();
         event.set_position(change.id);
         event.set_ref(change.name);
@@ -87,14 +110,20 @@ class ChangeCursor {
     }
   }
 
-  bool has_missed_changes(const State& state,
-                          const replication::RepositoryRecord& repository) const {
+  bool has_missed_changes(const State& state, std::span<const Period> periods) const {
     if (request_.patterns().empty()) {
       return position_ < get_last_expired_change_id(state, repository_id_);
     }
-    return std::ranges::any_of(request_.patterns(), [&](const std::string& pattern) {
-      return has_expired_ref_changes(state, repository, pattern, position_);
-    });
+    uint64_t start_id = position_;
+    for (const Period& period : periods) {
+      if (std::ranges::any_of(request_.patterns(), [&](const std::string& pattern) {
+            return has_expired_ref_changes(state, period.repository, pattern, start_id);
+          })) {
+        return true;
+      }
+      start_id = period.end_id;
+    }
+    return false;
   }
 
   bool is_selected(const replication::RepositoryRecord& repository, std::string_view name) const {

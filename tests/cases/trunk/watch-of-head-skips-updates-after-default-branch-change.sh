@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: a resumed watch skips no update; it exits with 5 instead.
 # Trigger: `weir watch HEAD` is stopped, main is updated while it is the default branch, and then next becomes the default branch.
 # Expected: the resumed watch prints the update of main, as a running one did, or exits with 5.
