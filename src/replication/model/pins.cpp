@@ -1,5 +1,6 @@
 #include "replication/model/pins.h"
 
+#include "replication/model/format_level.h"
 #include "replication/model/retention.h"
 #include "util/text.h"
 
@@ -10,6 +11,10 @@ namespace {
 constexpr RepositoryTable<Pin> kPins{TableId::pins};
 // Follows the object id in the key of a released pin. An owner has at most one pin of an object.
 constexpr ByteView kReleasedKeySuffix = "released";
+// The retention clock at the last RemovePins.
+constexpr RepositoryTable<uint64_t> kLastRemovalClockMs{TableId::last_pin_removal_clock};
+constexpr FormatLevel kRemovalClockFormatLevel = 4;
+constexpr Milliseconds kRecentRemovalPeriod = std::chrono::hours(24);
 
 Key<Pin> make_pin_key(RepositoryId repository_id, const std::string& owner,
                       const git::ObjectId& object_id) {
@@ -46,6 +51,15 @@ std::vector<Pin> list_pins(const State& state, RepositoryId repository_id) {
 
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::string_view owner) {
   return state.list(kPins.make_key(repository_id, serialize(std::string(owner))));
+}
+
+bool has_recent_pin_removal(const State& state, RepositoryId repository_id) {
+  const std::optional<uint64_t> removal_ms =
+      state.find(kLastRemovalClockMs.make_key(repository_id));
+  const uint64_t clock_ms = get_retention_clock_ms(state);
+  // A restored repository may have a value from another cluster's clock.
+  return removal_ms && *removal_ms <= clock_ms &&
+         Milliseconds(clock_ms - *removal_ms) < kRecentRemovalPeriod;
 }
 
 void erase_expired_pins(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms) {
@@ -93,6 +107,10 @@ Empty ReleasePins::apply(State& state) const {
 Empty RemovePins::apply(State& state) const {
   for (const git::ObjectId& object_id : object_ids) {
     erase_pin(state, repository_id, owner, object_id);
+  }
+  if (get_format_level(state) >= kRemovalClockFormatLevel &&
+      find_repository(state, repository_id)) {
+    state.put(kLastRemovalClockMs.make_key(repository_id), get_retention_clock_ms(state));
   }
   return {};
 }

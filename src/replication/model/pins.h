@@ -26,6 +26,10 @@ struct Pin {
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id);
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::string_view owner);
 
+// Whether RemovePins has been applied within the last day of the retention clock, at format level 4
+// or later. An erasure may then be in progress.
+bool has_recent_pin_removal(const State& state, RepositoryId repository_id);
+
 // For commands: erases the pins last renewed before `cutoff_clock_ms`.
 void erase_expired_pins(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms);
 

@@ -3,6 +3,8 @@
 #include "graph/object_selection.h"
 #include "graph/query/blob_origins.h"
 #include "replication/model/refs.h"
+#include "replication/model/retention.h"
+#include "server/maintenance/live_set.h"
 #include "server/metrics/work_counters.h"
 #include "server/repository/branch_index.h"
 
@@ -71,6 +73,32 @@ storage::ObjectSet find_unreachable_objects(Repository& repository, const Snapsh
     unreachable -= select_from_all_refs(repository.get_history(), snapshot, has_only_commits);
   }
   return unreachable;
+}
+
+storage::ObjectSet find_garbage_objects(Repository& repository, const Snapshot& snapshot,
+                                        storage::ObjectSet objects) {
+  const storage::ObjectReader& reader = snapshot.objects;
+  storage::ObjectSet roots;
+  for (const git::ObjectId& id : list_gc_roots(*snapshot.state, snapshot.record.id)) {
+    roots.add(reader.get_ordinal(id));
+  }
+  objects -= roots;
+  const std::vector<Ordinal> candidates(objects.begin(), objects.end());
+  objects = find_unreachable_objects(repository, snapshot, candidates);
+  if (objects.isEmpty()) {
+    return objects;
+  }
+  const Milliseconds retention = repository.get_replica().get_retention();
+  for (const replication::SegmentRecord& segment :
+       list_segments(*snapshot.state, snapshot.record.id)) {
+    const auto id = storage::SegmentId::from_bytes(segment.id);
+    if (is_recent_upload(*snapshot.state, segment, retention) && reader.has_segment(id)) {
+      roots |= reader.list_segment_objects(id);
+    }
+  }
+  LiveSet live(repository.get_history());
+  live.add_roots(reader, roots);
+  return objects - live.get_objects();
 }
 
 }  // namespace weir::server

@@ -11,4 +11,9 @@ namespace weir::server {
 storage::ObjectSet find_unreachable_objects(Repository& repository, const Snapshot& snapshot,
                                             std::span<const storage::Ordinal> objects);
 
+// Returns those of `objects`, which `snapshot` stores, that no root of garbage collection reaches.
+// It walks from every root unless each object is a root or is reached by a ref.
+storage::ObjectSet find_garbage_objects(Repository& repository, const Snapshot& snapshot,
+                                        storage::ObjectSet objects);
+
 }  // namespace weir::server

@@ -5,6 +5,7 @@
 #include "server/http/native_pattern.h"
 #include "server/promises/blob_sizes.h"
 #include "server/promises/reachability.h"
+#include "util/outage.h"
 #include "util/schema.h"
 #include "wire/promised_objects.h"
 #include "wire/promised_objects.pb.h"
@@ -76,16 +77,46 @@ Bytes serve_reachability(const PromiseRouteParts& parts, Repository& repository,
   return response.SerializeAsString();
 }
 
+// After an administrator has removed pins, no new pin may revive what has thereby expired, or a
+// reader could prevent its erasure. Returns those of `ids` that are stored, but count as expired.
+storage::ObjectSet find_unpinnable_objects(const PromiseRouteParts& parts, Repository& repository,
+                                           const Snapshot& snapshot, const std::string& owner,
+                                           std::span<const git::ObjectId> ids) {
+  storage::ObjectSet unpinned;
+  if (!has_recent_pin_removal(*snapshot.state, repository.get_id())) {
+    return unpinned;
+  }
+  for (const std::optional<storage::Ordinal>& ordinal : snapshot.objects.find_all(ids)) {
+    if (ordinal) {
+      unpinned.add(*ordinal);
+    }
+  }
+  for (const replication::Pin& pin : list_pins(*snapshot.state, repository.get_id(), owner)) {
+    unpinned.remove(snapshot.objects.get_ordinal(pin.object_id));
+  }
+  storage::ObjectSet garbage;
+  if (!unpinned.isEmpty()) {
+    const auto ticket = parts.admission.admit(CostClass::bulk);
+    // A lost tree prevents the erasure anyway, and must not prevent pins.
+    run_unless_unreadable([&] { garbage = find_garbage_objects(repository, snapshot, unpinned); });
+  }
+  return garbage;
+}
+
 wire::PinResponse renew_pins(const PromiseRouteParts& parts, Repository& repository,
                              const std::string& owner, const wire::PinRequest& query) {
   const Snapshot snapshot = repository.read_snapshot();
   replication::RenewPins command{repository.get_id(), snapshot.record.epoch, owner};
   wire::PinResponse response{query.algorithm, std::chrono::duration_cast<std::chrono::seconds>(
                                                   parts.replica.get_retention())};
+  const storage::ObjectSet unpinnable =
+      find_unpinnable_objects(parts, repository, snapshot, owner, query.ids);
   for (const git::ObjectId& id : query.ids) {
     switch (snapshot.objects.get_status(id)) {
       case storage::ObjectStatus::present:
-        command.object_ids.push_back(id);
+        (unpinnable.contains(snapshot.objects.get_ordinal(id)) ? response.expired_ids
+                                                               : command.object_ids)
+            .push_back(id);
         break;
       case storage::ObjectStatus::expired:
         response.expired_ids.push_back(id);
