@@ -16,7 +16,10 @@ The refusal applies only if the clone's sole voter is this one, at the same URL.
 The object store's key prefix names a history whatever its voters are. A replacement now records the prefix of the history that it was recovered from, and its token under that prefix stops every earlier cluster
 that continues that history: one whose current prefix it is, or that has recorded it as replaced too. A clone made by release 0.3.0 has recorded nothing, so its recovery does not stop production, nor the reverse.
 
-Without an object store, or with an image from before it was enabled, the case stays open and no fix exists: the image has no address of a current voter, those have dropped its address, and they share no other medium. `recover` says so.
+Without an object store, old voters learnt of a replacement only by asking its voter, so one at a new URL stopped nobody. The recovered leader now also calls each replaced URL every 2 s, and a voter there stops if it has the same
+first history id. `recover` adds the URLs of a later `membership_file` of the same history. The calls never end, since an old voter may return at any time (`test_a_replacement_announces_itself_to_a_voter_that_its_image_lacks`).
+
+No fix exists if the recovered machine has no address of a current voter, those have dropped its address, and they share no object store. `recover` says so. The configured voters are not called, since a clone's configuration lists production.
 
 | Rejected | Why |
 |---|---|

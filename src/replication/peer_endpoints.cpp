@@ -80,6 +80,11 @@ std::vector<EtcdMember> answer_call(const PeerContext& context, const ReplaceVot
   return replace_etcd_member(context.etcd, context.peers, call.voter);
 }
 
+Empty answer_call(const PeerContext& context, const AnnounceReplacementCall& call) {
+  context.supervisor.get_history_fence().inspect_replacement(call);
+  return {};
+}
+
 Empty answer_call(VoterClient* peers, const AnnounceMembershipCall& call) {
   peers->learn_membership(call.membership);
   return {};
@@ -129,6 +134,7 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ConfirmEntriesCall>(context),
           make_endpoint<ReadLatencyCall>(context),
           make_endpoint<ReadReachableCountCall>(context),
+          make_endpoint<AnnounceReplacementCall>(context),
           make_endpoint<ReplaceVoterCall>(context)};
 }
 

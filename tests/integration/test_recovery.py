@@ -317,6 +317,38 @@ def test_old_voters_that_reach_only_the_bucket_stop_for_a_replacement(start_proj
             check_push_is_refused(node, project.name)
 
 
+@pytest.mark.parametrize("option", ["--replace", "--clone"])
+def test_a_replacement_announces_itself_to_a_voter_that_its_image_lacks(
+    start_cluster, tmp_path, option
+):
+    """There is no object store, and the current voter has no URL of the recovered one."""
+    cluster = start_cluster(voters=1)
+    [founder], name = cluster.voters, cluster.create_repository()
+    founder.stop()
+    image = shutil.copytree(founder.data_dir, tmp_path / "image")
+    founder.start()
+    successor = start_new_voter(cluster)
+    run_weir("admin", "--url", founder.url, "member", "add", successor.url)
+    record = get_membership_file(founder)
+    wait_until(lambda: successor.url.encode() in record.read_bytes(), "the file is updated")
+    run_weir("admin", "--url", successor.url, "member", "remove", founder.name)
+    founder.stop()
+    replace_data_directory(founder, image)
+    successor.stop()
+    result = run_recover(founder, "--accept-data-loss", option)
+    assert result.returncode == 0
+    assert (successor.url in result.stdout) == (option == "--replace")
+
+    successor.start()
+    founder.start()
+
+    if option == "--replace":
+        wait_for_log_line(successor, "has replaced the cluster")
+        check_push_is_refused(successor, name)
+    else:
+        push_change(successor.get_repository_url(name), MAIN, b"later")
+
+
 def recover_with_only_new_urls(project):
     """Stops the voters, and recovers the first with no option. Returns the token prefix."""
     survivor = project.cluster.voters[0]

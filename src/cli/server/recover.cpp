@@ -171,14 +171,16 @@ replication::RecoveryKind choose_recovery_kind(const replication::ClusterRecover
                                                                                    : undeclared;
 }
 
-std::string describe_recovery(replication::State state, replication::RecoveryKind kind) {
+std::string describe_recovery(const replication::ClusterRecovery& recovery,
+                              replication::RecoveryKind kind) {
+  replication::State state = recovery.get_state();
   const bool has_object_store = get_tier(state).round() != 0;
   if (kind != replication::RecoveryKind::replacement) {
     const bool may_stop_original =
         kind == replication::RecoveryKind::undeclared && has_object_store;
     return fmt::format("{}{}", kCloneNotice, may_stop_original ? kUndeclaredNotice : "");
   }
-  declare_replacement(state, get_membership(state));
+  declare_replacement(state, recovery.get_replaced_membership());
   return fmt::format(kReplacementNotice, fmt::join(list_replaced_voter_urls(state), "\n  "),
                      has_object_store
                          ? "Its later voters learn of it only from the object store"
@@ -206,7 +208,7 @@ void recover_cluster(const RecoverOptions& options) {
   const auto missing_option = report_avoidable_losses(recovery, config.replica, options);
   supersede_stored_recoveries(recovery, config.object_store);
   const replication::RecoveryKind kind = choose_recovery_kind(recovery, options);
-  fmt::print("{}{}", describe_recovery(state, kind), kRisks);
+  fmt::print("{}{}", describe_recovery(recovery, kind), kRisks);
   std::fflush(stdout);
   if (!options.is_confirmed) {
     throw Error(ErrorCode::invalid_input,

@@ -119,6 +119,18 @@ struct AnnounceMembershipCall {
   static auto get_fields(auto& self) { return std::tie(self.membership); }
 };
 
+// From the leader of a recovered cluster to each voter that it has replaced and that is no member.
+// Release 0.3.0 lacks the route.
+struct AnnounceReplacementCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/replacement";
+  using Response = Empty;
+
+  uint64_t first_history_id = 0;  // Another cluster may have taken over the URL.
+  Membership membership;
+
+  static auto get_fields(auto& self) { return std::tie(self.first_history_id, self.membership); }
+};
+
 // The highest format level that the program supports. Edges answer too. A program of the first
 // level lacks the route.
 struct ReadFormatLevelCall : Empty {

@@ -101,6 +101,16 @@ void ClusterRecovery::supersede_membership(const Membership& membership) {
   last_recovery_number_ = std::max(last_recovery_number_, count_recoveries(membership));
 }
 
+Membership ClusterRecovery::get_replaced_membership() const {
+  Membership membership = get_membership(state_);
+  if (const std::optional<MembershipRecord> record = MembershipFile(options_).read();
+      record && record->history_id == get_history_id(state_) &&
+      record->membership.version > membership.version) {
+    std::ranges::copy(record->membership.members, std::back_inserter(membership.members));
+  }
+  return membership;
+}
+
 Milliseconds ClusterRecovery::get_retention_of_other_voters() const {
   Milliseconds longest{0};
   for (const Member& voter : get_membership(state_).list_voters()) {
@@ -138,7 +148,7 @@ void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
     state_ = std::move(fallback);
   }
 
-  const Membership old_membership = get_membership(state_);
+  const Membership old_membership = get_replaced_membership();
   // Edges list themselves. Those of a cloned cluster's original must get no announcement.
   put_membership(state_, {.version = old_membership.version, .members = {options_.self}});
   begin_history(state_, std::max(last_recovery_number_ + 1, get_recovery_number_from_clock()));

@@ -32,6 +32,8 @@ class ClusterRecovery {
   // Whether this voter has the URL of a member of the old cluster, or has the name of one and lists
   // the URL of another.
   bool is_configured_as_old_member() const;
+  // The old cluster's members, with those that the membership file has added since the disk's time.
+  Membership get_replaced_membership() const;
   // The longest period that one of the voters which the recovery drops has announced.
   Milliseconds get_retention_of_other_voters() const;
   const std::vector<IncompleteRepository>& get_incomplete_repositories() const {

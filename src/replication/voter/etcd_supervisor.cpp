@@ -308,6 +308,9 @@ void EtcdSupervisor::record_membership() {
 // not the cluster's. Only a voter that forms a quorum by itself can get there with one wrong disk.
 void EtcdSupervisor::check_history(const std::stop_token& stop_token) {
   history_fence_.inspect_voters(stop_token);
+  if (is_leader()) {
+    history_fence_.announce_replacement(stop_token);
+  }
   const Membership announced = peers_.get_membership();
   const auto lacks_announced_membership = [&](const State& state) {
     const Membership own = get_membership(state);

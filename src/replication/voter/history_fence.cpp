@@ -6,11 +6,13 @@
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::replication {
 namespace {
 
 constexpr std::chrono::seconds kClusterIdTimeout{1};
+constexpr std::chrono::seconds kAnnouncementTimeout{1};
 constexpr std::string_view kForkEvidence = "fork";
 
 Path get_join_record_path(const ReplicaOptions& options) {
@@ -59,6 +61,31 @@ void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
       record_evidence("voter " + voter.name);
     }
   }
+}
+
+void HistoryFence::announce_replacement(const std::stop_token& stop_token) {
+  const StatePtr state = applied_state_.get();
+  const AnnounceReplacementCall call{get_first_history_id(*state).value, get_membership(*state)};
+  std::vector<std::string> urls = list_replaced_voter_urls(*state);
+  std::erase_if(urls, [&](const std::string& url) {
+    return std::ranges::count(call.membership.members, url, &Member::url) > 0;
+  });
+  const Deadline deadline = get_deadline_after(kAnnouncementTimeout);
+  run_on_threads(urls.size(), std::max<size_t>(urls.size(), 1), [&](size_t index) {
+    peers_.try_call({.name = urls[index], .url = urls[index]}, call, deadline, stop_token);
+  });
+}
+
+void HistoryFence::inspect_replacement(const AnnounceReplacementCall& call) {
+  const StatePtr state = applied_state_.get();
+  if (call.first_history_id != get_first_history_id(*state).value) {
+    return;
+  }
+  Membership membership = call.membership;
+  for (const Member& voter : get_membership(*state).list_voters()) {
+    membership.members.push_back({.url = voter.url});
+  }
+  inspect_membership(membership, "the announcement of the recovered cluster");
 }
 
 bool HistoryFence::is_in_other_etcd_cluster(const Member& voter,
@@ -151,7 +178,7 @@ void HistoryFence::check_not_superseded() const {
                 "'weir-server recover' has replaced the cluster of voter {}, or has cloned it "
                 "without --clone, as {} shows. If the result is a clone, delete nothing here. Run "
                 "'recover --clone' on it and start it, or destroy it and its objects below "
-                "writers/. This voter then resumes",
+                "writers/. This voter then resumes. Otherwise see 'A lost quorum' in the manual",
                 options_.self.name, escape_text(*suspension_));
   }
 }

@@ -38,6 +38,10 @@ class HistoryFence {
   // voter that the recovery has replaced.
   void inspect_membership(const Membership& membership, std::string_view source);
 
+  // For the leader: tells the replaced voters, which may not know any URL of this cluster.
+  void announce_replacement(const std::stop_token& stop_token);
+  void inspect_replacement(const AnnounceReplacementCall& call);
+
   // Whether `membership` is of a later history than this voter's etcd log. The Raft positions of
   // its voters must then not be compared with this voter's.
   bool has_log_of_earlier_history(const Membership& membership) const;

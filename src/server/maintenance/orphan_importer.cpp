@@ -57,6 +57,8 @@ class CopySource {
 
   // Removes the entries that are not selected from the reader, and plans a copy of the others.
   storage::RewritePlan plan_selected_entries() {
+    // An unselected object has not expired.
+    storage::ObjectSet tombstones = storage::plan_copy(reader_, segments_).tombstones;
     std::vector<storage::DeletedEntries> unselected;
     for (const SegmentPointer& segment : segments_) {
       const storage::EntryOrdinals ordinals = reader_.get_entry_ordinals(segment->get_id());
@@ -70,7 +72,7 @@ class CopySource {
     }
     add_segments({}, unselected);
     storage::RewritePlan plan = storage::plan_copy(reader_, segments_);
-    plan.tombstones = {};
+    plan.tombstones = std::move(tombstones);
     return plan;
   }
 
@@ -344,10 +346,10 @@ void OrphanImporter::import_if_due(Repository& repository, const std::stop_token
   if (is_first_failure || Clock::now() < retry.next_attempt) {
     return;
   }
-  ImportAttempt attempt(repository, stop_token);
   const absl::Cleanup delay_next_attempt = [&] {
     retry.next_attempt = get_deadline_after(retry.backoff.get_next_delay());
   };
+  ImportAttempt attempt(repository, stop_token);
   if (attempt.load_orphans() && attempt.load_catalog()) {
     attempt.select_entries();
     attempt.commit_replacement(replicator_, disk_);

@@ -27,6 +27,7 @@ add_voter voter2 || fail_setup "voter2 was not added"
 weir admin --url ${URL[voter2]} member remove voter1 >/dev/null || fail_setup "voter1 was not removed"
 stop_node voter1 voter2
 restore_image voter1 image
+rm $WORK/voter1.toml.membership # It has the URL of voter2.
 list_tokens >$WORK/old-tokens
 weir-server recover --config $WORK/voter1.toml --accept-data-loss --replace >$WORK/recover.log || report_right "recover refused"
 start_node voter1
