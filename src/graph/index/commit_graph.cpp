@@ -17,6 +17,7 @@ CommitPosition CommitGraph::append(CommitRecord record, std::span<const Change> 
   reserve_next_slot(positions_);
   records_.append(record);
   visited_path_count_ += std::ssize(changes);
+  parent_count_ += record.parents.size();
   const CommitPosition position = count_++;
   positions_.emplace(record.commit, position);
   return position;

@@ -19,8 +19,8 @@ using CommitPosition = uint32_t;
 struct CommitRecord {
   Ordinal commit;
   Ordinal tree;
-  int64_t commit_time = 0;  // Seconds since 1970.
-  std::span<const CommitPosition> parents;
+  int64_t commit_time = 0;                  // Seconds since 1970.
+  std::span<const CommitPosition> parents;  // A repeated parent may be listed only once.
   // Includes the root tree unless a parent has the same one. It is empty if `has_changes` is false.
   ChangeListLocation changes;
   // False if the commit has too many changes to list: a query reads its tree instead.
@@ -44,6 +44,9 @@ class CommitGraph {
   ChangeReader open_change_reader() const { return ChangeReader(changes_); }
   CommitPosition get_count() const { return count_; }
 
+  // Of all records. Only the thread that may call append() may call it.
+  uint64_t get_parent_count() const { return parent_count_; }
+
   // The changes of all records, and the paths that were visited without a change for records
   // without any. Only the thread that may call append() may call these.
   int64_t get_visited_path_count() const { return visited_path_count_; }
@@ -55,6 +58,7 @@ class CommitGraph {
   AppendOnlyArray<CommitRecord> records_;
   std::atomic<CommitPosition> count_ = 0;  // The records below it are complete.
   int64_t visited_path_count_ = 0;
+  uint64_t parent_count_ = 0;
   mutable std::shared_mutex positions_mutex_;
   absl::flat_hash_map<Ordinal, CommitPosition> positions_;
 };

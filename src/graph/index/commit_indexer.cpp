@@ -10,6 +10,7 @@
 #include "graph/index/tree_changes.h"
 #include "util/error.h"
 #include "util/hash_table_growth.h"
+#include "util/memory_limit.h"
 #include "util/outage.h"
 #include "util/pipeline.h"
 
@@ -20,6 +21,12 @@ namespace {
 constexpr size_t kCommitsPerBatch = 128;
 // A real history has 1 to 2 changes for each object.
 constexpr int64_t kIndexedPathsPerObject = 8;
+// Ingest limits the parents of a push, but earlier releases did not. A commit with more parents
+// than this is indexed only within a budget, which follows the object count and the memory limit.
+constexpr size_t kMaxUnbudgetedParentCount = 128;
+constexpr uint64_t kIndexedParentsPerObject = 8;
+// A parent takes 4 bytes, but up to 64 while its block of the index file is written.
+constexpr uint64_t kMemoryLimitBytesPerParent = 256;
 
 struct NewCommit {
   Ordinal commit;
@@ -32,7 +39,11 @@ struct NewCommit {
 class CommitIndexer {
  public:
   CommitIndexer(const storage::ObjectReader& reader, PathTable& paths, CommitGraph& graph)
-      : reader_(reader), paths_(paths), graph_(graph), budget_(reader, kIndexedPathsPerObject) {
+      : reader_(reader),
+        paths_(paths),
+        graph_(graph),
+        budget_(reader, kIndexedPathsPerObject),
+        parent_count_(graph.get_parent_count()) {
     budget_.spend(graph.get_visited_path_count());
   }
   ~CommitIndexer() { graph_.set_visited_path_count(budget_.get_spent_count()); }
@@ -102,7 +113,7 @@ class CommitIndexer {
     std::vector<std::optional<TreeChanges>> changes;
   };
 
-  void parse_commit(NewCommit& commit) const {
+  void parse_commit(NewCommit& commit) {
     if (const git::ObjectType type = reader_.get_type(commit.commit);
         type != git::ObjectType::commit) {
       throw Error(ErrorCode::invalid_input, "object {} is a {}, not a commit",
@@ -121,9 +132,39 @@ class CommitIndexer {
     const git::Commit parsed = git::parse_commit(reader_.get_algorithm(), *content);
     commit.tree = reader_.get_ordinal(parsed.tree);
     commit.commit_time = parsed.get_commit_time();
-    for (const git::ObjectId& parent : parsed.parents) {
-      commit.parents.push_back(reader_.get_ordinal(parent));
+    absl::InlinedVector<Ordinal, 2> parents;
+    absl::flat_hash_set<Ordinal> seen_parents;
+    for (const git::ObjectId& id : parsed.parents) {
+      const Ordinal parent = reader_.get_ordinal(id);
+      if (parsed.parents.size() > kMaxUnbudgetedParentCount) {
+        reserve_next_slot(seen_parents);
+        if (!seen_parents.insert(parent).second) {
+          continue;
+        }
+      }
+      parents.push_back(parent);
     }
+    if (try_count_parents(parents.size())) {
+      commit.parents = std::move(parents);
+      return;
+    }
+    commit.read_error = std::make_exception_ptr(
+        Error(ErrorCode::unavailable,
+              "commit {} has {} parents, which the history index cannot hold within this node's "
+              "memory limit",
+              reader_.get_id(commit.commit), parents.size()));
+  }
+
+  // Returns false, and counts nothing, if a commit with `count` parents is past the budget.
+  bool try_count_parents(uint64_t count) {
+    const uint64_t total_count = parent_count_ += count;
+    if (count <= kMaxUnbudgetedParentCount ||
+        total_count <= (kIndexedParentsPerObject * reader_.get_ordinal_limit()) +
+                           (read_memory_limit_bytes() / kMemoryLimitBytesPerParent)) {
+      return true;
+    }
+    parent_count_ -= count;
+    return false;
   }
 
   // Oldest first where ancestry allows it. Commits that are close in time are then close in
@@ -219,6 +260,7 @@ class CommitIndexer {
   PathTable& paths_;
   CommitGraph& graph_;
   PathBudget budget_;
+  std::atomic<uint64_t> parent_count_;  // Of `graph_` at the start, and of `commits_`.
   std::vector<NewCommit> commits_;
   absl::flat_hash_map<Ordinal, uint32_t> indexes_;  // Into `commits_`.
 };

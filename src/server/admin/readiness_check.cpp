@@ -38,7 +38,7 @@ std::optional<std::string> ReadinessCheck::find_problem() const {
     return "the node is loading its repositories";
   }
   if (disk.get_available_bytes() < kMinAvailableBytes) {
-    return "the disk is full, so the node cannot serve new commits";
+    return disk.describe_shortage() + ", so the node cannot serve new commits";
   }
   return std::nullopt;
 }

@@ -109,10 +109,11 @@ AdmissionController::RequestScope::~RequestScope() {
 
 void AdmissionController::RequestScope::reserve_work_memory(uint64_t byte_count) {
   if (const uint64_t limit_bytes = read_memory_limit_bytes() / 2; byte_count > limit_bytes) {
-    throw Error(ErrorCode::limit_exceeded,
-                "the deltas of the push need {} of memory, and this node allows {}; lower "
-                "core.bigFileThreshold and repack, or use `weir push`",
-                format_byte_count(byte_count), format_byte_count(limit_bytes));
+    throw Error(
+        ErrorCode::limit_exceeded,
+        "the objects and deltas of the push need {} of memory, and this node allows {}; lower "
+        "core.bigFileThreshold and repack, or use `weir push`",
+        format_byte_count(byte_count), format_byte_count(limit_bytes));
   }
   if (RequestScope* const scope = current_) {
     // Only a request that holds a reservation may become the one that exceeds the budget.

@@ -4,6 +4,7 @@
 
 #include "util/error.h"
 #include "util/memory_limit.h"
+#include "util/text.h"
 
 namespace weir::server {
 namespace {
@@ -88,6 +89,7 @@ AdmissionStatistics AdmissionQueue::get_statistics() const {
 
 void AdmissionQueue::wait_for_decision(Waiter& waiter, const QueuePolicy& policy,
                                        std::unique_lock<std::mutex>& lock) {
+  Milliseconds paused_duration{0};
   while (waiter.is_queued) {
     if (is_at_share(waiter.usage)) {
       evict_stalled_upload(holders_, &waiter.requester.identity);
@@ -101,6 +103,15 @@ void AdmissionQueue::wait_for_decision(Waiter& waiter, const QueuePolicy& policy
     }
     if (Clock::now() >= policy.deadline) {
       refuse();
+    }
+    if (is_paused()) {
+      paused_duration += kPollInterval;
+    }
+    if (paused_duration >= limits_.max_memory_wait) {
+      ++refused_count_;
+      throw Error(ErrorCode::overloaded, "the server has been out of memory for {}",
+                  format_duration(paused_duration))
+          .with_retry_after(kRetryDelay);
     }
     park_stalled_readers();
     admit_waiters();  // Nothing signals the end of a wait for memory.
@@ -132,10 +143,13 @@ void AdmissionQueue::park_stalled_readers() {
   admit_waiters();
 }
 
+bool AdmissionQueue::is_paused() const {
+  return pauses_for_memory_ && is_committed_work_waiting();
+}
+
 bool AdmissionQueue::has_free_slot() const {
   return running_count_ < limits_.max_running_count &&
-         holders_.size() < limits_.max_admitted_count &&
-         !(pauses_for_memory_ && is_committed_work_waiting());
+         holders_.size() < limits_.max_admitted_count && !is_paused();
 }
 
 bool AdmissionQueue::is_at_share(const Usage& usage) const {

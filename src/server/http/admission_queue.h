@@ -16,12 +16,15 @@ struct AdmissionLimits {
   // Admitted requests, including those that are blocked on a slow client. It bounds memory.
   size_t max_admitted_count;
   size_t max_queued_count;
+  // A queued request is refused once the queue has been paused for memory for this long in total.
+  Milliseconds max_memory_wait = std::chrono::minutes(2);
 };
 
 // How a request waits when no slot is free.
 struct QueuePolicy {
   // A native client retries by itself, so it is refused after a short wait. Stock Git cannot retry,
-  // so its requests use Deadline::max() and are refused only when the queue is full.
+  // so its requests use Deadline::max() and are refused only when the queue is full, or lacks
+  // memory.
   Deadline deadline = get_deadline_after(std::chrono::seconds(5));
   // Called about once a second while queued. An exception leaves the queue.
   std::function<void()> on_waiting;
@@ -93,6 +96,7 @@ class AdmissionQueue {
   void wait_for_decision(Waiter& waiter, const QueuePolicy& policy,
                          std::unique_lock<std::mutex>& lock);
   void park_stalled_readers();
+  bool is_paused() const;
   bool has_free_slot() const;
   bool is_at_share(const Usage& usage) const;
   Slot occupy_slot(const Requester& requester, Usage& usage);

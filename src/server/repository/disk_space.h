@@ -37,11 +37,14 @@ class DiskSpace {
 
   DiskSpace(SpaceReader read_space, uint64_t reserved_bytes)
       : read_space_(std::move(read_space)), reserved_bytes_(reserved_bytes) {}
-  DiskSpace(const Path& directory, uint64_t reserved_bytes)
-      : DiskSpace([directory] { return std::filesystem::space(directory); }, reserved_bytes) {}
+  // No space counts as available while the file system of `directory` lacks free inodes.
+  DiskSpace(const Path& directory, uint64_t reserved_bytes);
 
   uint64_t get_capacity_bytes() const { return read_space_().capacity; }
   uint64_t get_available_bytes() const { return read_space_().available; }
+
+  // Why no space, or too little, is available.
+  std::string describe_shortage() const;
 
   // How much may still be written for `use`.
   uint64_t get_usable_bytes(SpaceUse use) const;
@@ -58,6 +61,9 @@ class DiskSpace {
 
   const SpaceReader read_space_;
   const uint64_t reserved_bytes_;
+  Path directory_;  // May be empty.
+  mutable std::mutex
+      allocation_mutex_;  // Held from the check of an allocation until it is counted.
   mutable std::atomic<uint64_t> allocated_bytes_ = 0;
   mutable std::mutex mutex_;  // Guards `shortage_cause_`.
   mutable std::string shortage_cause_;

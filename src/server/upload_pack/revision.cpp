@@ -3,6 +3,7 @@
 #include <array>
 #include <ranges>
 
+#include "git/commit.h"
 #include "git/tree.h"
 #include "graph/history_index.h"
 #include "replication/model/refs.h"
@@ -22,6 +23,22 @@ graph::CommitPosition get_commit_position(const storage::ObjectReader& reader,
   return history.get_positions(reader, std::array{history.get_tags().peel(reader, object)}).front();
 }
 
+// The graph may omit repeated parents, so any but the first is read from the commit.
+std::optional<Ordinal> find_parent(const storage::ObjectReader& reader,
+                                   const graph::CommitGraph& graph, graph::CommitPosition position,
+                                   uint64_t parent_index) {
+  const graph::CommitRecord& record = graph.get_record(position);
+  if (parent_index == 0 && !record.parents.empty()) {
+    return graph.get_record(record.parents.front()).commit;
+  }
+  const storage::ContentPointer content = reader.read_content(record.commit);
+  const auto parents = git::parse_commit(reader.get_algorithm(), *content).parents;
+  if (parent_index >= parents.size()) {
+    return std::nullopt;
+  }
+  return reader.get_ordinal(parents[parent_index]);
+}
+
 // `steps` is a sequence of `~` and `^`, each with an optional number.
 Ordinal follow_parents(const storage::ObjectReader& reader, graph::HistoryIndex& history,
                        Ordinal start, std::string_view steps) {
@@ -39,11 +56,11 @@ Ordinal follow_parents(const storage::ObjectReader& reader, graph::HistoryIndex&
     const uint64_t parent_index = is_first_parent_chain ? 0 : *number - 1;
     const uint64_t count = is_first_parent_chain ? *number : std::min<uint64_t>(*number, 1);
     for (uint64_t done_count = 0; done_count < count; ++done_count) {
-      const auto parents = graph.get_record(position).parents;
-      if (parent_index >= parents.size()) {
+      const std::optional<Ordinal> parent = find_parent(reader, graph, position, parent_index);
+      if (!parent) {
         throw Error(ErrorCode::invalid_input, "there is no ancestor {}", quote_text(step));
       }
-      position = parents[parent_index];
+      position = graph.find_position(*parent).value();
     }
   }
   return graph.get_record(position).commit;

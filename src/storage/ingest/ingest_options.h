@@ -8,10 +8,13 @@
 
 namespace weir::storage {
 
+// What a push takes for each of its objects, until it ends.
+inline constexpr uint64_t kPushMemoryBytesPerObject = 160;
+
 // A push past one of these, git::kMaxDeltaObjectBytes or git::kMaxDeltaDepth fails with
 // limit_exceeded.
 struct IngestLimits {
-  // A push takes about 150 bytes of memory for each object.
+  // A push is also refused if its objects need more than half of the process's memory limit.
   uint32_t max_object_count = 100'000'000;
   uint64_t max_pack_bytes = 1024 * kGibibyte;
   uint64_t max_blob_bytes = 64 * kGibibyte;
@@ -21,6 +24,10 @@ struct IngestLimits {
   // `inflation_allowance_bytes`. It bounds the work that a small request can cause.
   uint64_t max_inflation_ratio = 10'000;
   uint64_t inflation_allowance_bytes = 16 * kGibibyte;
+  // The new commits together may name this many parents for each object of the pack, plus
+  // `parent_allowance_count`. Every node keeps each parent in memory.
+  uint64_t max_parents_per_object = 8;
+  uint64_t parent_allowance_count = 10'000;
 };
 
 struct IngestOptions {
@@ -45,8 +52,8 @@ struct IngestOptions {
   // Optional. Called before every few MiB that the push writes to disk, from any thread. It throws
   // to end the push.
   std::function<void()> check_free_space;
-  // Optional. Called once, by the caller's thread, with the memory that large deltas will need: 16
-  // KiB of delta can build 1 GiB. It may wait, or throw to end the push.
+  // Optional. Called once, by the caller's thread, with the memory that many objects or large
+  // deltas will need: 16 KiB of delta can build 1 GiB. It may wait, or throw to end the push.
   std::function<void(uint64_t byte_count)> reserve_memory;
   // If set, an object or chunk whose existing copy is unreadable is stored again, and is listed in
   // IngestedPack::get_replacements(). Otherwise such an object fails the ingest, and existing

@@ -6,6 +6,8 @@
 #include "git/pack_stream.h"
 #include "storage/ingest/blob_pipeline.h"
 #include "util/error.h"
+#include "util/memory_limit.h"
+#include "util/text.h"
 
 namespace weir::storage {
 namespace {
@@ -14,6 +16,21 @@ void check_limit(uint64_t value, uint64_t limit, std::string_view quantity) {
   if (value > limit) {
     throw Error(ErrorCode::limit_exceeded, "{} is {}, above the limit of {}", quantity, value,
                 limit);
+  }
+}
+
+// The memory is reserved after the pack has arrived, but a part of it is in use before.
+void check_object_memory(uint64_t object_count) {
+  constexpr uint64_t kMinCheckedObjectCount = 10'000;
+  if (object_count < kMinCheckedObjectCount) {
+    return;
+  }
+  const uint64_t needed_bytes = kPushMemoryBytesPerObject * object_count;
+  if (const uint64_t limit_bytes = read_memory_limit_bytes() / 2; needed_bytes > limit_bytes) {
+    throw Error(ErrorCode::limit_exceeded,
+                "the {} objects of the push need {} of memory, and this node allows {}; push the "
+                "history in steps, or use weir-import-repository",
+                object_count, format_byte_count(needed_bytes), format_byte_count(limit_bytes));
   }
 }
 
@@ -43,6 +60,7 @@ class PackReceiver {
   ReceivedPack run() {
     const IngestLimits& limits = options_.limits;
     check_limit(stream_.get_entry_count(), limits.max_object_count, "the pack's object count");
+    check_object_memory(stream_.get_entry_count());
     while (const std::optional<git::EntryHeader> header = stream_.read_entry_header()) {
       check_entry_size(*header);
       if (header->type == git::EntryType::blob &&
@@ -206,6 +224,7 @@ class PackReceiver {
       pipeline_.emplace(options_, output_);
     }
     batch_.data = batch_.spool->finish();
+    batch_.is_batch = true;
     pipeline_->submit_batch(std::exchange(batch_, {output_.make_spool()}),
                             stream_.get_entry_count() - received_count_);
   }

@@ -1,5 +1,6 @@
 #include "storage/ingest/pack_verifier.h"
 
+#include "git/commit.h"
 #include "git/delta_resolver.h"
 #include "git/object_check.h"
 #include "storage/ingest/closure_check.h"
@@ -15,6 +16,12 @@ constexpr uint32_t kMaxStoredDeltaDepth = 255;
 constexpr uint64_t kMinParallelContentBytes = kMebibyte;
 // A pack with a larger delta base or result is resolved on one thread, to bound its memory.
 constexpr uint64_t kMaxParallelDeltaObjectBytes = 16 * kMebibyte;
+// The reservation for a request's body covers this much.
+constexpr uint64_t kMaxUnreservedBytes = 8 * kMebibyte;
+
+size_t count_objects(const ReceivedPack& pack) {
+  return pack.offsets.size() + pack.batched_blobs.size() + pack.large_blobs.size();
+}
 
 uint64_t compute_secret_checksum(ByteView content) {
   static const auto seed = load_big_endian<uint64_t>(generate_random_bytes(8).data());
@@ -28,9 +35,7 @@ class PackVerifier {
         options_(options),
         output_(output),
         existing_objects_(output.get_existing_objects()),
-        result_{.objects = PackObjects(pack.offsets.size() + pack.batched_blobs.size() +
-                                       pack.large_blobs.size()),
-                .spool = output.make_spool()},
+        result_{.objects = PackObjects(count_objects(pack)), .spool = output.make_spool()},
         closure_check_(result_.objects, existing_objects_) {}
 
   VerifiedPack run() {
@@ -117,6 +122,7 @@ class PackVerifier {
     }
     if (is_new && !is_blob) {
       check_syntax(resolved);
+      count_parents(resolved);
       closure_check_.add_references(resolved.index, resolved.content);
     }
   }
@@ -131,6 +137,23 @@ class PackVerifier {
     }
     const std::scoped_lock lock(report_mutex_);
     options_.on_malformed_object(*defect);
+  }
+
+  void count_parents(const git::ResolvedObject& resolved) {
+    if (resolved.type != git::ObjectType::commit) {
+      return;
+    }
+    const uint64_t count =
+        git::parse_commit(resolved.id.get_algorithm(), resolved.content).parents.size();
+    const IngestLimits& limits = options_.limits;
+    const uint64_t max_count = limits.parent_allowance_count +
+                               (limits.max_parents_per_object * result_.objects.get_count());
+    if (parent_count_.fetch_add(count) + count > max_count) {
+      throw Error(ErrorCode::limit_exceeded,
+                  "the pushed commits name more than {} parents, the limit for a pack of {} "
+                  "objects; commit {} has {}",
+                  max_count, result_.objects.get_count(), resolved.id, count);
+    }
   }
 
   void choose_delta_form(const git::ResolvedObject& resolved, PackObject& object) {
@@ -219,15 +242,19 @@ class PackVerifier {
   absl::flat_hash_map<git::ObjectId, const git::Manifest*> large_blob_manifests_;
   VerifiedPack result_;
   ClosureCheck closure_check_;
+  std::atomic<uint64_t> parent_count_ = 0;
 };
 
 }  // namespace
 
 VerifiedPack verify_pack(const ReceivedPack& pack, const IngestOptions& options,
                          PushOutput& output) {
-  if (pack.max_delta_object_bytes > kMaxParallelDeltaObjectBytes && options.reserve_memory) {
-    // A base, a delta and its result.
-    options.reserve_memory(3 * pack.max_delta_object_bytes);
+  uint64_t needed_bytes = kPushMemoryBytesPerObject * count_objects(pack);
+  if (pack.max_delta_object_bytes > kMaxParallelDeltaObjectBytes) {
+    needed_bytes += 3 * pack.max_delta_object_bytes;  // A base, a delta and its result.
+  }
+  if (needed_bytes > kMaxUnreservedBytes && !pack.is_batch && options.reserve_memory) {
+    options.reserve_memory(needed_bytes);
   }
   return PackVerifier(pack, options, output).run();
 }

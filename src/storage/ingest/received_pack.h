@@ -20,6 +20,7 @@ struct ReceivedPack {
   uint64_t max_delta_object_bytes = 0;
   // The content of all objects in `data` together.
   uint64_t content_bytes = 0;
+  bool is_batch = false;
 };
 
 }  // namespace weir::storage

@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the history index does not bound the parents of commits.
 # Promise: limits.md: the history index holds "at most 1,000,000 paths plus 8 for each object".
 # Trigger: a first push of 100 KB, within every limit, to a voter with 768 MiB. Each of its 300 commits names one parent 200,000 times.
 # Expected: the push is refused, or the voter goes on serving.

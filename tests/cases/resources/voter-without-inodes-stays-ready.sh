@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Trigger: the file system of one of three voters has free blocks, but no free inode. Needs root and a loop device.
 # Expected: as on a full disk, the voter forwards pushes, or /readyz fails and the status names the cause.
 # Failure: it refuses pushes, and after the next push elsewhere it answers 503 to every clone by Git, while /readyz says 200 and the status

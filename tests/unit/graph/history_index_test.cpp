@@ -112,6 +112,17 @@ TEST_F(HistoryIndexTest, ATreeWithBillionsOfPathsIsServedWithoutAChangeList) {
   EXPECT_EQ(index.get_paths().get_count(), 1);
 }
 
+TEST_F(HistoryIndexTest, VeryManyRepeatedParentsAreListedOnce) {
+  const std::vector<ObjectId> chain = add_chain(2);
+  std::vector<ObjectId> parents(1000, chain[1]);
+  parents[500] = chain[0];
+  const ObjectId merge = objects.add_commit(objects.add_tree({{"file", "merge"}}), parents);
+  const CommitList positions =
+      index.find_positions(objects.open_reader(), std::array{merge, chain[1], chain[0]});
+  EXPECT_THAT(index.get_graph().get_record(positions[0]).parents,
+              ElementsAre(positions[1], positions[2]));
+}
+
 TEST_F(HistoryIndexTest, OnlyCommitsHavePositions) {
   const ObjectId blob = objects.add_blob("blob");
   const storage::ObjectReader reader = objects.open_reader();

@@ -114,5 +114,31 @@ TEST_F(AdmissionTest, NewTransfersAreRefusedWhileAnAdmittedOneWaitsForMemory) {
   std::set_new_handler(nullptr);
 }
 
+TEST_F(AdmissionTest, AQueuedPushIsRefusedAfterALongWaitForMemory) {
+  if (kIsSanitized) {
+    GTEST_SKIP() << "a sanitizer's allocator aborts instead of failing";
+  }
+  AdmissionLimits limits = kLimits;
+  limits.max_memory_wait = Milliseconds(1);
+  AdmissionController admission({{limits, limits, limits, limits}});
+  record_allocation_failures();
+  // Holds the only slot, so that the next push stays queued if it polls between two failures.
+  const auto ticket = admission.admit(CostClass::push);
+  std::optional<ScopedDataLimit> limit(std::in_place, 128 * kMebibyte);
+  std::future<void> transfer = std::async(std::launch::async, [] {
+    const CommittedWorkScope scope;
+    ::operator delete(::operator new(kGibibyte));
+  });
+  const QueuePolicy policy{get_deadline_after(std::chrono::seconds(25))};
+  EXPECT_THAT([&] { std::ignore = admission.admit(CostClass::push, policy); },
+              ThrowsError(ErrorCode::overloaded, "out of memory"));
+  limit.reset();
+  transfer.get();
+  while (is_committed_work_waiting()) {
+    std::this_thread::yield();
+  }
+  std::set_new_handler(nullptr);
+}
+
 }  // namespace
 }  // namespace weir::server

@@ -43,6 +43,19 @@ TEST(Ingest, StoresEveryObjectWithContiguousFamilies) {
   }
 }
 
+TEST(Ingest, ReservesMemoryOnceForManyObjects) {
+  constexpr uint64_t kObjectCount = 60'000;
+  TestRepository repository;
+  TestPack pack;
+  for (uint64_t number = 0; number < kObjectCount; ++number) {
+    pack.add_blob(std::to_string(number));
+  }
+  std::vector<uint64_t> byte_counts;
+  repository.push(pack, {.batch_bytes = kKibibyte * 64,
+                         .reserve_memory = [&](uint64_t count) { byte_counts.push_back(count); }});
+  EXPECT_EQ(byte_counts, std::vector{kObjectCount * kPushMemoryBytesPerObject});
+}
+
 TEST(Ingest, PutsHistoryInTheTailAndShowsItBeforeTheCommit) {
   TestRepository repository;
   TestPack pack;
