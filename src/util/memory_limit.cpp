@@ -49,6 +49,12 @@ void handle_allocation_failure() {
   std::this_thread::sleep_for(kAllocationRetryInterval);
 }
 
+uint64_t read_data_limit_bytes() {
+  rlimit data_limit{};
+  ::getrlimit(RLIMIT_DATA, &data_limit);
+  return data_limit.rlim_cur;
+}
+
 // A group is also bound by the limits of its ancestors.
 uint64_t read_hierarchy_limit_bytes(const Path& root, Path group, std::string_view file_name) {
   uint64_t limit_bytes = UINT64_MAX;
@@ -87,7 +93,11 @@ uint64_t read_control_group_limit_bytes() {
 void limit_allocator_retention() {
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedBlockBytes);
   ::mallopt(M_TRIM_THRESHOLD, 2 * kMinMappedBlockBytes);
-  ::mallopt(M_ARENA_MAX, static_cast<int>(get_core_count()));
+  // The largest size that each arena has had counts against RLIMIT_DATA, even after a trim.
+  constexpr uint64_t kDataLimitBytesPerArena = 512 * kMebibyte;
+  const uint64_t arena_count =
+      std::clamp<uint64_t>(read_data_limit_bytes() / kDataLimitBytesPerArena, 1, get_core_count());
+  ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
 }
 
 void release_free_memory() {
@@ -95,11 +105,9 @@ void release_free_memory() {
 }
 
 uint64_t read_memory_limit_bytes() {
-  rlimit data_limit{};
-  ::getrlimit(RLIMIT_DATA, &data_limit);
   const auto machine_bytes =
       static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  return std::min({machine_bytes, uint64_t{data_limit.rlim_cur}, read_control_group_limit_bytes()});
+  return std::min({machine_bytes, read_data_limit_bytes(), read_control_group_limit_bytes()});
 }
 
 void record_allocation_failures() {

@@ -1,7 +1,9 @@
 """The memory for the objects of a push, and for the parents of its commits."""
 
+import os
 import resource
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import run_command
@@ -10,14 +12,16 @@ from support.packs import (
     GitObject,
     encode_entry,
     encode_pack,
+    encode_push,
     encode_varint,
     frame_pack,
     make_commit,
     make_tree,
+    post_push,
     push_change,
     send_push,
 )
-from support.programs import is_sanitized
+from support.programs import find_program, is_sanitized
 from support.releases import THIRD_RELEASE_DIRECTORY, needs_third_release, use_release
 
 MIB = 1 << 20
@@ -101,3 +105,26 @@ def test_stored_commits_with_too_many_parents_fail_only_their_own_fetch(start_cl
     assert "bad_alloc" not in node.log.read_text()
     node.restart()
     assert clone_branch("merges").returncode == 0
+
+
+@pytest.mark.skipif(is_sanitized(), reason="a sanitizer's shadow memory counts as data")
+def test_concurrent_pushes_queue_within_a_data_limit(start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    node = cluster.nodes[0]
+    urls = [cluster.get_url(cluster.create_repository()) for _ in range(40)]
+    wrapper = tmp_path / "weir-server"
+    wrapper.write_text(
+        f'#!/bin/sh\nexec prlimit --data={800 * MIB} {find_program("weir-server")} "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    node.stop()
+    with use_release(str(tmp_path)):
+        node.start()
+    blobs = {f"{number:02}": GitObject("blob", os.urandom(MIB)) for number in range(24)}
+    tree = make_tree(blobs)
+    commit = make_commit(tree)
+    body = encode_push([(ZERO_ID, commit.id, MAIN)], encode_pack([commit, tree, *blobs.values()]))
+    with ThreadPoolExecutor(len(urls)) as executor:
+        for response in executor.map(lambda url: post_push(url, body), urls):
+            assert f"ok {MAIN}" in response.text
+    assert node.get_metric("weir_allocation_failures_total") == 0
