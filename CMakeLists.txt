@@ -40,6 +40,7 @@ if(WEIR_BUILD_TESTS)
     weir_add_unit_tests(${library})
   endforeach()
   add_library(fault_injection MODULE tests/support/fault_injection/fault_injection.cpp
+                                     tests/support/fault_injection/detach_log.cpp
                                      tests/support/fault_injection/sha1_alias.cpp)
   set_target_properties(fault_injection PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   include(cmake/fuzzing.cmake)
