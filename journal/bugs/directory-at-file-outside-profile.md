@@ -8,6 +8,6 @@ Found by a model that had not written the code, testing the clients. Git then sh
 
 **Rejected.** Deleting its ignored files, as Git does: an unforced sync protects them everywhere else.
 
-**Not changed.** An unforced sync in a mount leaves the directory.
+**Mounts.** The first fix left out their unforced sync, which a second model then found. It now follows the same rule, for a file that is new, changes or leaves the profile (`mount-sync-makes-file-outside-profile-look-deleted.sh`, `test_virtual_outside_profile.py`).
 
 **Tests.** `clean-keeps-directory-at-path-of-sparse-file.sh` and `sync-makes-file-outside-profile-look-deleted.sh` in `tests/cases/client`, and `test_sync_obstacles.py`.

@@ -9,6 +9,8 @@ An adopted `tree:0 --sparse` clone also got a full index, and fetched trees outs
 
 **Fix.** The fallback and the migration cover unsafe names too. The second plan still refuses one inside the profile. The `tree:0` default has no exception.
 
-**Still open.** The migration reads only its own worktree's HEAD (`migration-in-linked-worktree-ignores-tree-past-limits`, expected to fail). A mount's sync does not look for unsafe names outside the profile.
+**Still open.** The migration reads only its own worktree's HEAD (`migration-in-linked-worktree-ignores-tree-past-limits`, expected to fail).
 
-**Cost.** None. **Tests:** the cases `unsafe-name-outside-profile-blocks-sync`, `migration-breaks-git-on-unsafe-name-outside-profile` and `adopted-treeless-clone-gets-full-index`.
+**Mounts.** The first fix covered only real files. Another model then saw `git stash` and `git checkout` abort in a mount. Its sync now checks the changed trees outside the profile with the code that checks those inside, so repeated names count too. Under an explicit `index.sparse=false` it refuses such a commit, as with real files. That costs a second walk of those trees (`unsafe-name-outside-profile-aborts-git-in-mount`).
+
+**Cost.** None for real files. **Tests:** the cases `unsafe-name-outside-profile-blocks-sync`, `migration-breaks-git-on-unsafe-name-outside-profile` and `adopted-treeless-clone-gets-full-index`.

@@ -1,14 +1,19 @@
 """The remote helper repeats a forwarded fetch that fails after its response has begun."""
 
+import pytest
 from support.metering_proxy import ScriptedProxy
 
 
-def test_a_shallow_fetch_is_repeated_after_an_error_on_the_side_band(cluster, origin):
+@pytest.mark.parametrize(
+    "message",
+    [b"the node is overloaded", b"no quorum [unavailable]", b"no intact copy [corruption]"],
+)
+def test_a_shallow_fetch_is_repeated_after_an_error_on_the_side_band(cluster, origin, message):
     origin.commit({"file": "1"})
     origin.commit({"file": "2"})
     workspace = origin.clone("--depth", "1")
     commit = origin.commit({"file": "3"})
-    errors = [b"\x03upload-pack: the node is overloaded\n"]
+    errors = [b"\x03upload-pack: %s\n" % message]
 
     def answer(request, forward):
         status, body = forward()

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -342,6 +343,43 @@ def test_a_clone_resumes_after_git_was_killed_in_a_change_of_the_configuration(
     (root / ".git/config.lock").touch()
     run_weir(*arguments, cwd=tmp_path)
     assert (root / "lib/file").read_text() == "1"
+
+
+def fail_clone_in_submodule(origin, library, tmp_path, *options):
+    """Returns the resumable workspace, and the arguments with which its clone now succeeds."""
+    origin.commit({".gitmodules": format_module("lib", "lib", library.url + "-absent")})
+    arguments = ["clone", "--recurse-submodules", *options, origin.url, "workspace"]
+    assert run_weir(*arguments, cwd=tmp_path, check=False).returncode == 3
+    workspace = Workspace(library.git, tmp_path / "workspace")
+    workspace.run("config", "submodule.lib.url", library.url)
+    return workspace, arguments
+
+
+def test_a_resumed_clone_keeps_the_ref_lock_of_a_running_git(origin, library, tmp_path, kind):
+    workspace, arguments = fail_clone_in_submodule(origin, library, tmp_path, *kind)
+    commit = workspace.resolve_revision()
+    with subprocess.Popen(
+        ["git", "update-ref", "--stdin"],
+        cwd=workspace.path,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    ) as process:
+        process.stdin.write(f"start\ncreate refs/heads/topic {commit}\nprepare\n")
+        process.stdin.flush()
+        assert [process.stdout.readline() for _ in range(2)] == ["start: ok\n", "prepare: ok\n"]
+        run_weir(*arguments, cwd=tmp_path)
+        assert process.communicate("commit\n")[0] == "commit: ok\n"
+    assert workspace.resolve_revision("topic") == commit
+
+
+def test_a_resumed_clone_keeps_a_profile_that_the_user_has_changed(origin, library, tmp_path, kind):
+    origin.commit({"inside/file": "1", "outside/file": "1"})
+    workspace, arguments = fail_clone_in_submodule(origin, library, tmp_path, *kind)
+    workspace.run_weir("sync", "--sparse-file", origin.write_sparse_file("inside"))
+    run_weir(*arguments, cwd=tmp_path)
+    assert (workspace.path / "inside/file").exists()
+    assert not (workspace.path / "outside").exists()
 
 
 @pytest.mark.parametrize("version", ["packaged", "newest"])

@@ -228,6 +228,7 @@ CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
         repository, fetcher, {{branch_, peel_to_commit(repository, fetcher, *target_)}},
         {.selection = options_.selection, .flush_mode = result_.flush_marker->get_mode()});
   }
+  // The first checkout has written the selection, and the user may have changed it since.
   // The tag may have moved since an interrupted clone, or the name may mean another ref now.
   const Head head = repository.read_head();
   if (target_ && (!branch_ || head.branch != branch_)) {
@@ -235,15 +236,14 @@ CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
     if (head != target) {
       return check_out(repository, fetcher,
                        {target, branch_ ? repository.get_refs().resolve(*branch_) : std::nullopt},
-                       {.selection = options_.selection});
+                       {});
     }
   }
   // The branch may have been rewritten since an interrupted clone checked it out.
   if (target_ && branch_ && head.branch == branch_ &&
       PromisorObjects(repository.get_objects()).contains(*head.commit)) {
     return check_out(repository, fetcher,
-                     {{branch_, peel_to_commit(repository, fetcher, *target_)}, head.commit},
-                     {.selection = options_.selection});
+                     {{branch_, peel_to_commit(repository, fetcher, *target_)}, head.commit}, {});
   }
   if (target_ && branch_) {
     return sync(repository, fetcher, {.fetches_refs = false});  // The branch may have moved.

@@ -14,6 +14,7 @@
 #include "client/store/pack_writer.h"
 #include "client/store/promisor_objects.h"
 #include "client/store/shallow_file.h"
+#include "client/transport/retry_policy.h"
 #include "git/filter.h"
 #include "util/algorithm.h"
 #include "util/retry.h"
@@ -43,17 +44,35 @@ bool omits_trees(std::string_view spec) {
   return filter.tree_depth_limit || !filter.keeps_type(git::ObjectType::tree);
 }
 
-// The server reports a failure there once it has begun its response, as while a request is queued.
-// The band has no code. Any message but that of an overload goes to Git, and is not repeated.
-void throw_if_error_band(ByteView response) {
+// The message of a node's own failure ends with " [CODE]". Release 0.3.0 sends no code, so only its
+// overload is recognized.
+std::optional<ErrorCode> parse_failure_code(std::string_view message) {
+  if (const size_t start = message.rfind(" [");
+      start != std::string_view::npos && message.ends_with(']')) {
+    return parse_error_code(message.substr(start + 2, message.size() - start - 3));
+  }
+  return message.find("overloaded") != std::string_view::npos ? std::optional(ErrorCode::overloaded)
+                                                              : std::nullopt;
+}
+
+// Once its response has begun, the server reports a failure on the error band or in an ERR packet.
+// A permanent refusal goes to Git, and is not repeated.
+void throw_if_transient_error(ByteView response) {
+  constexpr std::string_view kErrorPrefix = "ERR ";
   MemorySource source(response);
   git::PacketReader reader(source);
   for (git::Packet packet = reader.read_packet(); packet.type != git::PacketType::end_of_input;
        packet = reader.read_packet()) {
-    if (packet.payload.starts_with(static_cast<char>(git::Band::error)) &&
-        packet.payload.find("overloaded") != ByteView::npos) {
-      throw Error(ErrorCode::unavailable, "remote error: {}",
-                  escape_text(packet.get_line().substr(1)));
+    const bool is_error_band = packet.payload.starts_with(static_cast<char>(git::Band::error));
+    if (!is_error_band && !packet.payload.starts_with(kErrorPrefix)) {
+      continue;
+    }
+    const std::string_view message =
+        packet.get_line().substr(is_error_band ? 1 : kErrorPrefix.size());
+    if (const auto code = parse_failure_code(message); code && RetryPolicy::is_transient(*code)) {
+      // Remote::stream() retries these two codes: an outage until the timeout, damage a few times.
+      throw Error(is_outage(*code) ? ErrorCode::unavailable : ErrorCode::corruption,
+                  "remote error: {}", escape_text(message));
     }
   }
 }
@@ -307,7 +326,7 @@ void UploadPackBridge::forward(const Request& request) {
       {.endpoint = "git-upload-pack", .body = *encoded, .is_git_service = true}, [&](Source& body) {
         copy_stream(body,
                     response.emplace(File::create_anonymous(repository_.get_directory().git_dir)));
-        throw_if_error_band(MappedFile(*response).get_data());
+        throw_if_transient_error(MappedFile(*response).get_data());
       });
   output_.write(MappedFile(*response).get_data());
 }

@@ -1,13 +1,19 @@
 #include "client/store/lock_file.h"
 
+#include <absl/functional/function_ref.h>
+#include <absl/strings/str_split.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "client/store/git_workarounds.h"
+#include "client/store/local_repository.h"
 #include "util/clock.h"
 #include "util/error.h"
+#include "util/process_info.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -18,6 +24,7 @@ constexpr std::string_view kLinkPrefix = "weir-lock:";
 constexpr std::chrono::seconds kLockTimeout{3};
 // A live Git, as in another worktree, holds the lock of a ref for milliseconds.
 constexpr std::chrono::seconds kMinAbandonedLockAge{1};
+constexpr Milliseconds kProcessPollInterval{100};
 
 Path get_owners_directory(const GitDirectory& directory) {
   directory.check_not_moved();
@@ -78,6 +85,75 @@ void collect_git_locks(const Path& directory, std::vector<Path>& paths) {
   }
 }
 
+std::vector<Path> list_git_locks(const GitDirectory& directory) {
+  std::vector<Path> paths;
+  collect_git_locks(directory.git_dir, paths);
+  if (directory.common_dir != directory.git_dir) {
+    collect_git_locks(directory.common_dir, paths);
+  }
+  return paths;
+}
+
+// Calls `is_removable` for each of `paths` once it is kMinAbandonedLockAge old, and removes the
+// lock if it has not changed before the call returns.
+void remove_unchanged_locks(const std::vector<Path>& paths,
+                            absl::FunctionRef<bool(const Path&)> is_removable) {
+  using FileClock = std::filesystem::file_time_type::clock;
+  const auto latest_end = FileClock::now() + kMinAbandonedLockAge;
+  for (const Path& path : paths) {
+    std::error_code error;
+    const auto write_time = last_write_time(path, error);
+    if (!error) {
+      std::this_thread::sleep_until(std::min(write_time + kMinAbandonedLockAge, latest_end));
+      if (is_removable(path) && last_write_time(path, error) == write_time) {
+        remove_file(path);
+      }
+    }
+  }
+}
+
+// Whether a Git process of this user runs in a worktree of `directory`, or names one in its
+// arguments or in GIT_DIR. Git closes a lock file that it holds, so its descriptors prove nothing.
+bool is_git_running(const GitDirectory& directory) {
+  std::error_code error;
+  std::vector<std::string> roots = {weakly_canonical(directory.work_tree, error),
+                                    weakly_canonical(directory.common_dir, error)};
+  for (const Path& git_dir : list_worktree_directories(directory)) {
+    if (const std::optional<Bytes> link = read_file_if_exists(git_dir / "gitdir")) {
+      roots.push_back(weakly_canonical((git_dir / *link).parent_path(), error));
+    }
+  }
+  return std::ranges::any_of(list_directory("/proc"), [&](const Path& process) {
+    const std::string name = process.filename();
+    const std::optional<uint64_t> pid = parse_unsigned(name);
+    if (!pid || !is_git_process(static_cast<pid_t>(*pid))) {
+      return false;
+    }
+    const Path current_directory = read_symlink(process / "cwd", error);
+    std::vector<std::string> words = absl::StrSplit(
+        read_process_file(name, "cmdline") + read_process_file(name, "environ"), '\0');
+    std::vector<Path> paths = {current_directory};
+    for (size_t index = 0; index < words.size(); ++index) {
+      const std::string& word = words[index];
+      if (word == "--git-dir" && index + 1 < words.size()) {
+        paths.push_back(current_directory / words[index + 1]);
+      } else if (word.starts_with("--git-dir=") || word.starts_with("GIT_DIR=")) {
+        paths.push_back(current_directory / word.substr(word.find('=') + 1));
+      }
+    }
+    return std::ranges::any_of(paths, [&](const Path& path) {
+      return std::ranges::any_of(roots, [&](const std::string& root) {
+        return (path.lexically_normal().native() + '/').starts_with(root + '/');
+      });
+    });
+  });
+}
+
+bool is_owned_by_user(const Path& path) {
+  struct stat status{};
+  return ::lstat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
 }  // namespace
 
 LockSet::LockSet(const GitDirectory& directory)
@@ -131,23 +207,20 @@ void LockSet::replace_file(const Path& path, ByteView content) const {
 }
 
 void remove_abandoned_git_locks(const GitDirectory& directory) {
-  std::vector<Path> paths;
-  collect_git_locks(directory.git_dir, paths);
-  if (directory.common_dir != directory.git_dir) {
-    collect_git_locks(directory.common_dir, paths);
-  }
-  using FileClock = std::filesystem::file_time_type::clock;
-  const auto latest_end = FileClock::now() + kMinAbandonedLockAge;
-  for (const Path& path : paths) {
-    std::error_code error;
-    const auto write_time = last_write_time(path, error);
-    if (!error) {
-      std::this_thread::sleep_until(std::min(write_time + kMinAbandonedLockAge, latest_end));
-      if (last_write_time(path, error) == write_time) {
-        remove_file(path);
-      }
-    }
-  }
+  std::vector<Path> paths = list_git_locks(directory);
+  // Git commits an empty tree if it loses this lock, and its process may be in another PID
+  // namespace. No Git that a clone runs takes it.
+  std::erase(paths, directory.git_dir / "index.lock");
+  // A Git process outlives the killed clone that has started it.
+  const Deadline deadline = get_deadline_after(kLockTimeout);
+  remove_unchanged_locks(paths, [&](const Path& path) {
+    return is_owned_by_user(path) && poll_until([&] { return !is_git_running(directory); },
+                                                deadline - Clock::now(), kProcessPollInterval);
+  });
+}
+
+void force_remove_git_locks(const GitDirectory& directory) {
+  remove_unchanged_locks(list_git_locks(directory), [](const Path& /*path*/) { return true; });
 }
 
 void remove_stale_locks(const GitDirectory& directory) {

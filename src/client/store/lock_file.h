@@ -4,7 +4,7 @@
 // the user to remove. Weir's lock is a symbolic link of the same name, which Git honours. The link
 // names an owner file under weir/locks, on which the holder keeps a flock(2). The kernel releases
 // that when the holder dies, so any later Weir command can prove a lock stale and remove it.
-// Only `weir sync --force` removes a lock that Git made.
+// Only `weir sync --force` and a clone remove a lock that Git made.
 
 #pragma once
 
@@ -43,6 +43,10 @@ void remove_stale_locks(const GitDirectory& directory);
 
 // Removes the lock files that Git has made in the repository and its submodules, and that do not
 // change within a second. Nothing proves that their process is dead: the caller must know.
+void force_remove_git_locks(const GitDirectory& directory);
+
+// The same, but only this user's locks, and only while no Git process runs in the repository. It
+// never removes the lock of the index of `directory` itself.
 void remove_abandoned_git_locks(const GitDirectory& directory);
 
 }  // namespace weir::client

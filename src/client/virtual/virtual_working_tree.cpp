@@ -161,22 +161,25 @@ class TreeSwitch {
     }
   }
 
-  // As for real files, a tree past the limits gets a sparse index. compare_trees() has checked only
-  // the part in the profile.
+  // As for real files, a tree past the limits or with an unsafe name gets a sparse index, or is
+  // refused if the user has turned that off. `comparison_` covers only the part in the profile.
   bool select_sparse_index() {
     if (uses_sparse_index(repository_, intent_.changes_sparse_state)) {
       return true;
     }
-    if (intent_.sparse == SparseState() ||
-        !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
+    if (intent_.sparse == SparseState()) {
       return false;
     }
     try {
       git::diff_trees(trees_, old_tree_.id, new_tree_.id,
                       [](const git::TreeChange& /*change*/) { return true; });
+      compare_trees(trees_, "", {old_tree_.id}, {new_tree_.id});  // It checks the names.
       return false;
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::limit_exceeded) {
+      const bool is_refused = error.get_code() == ErrorCode::limit_exceeded ||
+                              error.get_code() == ErrorCode::invalid_input;
+      if (!is_refused ||
+          !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
         throw;
       }
       enable_sparse_index(repository_.get_directory(), error.what(), fetcher_.get_progress());

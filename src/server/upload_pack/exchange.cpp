@@ -87,15 +87,19 @@ bool Exchange::try_report_error(const Error& error, bool can_client_fail_over) {
     }
     spdlog::warn("fetch from {} failed: {}", repository_->get_name(), error.what());
   }
+  // Git's protocol has no field for the code, from which a client decides whether to fail over.
+  const std::string message =
+      can_client_fail_over && is_server_failure(error.get_code())
+          ? fmt::format("upload-pack: {} [{}]", error.what(), to_string(error.get_code()))
+          : fmt::format("upload-pack: {}", error.what());
   if (!band_data_size_) {
-    write_line(fmt::format("ERR upload-pack: {}", error.what()));
+    write_line("ERR " + message);
     return true;
   }
   if (*band_data_size_ == 0) {
     return false;
   }
-  git::write_band(get_output(), git::Band::error, fmt::format("upload-pack: {}\n", error.what()),
-                  *band_data_size_);
+  git::write_band(get_output(), git::Band::error, message + '\n', *band_data_size_);
   return true;
 }
 

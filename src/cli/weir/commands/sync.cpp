@@ -52,7 +52,7 @@ void run_sync(Arguments& arguments, Console& console) {
   client::ObjectFetcher fetcher(repository, console.get_progress());
   if (arguments.sync.is_forced) {
     repository.disable_hooks();
-    client::remove_abandoned_git_locks(repository.get_directory());
+    client::force_remove_git_locks(repository.get_directory());
     repository.get_refs().remove_empty_refs();
   }
   std::optional<client::FlushMarker> marker;  // A deferred flush starts after all other writes.

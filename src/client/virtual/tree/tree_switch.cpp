@@ -56,8 +56,10 @@ struct Name {
   // The subtrees, even if they are outside the cones.
   EntryVersion old_tree;
   EntryVersion new_tree;
-  EntryVersion new_source;        // What the directory's new source shows.
-  bool has_skipped_blob = false;  // The new tree has a file or a link here, outside its cone.
+  EntryVersion new_source;  // What the directory's new source shows.
+  // The new tree has a file or a link here, outside its cone. Unless the switch is forced, that
+  // file also changes or leaves the cone.
+  bool has_skipped_blob = false;
   // At most one of these three is set.
   bool is_removed = false;
   VirtualNode* node = nullptr;  // The durable entry.
@@ -258,7 +260,9 @@ class SwitchPlanner {
     entry.old_tree = old_version.get_tree();
     entry.new_tree = new_version.get_tree();
     entry.has_skipped_blob = new_version.get_file().exists() && !new_version.is_submodule() &&
-                             !new_version.is_checked_out();
+                             !new_version.is_checked_out() &&
+                             (is_forced_ || old_version.is_checked_out() ||
+                              old_version.get_file() != new_version.get_file());
     if (const auto change = index_changes_.find(entry.path); change != index_changes_.end()) {
       entry.old_file = to_version(change->second->old_file());
       entry.new_file = to_version(change->second->new_file());
@@ -338,7 +342,9 @@ class SwitchPlanner {
     if (is_forced_ && entry.new_file.is_submodule()) {
       plan_.response.add_gitlink_paths(entry.path);
     }
-    const bool is_in_the_way = writes_file(entry) && !entry.new_file.is_submodule();
+    const bool is_in_the_way = writes_file(entry)
+                                   ? !entry.new_file.is_submodule()
+                                   : entry.has_skipped_blob && !entry.new_file.exists();
     const bool loses_submodule = entry.removes_file() && entry.old_file.is_submodule();
     if (is_forced_ && (is_in_the_way || entry.has_skipped_blob ||
                        (loses_submodule && !kept_.contains(entry.path)))) {
@@ -355,7 +361,7 @@ class SwitchPlanner {
     const SwitchResult content = plan_directory(entry.node, entry.node->to_record(), entry.path,
                                                 entry.old_tree, entry.new_tree);
     if (is_in_the_way) {
-      return content.holds_files ? ask_caller(entry) : write_file(entry);
+      return content.holds_files ? ask_caller(entry) : replace_name(entry);
     }
     if (!content.is_present && !entry.new_file.exists() &&
         (content.has_removal || loses_submodule)) {

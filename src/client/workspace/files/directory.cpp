@@ -246,12 +246,16 @@ bool Directory::remove_empty_directory(const char* name) const {
 }
 
 void Directory::remove_recursively(const char* name) const {
+  // Build tools leave read-only directories, and an unreadable one cannot be opened.
+  if (const std::optional<struct stat> status = get_status(name);
+      status && S_ISDIR(status->st_mode) && (status->st_mode & S_IRWXU) != S_IRWXU) {
+    ::fchmodat(get_descriptor(), name, S_IRWXU, 0);
+  }
   const std::optional<Directory> directory = open_below(std::string(name) + '/');
   if (!directory) {
     remove_file(name);
     return;
   }
-  ::fchmod(directory->get_descriptor(), S_IRWXU);  // Build tools leave read-only directories.
   for (const std::string& child : directory->list_names()) {
     directory->remove_recursively(child.c_str());
   }

@@ -71,12 +71,23 @@ bool has_file_monitor(const Config& config) {
   return !monitor.empty() && try_parse_config_bool(monitor) != false;
 }
 
+// Lists the paths that differ from the index. `git diff-files` would expand a sparse index, which
+// reads every tree outside the profile. The options override the settings of `git diff`.
+std::vector<std::string> list_changed_paths(const GitDirectory& directory,
+                                            const std::vector<std::string>& arguments) {
+  GitCommand command{{"--literal-pathspecs", "-c", "diff.autoRefreshIndex=false", "-c",
+                      "diff.ignoreSubmodules=untracked", "diff", "--name-only", "-z",
+                      "--no-renames", "--no-relative", "-O/dev/null"}};
+  std::ranges::copy(arguments, std::back_inserter(command.arguments));
+  return absl::StrSplit(run_git(directory, command), '\0', absl::SkipEmpty());
+}
+
 // Returns the records that Git's file monitor does not prove unchanged. A mount has one.
 std::vector<IndexRecord> list_unproved_records(const GitDirectory& directory,
                                                const EncodedIndex& index) {
-  const Bytes output = run_git(
-      directory, {.arguments = {"diff-files", "--name-only", "-z", "--ignore-submodules=dirty"}});
-  const absl::flat_hash_set<std::string> paths = absl::StrSplit(output, '\0');
+  const std::vector<std::string> changed =
+      list_changed_paths(directory, {"--ignore-submodules=dirty"});
+  const absl::flat_hash_set<std::string> paths(changed.begin(), changed.end());
   std::vector<IndexRecord> records;
   std::ranges::copy_if(index.records, std::back_inserter(records), [&](const IndexRecord& record) {
     const std::string_view path = record.get_path();
@@ -245,12 +256,10 @@ void add_changed_submodules(const LocalRepository& repository, LocalChanges& cha
   if (changes.submodules.empty()) {
     return;
   }
-  GitCommand command{
-      {"--literal-pathspecs", "diff-files", "--name-only", "--diff-filter=M", "-z", "--"}};
-  std::ranges::copy(changes.submodules, std::back_inserter(command.arguments));
-  const std::vector<std::string> paths =
-      absl::StrSplit(run_git(repository.get_directory(), command), '\0', absl::SkipEmpty());
-  std::ranges::copy(paths, std::back_inserter(changes.modified));
+  std::vector<std::string> arguments = {"--diff-filter=M", "--"};
+  std::ranges::copy(changes.submodules, std::back_inserter(arguments));
+  std::ranges::copy(list_changed_paths(repository.get_directory(), arguments),
+                    std::back_inserter(changes.modified));
   sort_and_deduplicate(changes.modified);
 }
 
