@@ -30,9 +30,10 @@ def test_status_does_not_expand_a_directory_past_the_limits(origin):
     source = origin.source
     inside = tree = source.resolve_revision(f"{parent}:inside")
     for _ in range(40):
-        tree = source.get_output("mktree", input=f"040000 tree {tree}\ta\n040000 tree {tree}\tb\n")
+        listing = f"040000 tree {tree}\ta\n040000 tree {tree}\tb\n"
+        tree = source.get_output("mktree", stdin=listing)
     listing = f"040000 tree {inside}\tinside\n040000 tree {tree}\toutside\n"
-    root = source.get_output("mktree", input=listing)
+    root = source.get_output("mktree", stdin=listing)
     commit = source.get_output("commit-tree", "-m", "large", "-p", parent, root)
     origin.push(f"{commit}:refs/heads/main")
     workspace = origin.clone("--virtual", "--sparse-file", origin.write_sparse_file("inside"))

@@ -356,8 +356,13 @@ void remove_special_files(const GitDirectory& directory, const git::SparseProfil
       const fs::file_status status = fs::symlink_status(directory.work_tree / path);
       const std::optional<Directory> parent = root.open_below(get_parent_prefix(path));
       if (parent && (name == ".git" || is_other(status))) {
+        const bool was_unreadable =
+            is_directory(status) && is_access_denied(directory.work_tree / path);
         parent->remove_recursively(name.c_str());
         parent->sync();
+        if (was_unreadable) {
+          run_git_clean(directory, scope);  // Git could not remove the directories above it.
+        }
       } else if (is_directory(status)) {
         if (is_access_denied(directory.work_tree / path)) {
           fs::permissions(directory.work_tree / path, fs::perms::owner_all, fs::perm_options::add);
