@@ -77,6 +77,10 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   if (request.affinity) {
     request_.headers.set(wire::kAffinityHeader, std::to_string(*request.affinity));
   }
+  if (refusal_time_) {
+    const auto age = std::chrono::ceil<Milliseconds>(Clock::now() - *refusal_time_);
+    request_.headers.set(net::kRefusalAgeHeader, std::to_string(age.count()));
+  }
   if (request.needs_idle_node || remote_.options.needs_idle_node) {
     request_.headers.set(wire::kIfIdleHeader, "1");
   }

@@ -26,6 +26,9 @@ class Remote::Attempt final : public Source {
   void set_remaining_retry_time(Milliseconds time) { remaining_retry_time_ = time; }
   Milliseconds get_remaining_retry_time() const { return remaining_retry_time_; }
 
+  // When a node first refused the request as overloaded. The request keeps its age from then on.
+  void set_refusal_time(std::optional<Clock::time_point> time) { refusal_time_ = time; }
+
   // Sends the request and waits for the response header. Throws the node's error, if any.
   void open(const RemoteRequest& request, Milliseconds stall_timeout);
   size_t read(MutableByteView buffer) override;
@@ -84,6 +87,7 @@ class Remote::Attempt final : public Source {
   bool is_refused_ = false;
   bool may_have_effect_ = false;
   bool is_queue_advancing_ = false;
+  std::optional<Clock::time_point> refusal_time_;
   bool has_other_history_ = false;
   std::optional<std::string> redirect_url_;
 };

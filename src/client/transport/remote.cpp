@@ -293,6 +293,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
                               TransferTurn& turn) {
   RetryPolicy policy = create_retry_policy();
   int redirect_count = 0;
+  std::optional<Clock::time_point> refusal_time;
   bool has_other_choice = state_->nodes.get_count() > 1 && !request.is_for_tracker;
   while (true) {
     if (turn.acquire_if_serial()) {
@@ -311,6 +312,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     Attempt attempt(*state_, *node, redirect_token,
                     is_first_choice ? kFirstChoiceConnectTimeout : policy.get_connect_timeout());
     attempt.set_remaining_retry_time(policy.get_remaining_time());
+    attempt.set_refusal_time(refusal_time);
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
       run(attempt);
@@ -332,6 +334,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       state_->mark_failed(*node, error.get_code());
       if (error.get_code() == ErrorCode::overloaded) {
         turn.record_refusal();
+        refusal_time = refusal_time.value_or(Clock::now());
       }
       if (is_first_choice && kind == FailureKind::silent) {
         continue;  // It gets the full time after the other nodes.

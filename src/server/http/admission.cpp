@@ -26,6 +26,7 @@ constexpr size_t kDefaultSmallSlotCount = 1024;
 constexpr uint64_t kMaxSmallPackBytes = 4 * kMebibyte;
 // A long transfer counts as this old, so it cannot starve the syncs that start later.
 constexpr std::chrono::seconds kMaxSeniority{15};
+constexpr Milliseconds kMaxRefusalAge = std::chrono::hours(24);
 // A push or a ref read cannot be recognized before its TLS handshake, so bulk requests leave the
 // cores to the queued handshakes. The limit keeps endless handshakes from stopping them.
 constexpr std::chrono::seconds kMaxHandshakeWait{2};
@@ -39,6 +40,19 @@ uint64_t compute_default_budget() {
 size_t compute_max_outage_waiter_count(const AdmissionOptions& options) {
   return std::min(options.limits[static_cast<size_t>(CostClass::small)].max_admitted_count,
                   options.limits[static_cast<size_t>(CostClass::bulk)].max_admitted_count);
+}
+
+Requester make_requester(net::Request& request, const OutageHandler& outage_handler) {
+  Requester requester{request.identity, &request.body, &outage_handler,
+                      std::max(request.burst_start_time, Clock::now() - kMaxSeniority)};
+  // Without its age, a refused request would lose to the running transfers in every attempt.
+  if (const auto age_ms =
+          parse_unsigned(request.headers.find(net::kRefusalAgeHeader).value_or(""))) {
+    const Milliseconds age(std::min<uint64_t>(*age_ms, kMaxRefusalAge.count()));
+    requester.start_time = std::min(requester.start_time, Clock::now() - age);
+    requester.was_refused = true;
+  }
+  return requester;
 }
 
 }  // namespace
@@ -82,8 +96,7 @@ AdmissionController::RequestScope::RequestScope(AdmissionController& admission,
     : admission_(admission),
       response_(response),
       outage_wait_(admission.outage_budget_, response),
-      requester_{request.identity, &request.body, &outage_wait_,
-                 std::max(request.burst_start_time, Clock::now() - kMaxSeniority)},
+      requester_(make_requester(request, outage_wait_)),
       memory_(admission.memory_, requester_, [&response] { response.check_client_connected(); }) {
   {
     const std::scoped_lock lock(admission.mutex_);

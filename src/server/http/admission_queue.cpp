@@ -26,7 +26,7 @@ AdmissionQueue::Slot AdmissionQueue::acquire(const Requester& requester,
   if (has_free_slot() && !is_at_share(usage)) {
     return occupy_slot(requester, usage);
   }
-  Waiter waiter{requester, usage, policy.has_keepalives};
+  Waiter waiter{requester, usage, policy.has_keepalives, policy.deadline != Deadline::max()};
   const auto displaced = waiters_.size() < limits_.max_queued_count
                              ? std::nullopt
                              : std::optional(find_displaced_waiter(requester, usage));
@@ -209,7 +209,26 @@ AdmissionQueue::WaiterList::iterator AdmissionQueue::find_displaced_waiter(
   }
   const bool gives_way = (*candidate)->usage.queued_count > usage.queued_count + 1 ||
                          (requester.is_received() && !(*candidate)->is_received);
-  return gives_way ? std::prev(candidate.base()) : waiters_.end();
+  return gives_way ? std::prev(candidate.base()) : find_younger_waiter(requester, usage);
+}
+
+AdmissionQueue::WaiterList::iterator AdmissionQueue::find_younger_waiter(const Requester& requester,
+                                                                         const Usage& usage) {
+  auto youngest = waiters_.end();
+  if (!requester.was_refused || !requester.is_received()) {
+    return youngest;
+  }
+  Clock::time_point max_start_time = requester.start_time;
+  for (auto position = waiters_.begin(); position != waiters_.end(); ++position) {
+    const Waiter& waiter = **position;
+    if (waiter.can_retry && !waiter.has_keepalives &&
+        waiter.usage.queued_count >= usage.queued_count &&
+        waiter.requester.start_time > max_start_time) {
+      max_start_time = waiter.requester.start_time;
+      youngest = position;
+    }
+  }
+  return youngest;
 }
 
 bool AdmissionQueue::has_overflow_capacity() const {

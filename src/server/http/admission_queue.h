@@ -47,6 +47,7 @@ struct AdmissionStatistics {
 // slots. A waiting request evicts stalled uploads. In a full queue a new request displaces one of
 // an identity that has more of them queued, or, if it has arrived whole, one that has not. If
 // that one has keepalives it stays, and the queue grows past its limit, by at most a quarter.
+// Otherwise a request that was refused before displaces the youngest one whose client retries.
 //
 // When slots are scarce, the queue parks the holders that are stalled in a remote read
 // (util/outage.h). They go on, but hold no slot any more. At most `max_admitted_count` are parked,
@@ -85,6 +86,7 @@ class AdmissionQueue {
     const Requester& requester;
     Usage& usage;  // Valid while the waiter is queued.
     const bool has_keepalives;
+    const bool can_retry;  // Whether its client repeats a refused request.
     const bool is_received = requester.is_received();
     std::condition_variable decided;
     std::optional<Slot> slot;
@@ -105,6 +107,7 @@ class AdmissionQueue {
   void admit_waiters();
   // Returns the end if no waiter is to be displaced by `requester`.
   WaiterList::iterator find_displaced_waiter(const Requester& requester, const Usage& usage);
+  WaiterList::iterator find_younger_waiter(const Requester& requester, const Usage& usage);
   bool has_overflow_capacity() const;
   void dequeue(WaiterList::iterator position);
   void erase_if_unused(const std::string& identity);

@@ -14,6 +14,8 @@ struct Requester {
   net::RequestBody* body = nullptr;               // Null for work that the node does by itself.
   const OutageHandler* outage_handler = nullptr;  // Likewise.
   Clock::time_point start_time = Clock::now();    // Of the sync that the request belongs to.
+  // Whether a node has refused it before. `start_time` is then no later than that refusal.
+  bool was_refused = false;
 
   bool is_received() const { return body == nullptr || body->is_received(); }
 };
