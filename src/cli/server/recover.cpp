@@ -6,6 +6,7 @@
 #include "replication/model/history.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/refs.h"
+#include "replication/model/retention.h"
 #include "replication/voter/cluster_recovery.h"
 #include "server/node/config.h"
 #include "server/tier/s3_bucket.h"
@@ -104,7 +105,7 @@ std::optional<std::string_view> report_avoidable_losses(
     const replication::ClusterRecovery& recovery, const replication::ReplicaOptions& replica,
     const RecoverOptions& options) {
   std::optional<std::string_view> missing_option;
-  if (const Milliseconds retention = recovery.get_retention_of_other_voters();
+  if (const Milliseconds retention = get_announced_retention(recovery.get_state());
       retention > replica.retention) {
     fmt::print(
         "\nThe cluster's retention is {0}, and this voter's is {1}. Older ref values and deleted\n"

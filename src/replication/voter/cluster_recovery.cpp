@@ -7,7 +7,6 @@
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"
-#include "replication/model/retention.h"
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "replication/rejoin/membership_file.h"
@@ -109,16 +108,6 @@ Membership ClusterRecovery::get_replaced_membership() const {
     std::ranges::copy(record->membership.members, std::back_inserter(membership.members));
   }
   return membership;
-}
-
-Milliseconds ClusterRecovery::get_retention_of_other_voters() const {
-  Milliseconds longest{0};
-  for (const Member& voter : get_membership(state_).list_voters()) {
-    if (voter.name != options_.self.name) {
-      longest = std::max(longest, get_announced_retention(state_, voter.name));
-    }
-  }
-  return longest;
 }
 
 // `init` lists the existing voters in the configuration of every new node, a clone's too, so their

@@ -34,8 +34,6 @@ class ClusterRecovery {
   bool is_configured_as_old_member() const;
   // The old cluster's members, with those that the membership file has added since the disk's time.
   Membership get_replaced_membership() const;
-  // The longest period that one of the voters which the recovery drops has announced.
-  Milliseconds get_retention_of_other_voters() const;
   const std::vector<IncompleteRepository>& get_incomplete_repositories() const {
     return incomplete_repositories_;
   }
