@@ -1,10 +1,16 @@
 """The checks of `member add` and `member remove` use the new voter's own settings and data."""
 
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support import run_weir, wait_until
-from support.voters import set_retention, start_new_voter, wait_for_log_line
+from support.packs import push_change
+from support.programs import find_program, run_command
+from support.voters import read_ref, set_retention, start_new_voter, wait_for_log_line
+
+MAIN = "refs/heads/main"
 
 
 def run_admin(node, *arguments, check=True):
@@ -13,7 +19,8 @@ def run_admin(node, *arguments, check=True):
 
 def restart_with_config(node, text):
     """Restarts a node that is not a member."""
-    node.stop()
+    if node.pid is not None:
+        node.stop()
     node.config.write_text(text)
     offset = node.log.stat().st_size
     node.start(wait=False)
@@ -70,3 +77,26 @@ def test_a_slow_store_does_not_hide_a_wrong_prefix(start_project):
 
     refusal = run_admin(first, "member", "add", second.url, check=False)
     assert "cannot use the object store" in refusal.stderr
+
+
+@pytest.mark.parametrize("deleted_directories", [["etcd"], ["etcd", "state"]])
+def test_a_clone_of_a_clone_adds_a_voter_of_the_original(start_cluster, deleted_directories):
+    cluster = start_cluster(voters=2)
+    (survivor, former), name = cluster.voters, cluster.create_repository()
+    tip = push_change(survivor.get_repository_url(name), MAIN, b"first")[0].id
+    for node in cluster.voters:
+        node.stop()
+    segment_inodes = {path: path.stat().st_ino for path in former.data_dir.glob("**/*.segment")}
+    recover = [find_program("weir-server"), "recover", "--config", survivor.config]
+    for _ in range(2):
+        run_command([*recover, "--accept-data-loss", "--clone"])
+    survivor.start()
+    for directory in deleted_directories:
+        shutil.rmtree(former.data_dir / directory)
+    restart_with_config(former, former.config.read_text())
+
+    run_admin(survivor, "member", "add", former.url)
+
+    assert read_ref(former, name, MAIN) == tip
+    assert segment_inodes
+    assert {path: path.stat().st_ino for path in segment_inodes} == segment_inodes

@@ -12,6 +12,7 @@ constexpr Table<HistoryId> kHistoryId{TableId::history_id};
 constexpr Table<HistoryId> kFirstHistoryId{TableId::first_history_id};
 constexpr Table<std::vector<std::string>> kReplacedVoterUrls{TableId::replaced_voter_urls};
 constexpr Table<std::vector<ReplacedHistory>> kReplacedHistories{TableId::replaced_histories};
+constexpr Table<HistoryId> kOriginalClusters{TableId::original_clusters};
 constexpr Table<uint64_t> kCloneRound{TableId::clone_round};
 
 // More than the abandoned history can have added to any counter.
@@ -40,6 +41,11 @@ HistoryId get_history_id(const State& state) {
 
 HistoryId get_first_history_id(const State& state) {
   return state.find(kFirstHistoryId.make_key()).value_or(get_history_id(state));
+}
+
+bool descends_from_cluster(const State& state, HistoryId first_id) {
+  return first_id == get_first_history_id(state) ||
+         state.find(kOriginalClusters.make_key(first_id.value)).has_value();
 }
 
 void begin_history(State& state, uint64_t min_recovery_number) {
@@ -75,6 +81,8 @@ void declare_replacement(State& state, const Membership& old_membership) {
 }
 
 void declare_clone(State& state) {
+  const HistoryId original_id = get_first_history_id(state);
+  state.put(kOriginalClusters.make_key(original_id.value), original_id);
   state.put(kFirstHistoryId.make_key(), get_history_id(state));
   state.put(kReplacedVoterUrls.make_key(), std::vector<std::string>());
   state.erase(kReplacedHistories.make_key());

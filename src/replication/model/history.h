@@ -35,6 +35,9 @@ struct HistoryId {
 HistoryId get_history_id(const State& state);
 // The id of the cluster's earliest history that had one. A recovery keeps it.
 HistoryId get_first_history_id(const State& state);
+// Whether `state` is of the cluster whose first history is `first_id`, or of a clone of it,
+// directly or not. Clones that release 0.3.0 made have no record of their originals.
+bool descends_from_cluster(const State& state, HistoryId first_id);
 
 // For a recovery: makes `state` the origin of a new, random history at kSupportedFormatLevel. Every
 // earlier watch position becomes invalid, and the object store's objects become inherited. The new

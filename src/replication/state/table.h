@@ -67,6 +67,7 @@ enum class TableId : uint8_t {
   clone_round = 65,
   replaced_histories = 66,
   restore_parts = 67,
+  original_clusters = 68,
   erased_repositories = 70,
   last_backup = 71,
   former_default_branches = 72,

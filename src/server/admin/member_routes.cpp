@@ -43,12 +43,16 @@ using CatalogPrefixes = std::vector<CatalogPrefix>;
 // Of a node's applied state. The id is zero on a new node.
 struct MemberHistory {
   replication::HistoryId id;
+  replication::HistoryId first_id;
   uint64_t recovery_count = 0;
 
   static MemberHistory read(const replication::State& state) {
-    return {get_history_id(state), count_recoveries(get_membership(state))};
+    return {get_history_id(state), get_first_history_id(state),
+            count_recoveries(get_membership(state))};
   }
-  static auto get_fields(auto& self) { return std::tie(self.id, self.recovery_count); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.first_id, self.recovery_count);
+  }
 };
 
 template <typename Value>
@@ -177,7 +181,14 @@ void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& nod
       throw;
     }
   }
-  const MemberHistory own = MemberHistory::read(*parts.replica.get_state());
+  const replication::StatePtr state = parts.replica.get_state();
+  const MemberHistory own = MemberHistory::read(*state);
+  if (history.id != replication::HistoryId{} && !descends_from_cluster(*state, history.first_id)) {
+    throw Error(ErrorCode::conflict,
+                "node {} has the data of history {}, which belongs to another cluster. Stop it, "
+                "and give it an empty data directory",
+                quote_text(node.name), history.id.to_hex());
+  }
   if (history.id != replication::HistoryId{} && history.id != own.id &&
       (has_etcd_log || history.recovery_count >= own.recovery_count)) {
     throw refuse(fmt::format("has the data of history {}, and this cluster is in history {}",
