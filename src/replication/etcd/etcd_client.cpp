@@ -130,10 +130,15 @@ EtcdClient::EtcdClient(const ReplicaOptions& options)
       quota_bytes_(options.etcd.quota_bytes),
       http_({.tls = options.tls}) {}
 
+Deadline EtcdClient::get_control_deadline() const {
+  return read_latency_.extend_deadline(get_deadline_after(kControlTimeout));
+}
+
 // etcd's NOSPACE alarm refuses a put after Raft has committed it, and a member that restarts after
 // the alarm may apply that put. So the quota is enforced before the proposal, and nothing is
 // proposed during an alarm, which a member of a release before 0.4.0 can still raise.
 void EtcdClient::append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) {
+  deadline = read_latency_.extend_deadline(deadline);
   const EtcdStatus status = read_status(deadline, stop_token);
   if (status.has_alarm) {
     throw Error(ErrorCode::unavailable, "etcd's NOSPACE alarm is raised");
@@ -157,11 +162,13 @@ EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_to
       {"success", Json::array({{{"request_range", make_bounds_request()}}})},
       {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
   const Clock::time_point start = Clock::now();
-  const Json result = call_gateway(http_, url_ + "kv/txn", transaction, deadline, stop_token);
+  const Json result = call_gateway(http_, url_ + "kv/txn", transaction,
+                                   read_latency_.extend_deadline(deadline), stop_token);
   const Json& responses = get_field(result, "responses");
   if (!responses.is_array() || responses.size() != 1) {
     throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
   }
+  read_latency_.record_success(start);
   record_read({start, get_raft_term(result)});
   return Bounds::parse(get_field(responses.front(), "response_range"));
 }
@@ -182,7 +189,7 @@ LogPosition EtcdClient::read_head(Deadline deadline, const std::stop_token& stop
 
 void EtcdClient::follow(const LogPosition& position, EntryVisitor visitor,
                         const std::stop_token& stop_token) {
-  const Bounds bounds = read_bounds(get_deadline_after(kControlTimeout), stop_token);
+  const Bounds bounds = read_bounds(get_control_deadline(), stop_token);
   if (position.sequence < bounds.origin.sequence) {
     throw Error(ErrorCode::expired, "the log begins after entry {}", bounds.origin.sequence);
   }
@@ -217,7 +224,7 @@ void EtcdClient::follow(const LogPosition& position, EntryVisitor visitor,
 }
 
 void EtcdClient::trim(Sequence sequence, const std::stop_token& stop_token) {
-  const Deadline deadline = get_deadline_after(kControlTimeout);
+  const Deadline deadline = get_control_deadline();
   // Only the origin matters, which never changes.
   const Bounds bounds = Bounds::parse(
       call_gateway(http_, url_ + "kv/range", make_bounds_request(), deadline, stop_token));
@@ -230,11 +237,11 @@ void EtcdClient::trim(Sequence sequence, const std::stop_token& stop_token) {
 
 void EtcdClient::set_origin(const LogPosition& position) {
   call_gateway(http_, url_ + "kv/put", make_put(kOriginKey, wrap_in_envelope(serialize(position))),
-               get_deadline_after(kControlTimeout));
+               get_control_deadline());
 }
 
 EtcdStatus EtcdClient::read_status(const std::stop_token& stop_token) {
-  return read_status(get_deadline_after(kControlTimeout), stop_token);
+  return read_status(get_control_deadline(), stop_token);
 }
 
 EtcdStatus EtcdClient::read_status(Deadline deadline, const std::stop_token& stop_token) {
@@ -255,8 +262,8 @@ void EtcdClient::defragment(const std::stop_token& stop_token) {
 
 void EtcdClient::clear_space_alarms(const std::stop_token& stop_token) {
   const auto call = [&](const Json& request) {
-    return call_gateway(http_, url_ + "maintenance/alarm", request,
-                        get_deadline_after(kControlTimeout), stop_token);
+    return call_gateway(http_, url_ + "maintenance/alarm", request, get_control_deadline(),
+                        stop_token);
   };
   const Json response = call({{"action", "GET"}, {"alarm", "NOSPACE"}});
   for (const Json& alarm : get_field(response, "alarms")) {
@@ -274,24 +281,24 @@ void EtcdClient::transfer_leadership(uint64_t member_id) {
 }
 
 std::vector<EtcdMember> EtcdClient::list_members() {
-  return parse_members(call_gateway(http_, url_ + "cluster/member/list", Json::object(),
-                                    get_deadline_after(kControlTimeout)));
+  return parse_members(
+      call_gateway(http_, url_ + "cluster/member/list", Json::object(), get_control_deadline()));
 }
 
 std::vector<EtcdMember> EtcdClient::add_learner(const std::string& peer_url) {
   return parse_members(call_gateway(http_, url_ + "cluster/member/add",
                                     {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}},
-                                    get_deadline_after(kControlTimeout)));
+                                    get_control_deadline()));
 }
 
 void EtcdClient::promote_member(uint64_t member_id) {
   call_gateway(http_, url_ + "cluster/member/promote", make_member_request(member_id),
-               get_deadline_after(kControlTimeout));
+               get_control_deadline());
 }
 
 void EtcdClient::remove_member(uint64_t member_id) {
   call_gateway(http_, url_ + "cluster/member/remove", make_member_request(member_id),
-               get_deadline_after(kControlTimeout));
+               get_control_deadline());
 }
 
 }  // namespace weir::replication

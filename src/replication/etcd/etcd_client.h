@@ -10,6 +10,7 @@
 
 #include "net/http_client.h"
 #include "replication/log/log.h"
+#include "replication/log/recent_latency.h"
 #include "replication/options/replica_options.h"
 
 namespace weir::replication {
@@ -78,6 +79,7 @@ class EtcdClient final : public Log {
   void remove_member(uint64_t member_id);
 
  private:
+  Deadline get_control_deadline() const;
   struct Bounds;
   Bounds read_bounds(Deadline deadline, const std::stop_token& stop_token);
   void record_read(const EtcdRead& read);
@@ -87,7 +89,8 @@ class EtcdClient final : public Log {
   const Milliseconds election_timeout_;
   const uint64_t quota_bytes_;
   net::HttpClient http_;
-  mutable std::mutex mutex_;  // Guards `last_read_`.
+  RecentLatency read_latency_;  // Extends the deadline of each call that may wait for a sync.
+  mutable std::mutex mutex_;    // Guards `last_read_`.
   EtcdRead last_read_;
 };
 

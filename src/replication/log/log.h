@@ -51,7 +51,11 @@ class AttemptTimeout {
   explicit AttemptTimeout(Milliseconds initial_timeout) : initial_timeout_(initial_timeout) {}
 
   Milliseconds get() const {
-    return initial_timeout_ * (timeout_count_ < kShortAttemptCount ? 1 : kSlowFactor);
+    if (timeout_count_ < kShortAttemptCount) {
+      return initial_timeout_;
+    }
+    // The longest timeout alternates with a shorter one, since a lost request waits for all of it.
+    return initial_timeout_ * kSlowFactor * (1 + (timeout_count_ - kShortAttemptCount) % 2);
   }
   // Only an attempt that ran into its `deadline` counts. The margin allows for rounded timers.
   void record_failure(Deadline deadline) {

@@ -4,6 +4,8 @@ namespace weir::replication {
 namespace {
 
 constexpr std::chrono::seconds kHeadRereadInterval{1};
+// A caller with a shorter timeout has other work to do if the barrier is slow.
+constexpr Milliseconds kMinExtendedTimeout{900};
 
 }  // namespace
 
@@ -14,6 +16,10 @@ ReadBarrier::ReadBarrier(Log& log, const AppliedState& applied_state, Millisecon
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 StatePtr ReadBarrier::read_current_state(Deadline deadline) {
+  if (deadline > get_deadline_after(kMinExtendedTimeout)) {
+    // The caller waits for the round in progress, and then for its own.
+    deadline = round_latency_.extend_deadline(deadline, /*call_count=*/2);
+  }
   Sequence head_sequence = wait_for_head(deadline);
   const auto get_step_deadline = [&] {
     return std::min(deadline, get_deadline_after(kHeadRereadInterval));
@@ -80,10 +86,12 @@ void ReadBarrier::run(const std::stop_token& stop_token) {
 
 bool ReadBarrier::run_round(uint64_t round, const std::stop_token& stop_token) {
   const LogPosition applied_position = applied_state_.get()->get_position();
-  const Deadline deadline = get_deadline_after(attempt_timeout_.get());
+  const Clock::time_point start_time = Clock::now();
+  const Deadline deadline = round_latency_.extend_deadline(start_time + attempt_timeout_.get());
   try {
     const LogPosition head = log_.read_head(deadline, stop_token);
     check_not_diverged(applied_position, head);
+    round_latency_.record_success(start_time);
     const std::scoped_lock lock(mutex_);
     completed_round_ = round;
     head_sequence_ = head.sequence;

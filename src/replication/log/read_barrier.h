@@ -4,6 +4,7 @@
 
 #include "replication/log/applied_state.h"
 #include "replication/log/log.h"
+#include "replication/log/recent_latency.h"
 
 namespace weir::replication {
 
@@ -14,7 +15,8 @@ class ReadBarrier {
   // `log` and `applied_state` must outlive the barrier.
   ReadBarrier(Log& log, const AppliedState& applied_state, Milliseconds attempt_timeout);
 
-  // Throws unavailable at `deadline` and after stop().
+  // Throws unavailable at `deadline` and after stop(). While rounds succeed slowly, a `deadline`
+  // that is a second or more away is extended to leave time for them.
   StatePtr read_current_state(Deadline deadline);
 
   // The first half of read_current_state(): returns the sequence that it would wait for.
@@ -34,6 +36,7 @@ class ReadBarrier {
   Log& log_;
   const AppliedState& applied_state_;
   AttemptTimeout attempt_timeout_;  // Used by `thread_` only.
+  RecentLatency round_latency_;
   std::atomic<Clock::time_point> last_success_time_;
 
   std::mutex mutex_;

@@ -25,7 +25,8 @@ constexpr int kMaxCommitAttempts = 8;
 // A segment of this size is sent on while the push is still arriving. A smaller one waits for the
 // checks of the ref updates, so that a refused push leaves no file.
 constexpr uint64_t kMinEarlyTransferBytes = 16 * kMebibyte;
-constexpr Milliseconds kSpoolDelay{1000};
+// Short enough that the read barrier never extends it (ReadBarrier::read_current_state()).
+constexpr Milliseconds kSpoolDelay{800};
 
 prometheus::Counter& add_push_counter(Metrics& metrics, const std::string& outcome) {
   return metrics.add_counter("weir_pushes_total", "Pushes that this node executed",

@@ -1,0 +1,32 @@
+# Slow syncs on every voter stopped ref reads
+
+**Found by** a model that had not written the code, testing the core with a record of requests. With 300 ms added to each sync of etcd,
+4 or 5 of 6 ref reads got 503 on an idle cluster. It was a regression: 0.3.0 served them.
+
+**Cause.** A read of the head is now a Raft proposal, so it waits for syncs. An attempt had 300 ms, at most 1.2 s, and each success reset that.
+Abandoned proposals still ran, ahead of the next attempt. Other timeouts also assumed that a read needs no sync.
+
+**Fix.** `RecentLatency` remembers how long successful reads have lately taken, and extends deadlines in two places: `EtcdClient` and `ReadBarrier`.
+To get a first success, attempts alternate between 1.2 s and 2.4 s after five timeouts. A read under 100 ms ends the extension, so failover on healthy disks keeps its timing.
+No safety rule depends on these deadlines: the age of a barrier counts from its start.
+
+| Fixed timeout | Effect of a slow sync | Now |
+|---|---|---|
+| A barrier's round and an append, 300 ms | Reads fail, and entries are repeated | Extended |
+| The quorum probe, 2 s | The leader's tasks stop | Extended |
+| The start of `follow` and etcd's control calls, 2 s | The node follows no log, and members do not change | Extended |
+| The barrier in an edge's long poll, 1 s | The edge leaves its voter, which cancels its own barrier | Extended |
+| The barriers of an edge's search for a writable voter (1.5 s), readiness and watches (2 s), loading, tokens and a member's replacement (1 s), and holdings (2.5 s) | Each fails for as long as the disks are slow | Extended |
+| The barrier before a push is spooled | The push is spooled, which is its purpose | Never extended; 800 ms in place of 1 s |
+| A peer's head in `compare_heads`, 2 s | That comparison is skipped. Reads and publication still need a majority | Unchanged |
+| Confirmation of entries, 3 s | It is repeated | Unchanged |
+| The latency monitor's probes, 1 and 2 s | They only rank voters | Unchanged |
+| A request's 10 s, a member change's 5 s for a peer, and a replacement's 6 s | An error, or a repetition | Unchanged |
+
+**Rejected.** Doubling without a limit lets one lost request delay the recovery from a long outage. Accepting the late answer of an abandoned
+attempt needs concurrent rounds through `MajorityLog`, and would leave the other timeouts.
+
+**Limit and cost.** With 500 ms added, a voter took a push, but the edge's ref read still failed. An edge's barrier waits for up to
+two barriers of a voter, each of up to two rounds, within 10 s. If the leader dies while the disks are slow, one attempt can wait for up to 7 s.
+
+**Tests:** the cases `slow-syncs-stop-reads` and `slow-syncs-stop-edge`. The second failed before the fix, and passed 6 of 6 runs after it.
