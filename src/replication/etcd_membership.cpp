@@ -142,7 +142,11 @@ bool reconcile_etcd_members(EtcdClient& etcd, VoterClient& peers, Replica& repli
   }
   const Membership membership = get_membership(*replica.read_current_state());
   const std::vector<EtcdMember> members = etcd.list_members();
-  for (const Member& voter : membership.list_voters()) {
+  // A removal throws while it waits for a promotion, so it comes last.
+  std::vector<Member> voters = membership.list_voters();
+  std::ranges::stable_partition(
+      voters, [](const Member& voter) { return voter.phase != MemberPhase::leaving; });
+  for (const Member& voter : voters) {
     const EtcdMember* member = find_etcd_member(members, voter);
     const bool is_leaving = voter.phase == MemberPhase::leaving;
     if (member == nullptr) {
