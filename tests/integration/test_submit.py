@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import run_weir
+from support.metering_proxy import ScriptedProxy
 from support.users import HERO, User
 
 SUBMIT = "HEAD:refs/submit/main"
@@ -392,3 +393,23 @@ def test_commit_that_was_replayed_on_an_unmerged_branch_lands(alice, bob):
     alice.push("HEAD:refs/submit/team")
     alice.run_weir("submit")
     assert list_subjects(alice) == ["Edit", "Change files"]
+
+
+def test_refusal_names_its_cause_after_lost_responses(cluster, alice, bob):
+    land(bob, {"src/other.c": "theirs"})
+    alice.clone.commit_files({"src/other.c": "ours"})
+    statuses = []
+
+    def drop_two_responses(request, forward):
+        response = forward()
+        if request.path.endswith("/git-receive-pack"):
+            statuses.append(response[0])
+            if len(statuses) <= 2:  # The second copy finalizes the refusal.
+                return 503, b"the response was lost"
+        return response
+
+    with ScriptedProxy(cluster, drop_two_responses) as proxy:
+        alice.env = {"http_proxy": proxy.url}
+        error = alice.get_weir_error("submit")
+    assert statuses == [200, 200, 200]
+    assert "src/other.c" in error and "an earlier copy" not in error

@@ -108,9 +108,6 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
     result.set_has_landed_before(true);
     return result;
   }
-  if (is_push_finalized(*snapshot_.state, snapshot_.record.id, {request.nonce()})) {
-    throw Error(ErrorCode::invalid_input, "an earlier copy of the submit was refused");
-  }
 
   IdList commits = list_unlanded_commits(submitted_tip, new_commits, request.nonce());
   const bool is_fast_forward = tip_ == stored_tip_ && list_commits(tip_, {submitted_tip}).empty();
@@ -140,6 +137,10 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   const IdList landed_ids = is_fast_forward ? commits : replay_commits(commits, objects);
   if (find_rule(rules_, proto::Rule::PORTABLE_PATHS) != nullptr && !request.is_import()) {
     check_landed_paths(objects, landed_ids.back(), new_commits);
+  }
+  // This comes last, so that a repetition names the cause of the refusal if that still applies.
+  if (is_push_finalized(*snapshot_.state, snapshot_.record.id, {request.nonce()})) {
+    throw Error(ErrorCode::invalid_input, "an earlier copy of the submit was refused");
   }
 
   step.push.updates = {{branch_, tip_, landed_ids.back()}};
