@@ -11,3 +11,7 @@ This does not bound the time in general. Links can be cut so that no voter reach
 The longest time from a push to its visibility was 0.6 to 2.8 s in five short fault runs on an overloaded machine, and 5.65 s in a sixth, with lost disks.
 
 Test: the case `cut-link-hides-push-on-one-voter`.
+
+**A later lead, not reproduced:** a model that read the code suspected that a leader whose node port alone is cut never hands over, since it can ask nobody how many voters they reach. With that port dropped in both directions,
+the leader handed over after 3 s (one run). The rule for a slow leader does it: the leader's latency is then the probe's timeout, and it keeps the others' last answers. It would stay if no voter had answered since its start,
+or if their last latencies were above 200 ms (only read). The others then still serve, but the leader's tasks wait.

@@ -10,3 +10,6 @@ again when it returns. The delay covers the moment between a learner's addition 
 Not covered: a learner whose node answers while its etcd cannot reach the others keeps the slot for most of the time.
 
 Test: `test_a_dead_learner_does_not_keep_a_rebooted_voter_out`. The script that found it had to win a race against the promotion.
+
+**A later lead, only read:** the learner can still be promoted between that second read and the removal, since etcd has no conditional removal. That loses nothing and costs no quorum. The removal is an ordinary change of Raft's configuration,
+and restores the voting members from before the promotion, which had just passed a barrier without the learner. The removed voter then asks for a replacement. Nothing was changed.

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from support import run_weir, send_request, wait_until
-from support.voters import delete_markers, replace_data_directory
+from support.voters import delete_markers, delete_position_file, replace_data_directory
 from support.object_store import StoreProxy
 from support.packs import ZERO_ID, encode_packet, send_push
 from support.programs import find_program, is_sanitized, make_clock_environment, run_command
@@ -339,6 +339,7 @@ def test_objects_of_lost_log_entries_are_kept_and_repair_uses_them(start_project
     # The survivor has the first push in its log, but neither its segment nor any upload's record.
     replace_data_directory(node, tmp_path / "image")
     delete_markers(project.cluster)
+    delete_position_file(node)
     max(node.list_segment_files(), key=lambda path: path.stat().st_size).unlink()
     if cause == "recovery":
         command = [find_program("weir-server"), "recover", "--config", node.config]

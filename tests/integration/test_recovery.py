@@ -9,7 +9,7 @@ from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_p
 from support.programs import find_program, is_sanitized, make_clock_environment, run_command
 from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
 from support.voters import copy_data_directory, find_leader, get_membership_file
-from support.voters import start_new_voter, wait_for_log_line
+from support.voters import delete_position_file, start_new_voter, wait_for_log_line
 
 MAIN = "refs/heads/main"
 MEBIBYTE = 1 << 20
@@ -211,6 +211,7 @@ def test_an_edge_serves_new_objects_after_an_undeclared_rollback(start_cluster, 
     edge.pause()
     replace_data_directory(voter, image)
     delete_markers(cluster)
+    delete_position_file(voter)
     voter.start()
     second = push_change(url, MAIN, b"second", first)[0].id
     while voter.get_metric("weir_log_applied_sequence") <= edge_sequence:

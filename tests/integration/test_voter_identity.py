@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support import run_weir, wait_until
 from support.packs import push_change
+from support.voters import delete_position_file
 from support.voters import copy_data_directory, delete_markers, get_membership_file, read_ref
 from support.voters import replace_data_directory, start_new_voter, wait_for_log_line
 
@@ -34,6 +35,7 @@ def test_founder_of_a_grown_cluster_does_not_go_on_alone(
     delete_markers(cluster)
     if not has_membership_file:
         get_membership_file(founder).unlink()
+        delete_position_file(founder)
     for node in others:
         node.pause()
     offset = founder.log.stat().st_size

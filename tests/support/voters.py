@@ -75,6 +75,11 @@ def get_membership_file(node: Node) -> Path:
     return node.config.with_name(node.config.name + ".membership")
 
 
+def delete_position_file(node: Node) -> None:
+    """Leaves no evidence of a rollback, as a restore of the whole machine does."""
+    Path(f"{get_membership_file(node)}.position").unlink(missing_ok=True)
+
+
 def start_new_voter(cluster: Cluster, reused_name: Optional[str] = None) -> Node:
     """Starts a voter that is not a member yet, on the cluster's next free ports.
 

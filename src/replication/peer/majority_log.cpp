@@ -22,6 +22,7 @@ MajorityLog::MajorityLog(std::string voter_name, Log& member_log, AppliedState& 
       applied_state_(applied_state),
       peers_(peers),
       callbacks_(std::move(callbacks)),
+      position_file_(peers.get_options(), applied_state),
       comparison_task_("head comparison", kComparisonInterval,
                        std::bind_front(&MajorityLog::compare_heads, this)),
       publication_thread_([this](const std::stop_token& stop_token) {
@@ -91,7 +92,9 @@ LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& sto
   std::vector<LogPosition> heads =
       round->wait_for_answers(majority - own_count, deadline, stop_token);
   heads.push_back(own_head);
-  return std::ranges::max(heads, {}, &LogPosition::sequence);
+  const LogPosition head = std::ranges::max(heads, {}, &LogPosition::sequence);
+  position_file_.check_head(head);
+  return head;
 }
 
 void MajorityLog::confirm_entries(const EntryChecksums& entries,

@@ -22,6 +22,7 @@
 
 #include "replication/peer/voter_client.h"
 #include "replication/peer/voter_poll.h"
+#include "replication/rejoin/position_file.h"
 
 namespace weir::replication {
 
@@ -66,6 +67,7 @@ class MajorityLog final : public Log {
   AppliedState& applied_state_;
   VoterClient& peers_;
   const Callbacks callbacks_;
+  PositionFile position_file_;
 
   std::mutex head_mutex_;  // Held for a whole round of `head_poll_`.
   VoterPoll head_poll_;

@@ -17,6 +17,8 @@ class VoterClient {
   // Sends get_membership() to all other members. Failures are ignored.
   void announce_membership(const std::stop_token& stop_token);
 
+  const ReplicaOptions& get_options() const { return options_; }
+
   // The voters of get_membership() except this node, then any other configured voters, which help
   // a node whose state is older than every current voter.
   std::vector<Member> list_other_voters() const;

@@ -14,6 +14,7 @@ take_image() {
   stop_node voter1
   save_image voter1 image
   ln $WORK/voter1.toml.membership $WORK/membership-image # A copy of the blocks keeps the inode.
+  cp $WORK/voter1.toml.membership.position $WORK/position-image
   start_node voter1
   wait_until 40 is_healthy || fail_setup "no restart"
 }
@@ -33,6 +34,7 @@ wait_until 30 read_ref ${URL[voter2]} main || fail_setup "no quorum"
 restore_image voter1 image
 rm $WORK/voter1.toml.membership
 mv $WORK/membership-image $WORK/voter1.toml.membership
+mv $WORK/position-image $WORK/voter1.toml.membership.position
 set_relay_target 0
 start_node voter1
 wait_until 15 read_ref $DIRECT_URL main
