@@ -255,8 +255,8 @@ class MemberChange {
     const bool removes_active_voter =
         std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0 &&
         !remaining.empty();
-    waits_for_data &= removes_active_voter;
-    if (waits_for_data) {
+    const bool is_repeated = find_phase(name) == MemberPhase::leaving;
+    if (waits_for_data && removes_active_voter) {
       wait_for_data(remaining, replication::get_majority(remaining.size()));
       check_bucket_access(parts_, remaining, replication::get_majority(remaining.size()));
       if (remaining.size() == 1) {
@@ -269,9 +269,14 @@ class MemberChange {
     if (!may_shorten_retention) {
       check_retention_is_kept(parts_, name);
     }
+    // An interrupted command must not take effect after the operator's next one.
+    response_.check_client_connected();
     parts_.replica.submit(replication::RemoveMember{name});
     wait_until([&] { return find_phase(name) != MemberPhase::leaving; });
-    if (removes_active_voter && find_phase(name)) {
+    if (!removes_active_voter && !is_repeated) {
+      return;
+    }
+    if (find_phase(name)) {
       throw Error(ErrorCode::conflict, "voter {} has been added again", quote_text(name));
     }
     if (waits_for_data) {
@@ -388,20 +393,39 @@ void handle_add(const MemberRouteParts& parts, net::Request& request, net::Respo
   send_members(response, *parts.replica.get_state());
 }
 
+// Returns false also if this voter cannot read the current membership.
+bool has_membership_version(const MemberRouteParts& parts, uint64_t version) {
+  try {
+    return get_membership(*parts.replica.read_current_state(kPeerTimeout)).version == version;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 // A voter stops following the log before its removal is complete, so another voter takes the call.
 void forward_own_removal(const MemberRouteParts& parts, const net::Request& request,
                          net::Response& response) {
   Error last_error(ErrorCode::conflict, "{} is the last active voter", parts.peers.get_self().name);
-  for (const Peer& voter : parts.replica.get_membership().list_active_voters()) {
+  const replication::Membership membership = parts.replica.get_membership();
+  for (const Peer& voter : membership.list_active_voters()) {
+    bool is_sent = false;
     try {
       if (voter.name != parts.peers.get_self().name) {
         net::ClientRequest forwarded =
             parts.peers.make_request(voter, request.method, request.target);
         forwarded.stall_timeout = kMaxRemovalDuration;
+        forwarded.is_idempotent = false;
+        forwarded.on_send = [&] { is_sent = true; };
+        forwarded.is_server_alive = [&] { return response.is_client_connected(); };
         response.send(net::kJsonContentType, parts.peers.send(voter, forwarded).body);
         return;
       }
     } catch (const Error& error) {
+      response.check_client_connected();
+      // If the removal has begun, it may have been cancelled, and a repetition would undo that.
+      if (is_sent && !has_membership_version(parts, membership.version)) {
+        throw;
+      }
       last_error = error;
     }
   }
