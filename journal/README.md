@@ -160,43 +160,57 @@ later one supersedes says so at its top.
 
 One file for each bug: who found it, how it showed, its cause, the fix, the failed attempts and the test.
 
+- [After a recovery, acknowledged bytes were only in files that no command read](bugs/abandoned-merge-loses-segment.md)
 - [`weir adopt` overwrote the clone's own `gc.pruneExpire`](bugs/adopt-overwrites-prune-expiry.md)
 - [`weir adopt --undo` leaves most settings](bugs/adopt-undo-leaves-settings.md)
+- [Concurrent pushes exhausted a data limit that their budget fitted](bugs/arenas-exhaust-data-limit.md)
 - [One backup under a wrong clock disabled the backup's age](bugs/backup-age-after-wrong-clock.md)
+- [A backup omitted audit entries, or failed, above 96 MiB of state](bugs/backup-of-large-state.md)
 - [One ref that cannot be created fails the whole fetch](bugs/blocked-ref-fails-whole-fetch.md)
 - [A byte order mark in `ca.pem` kept a voter from ever being ready](bugs/byte-order-mark-in-certificate.md)
+- [A cancelled removal took effect again](bugs/cancelled-removal-takes-effect.md)
 - [A large chunked request never counted as received](bugs/chunked-request-never-received.md)
+- [A cleaning sync keeps repositories, pipes and directories outside the profile](bugs/clean-keeps-debris-outside-profile.md)
+- [The cleanup after lost races starved a push of many refs](bugs/cleanup-starves-large-push.md)
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
 - [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
+- [The configuration accepted values that cannot work](bugs/configuration-accepts-unusable-values.md)
 - [A copy of another voter's directory stopped the cluster](bugs/copy-of-another-voter.md)
-- [A crash just after etcd's space alarm loses an acknowledged push (open)](bugs/crash-after-space-alarm.md)
+- [A crash just after etcd's space alarm lost an acknowledged push](bugs/crash-after-space-alarm.md)
+- [A crash at exit in `pthread_detach` had no test](bugs/crash-at-exit-in-pthread-detach.md)
 - [One cut link hid pushes on a voter that reached a majority](bugs/cut-link-hides-pushes.md)
 - [A damaged pack index gave a file another file's bytes](bugs/damaged-pack-index.md)
 - [A dead learner kept other voters out](bugs/dead-learner.md)
 - [An idle member did not defragment its large database](bugs/defragmentation-waits-for-next-write.md)
+- [Deleting someone else's edit branch gets the lock granted](bugs/deleted-edit-branch-frees-lock.md)
 - [A directory stays at the path of a file outside the profile](bugs/directory-at-file-outside-profile.md)
 - [Dropping a voter silently shortened retention](bugs/dropped-voter-shortens-retention.md)
 - [A push relied on a damaged duplicate, and collection deleted the intact one](bugs/duplicate-copies.md)
+- [An edge delayed a small push behind a large one](bugs/edge-delays-small-push.md)
 - [An empty `SessionToken` stopped all access to the object store](bugs/empty-session-token.md)
 - [The names of encodings differ from Git's](bugs/encoding-names-differ-from-git.md)
 - [`repo erase` removed a repository that `repo restore` had just returned](bugs/erase-removes-restored-repository.md)
 - [An erased repository stayed in the object store for up to two days](bugs/erased-repository-in-store.md)
 - [An error printed the token in a remote's URL](bugs/error-shows-password.md)
-- [Eviction damages a clone that borrows a workspace's objects (open)](bugs/evict-damages-reference-clone.md)
+- [Eviction damages a clone that borrows a workspace's objects (fixed in part)](bugs/evict-damages-reference-clone.md)
+- [`weir evict` frees nothing on a full disk (fixed in part)](bugs/evict-frees-nothing-on-full-disk.md)
 - [`weir evict` corrupted a clone without a promisor remote](bugs/evict-without-promisor-remote.md)
 - [Maintenance evicted the blobs of an interrupted sync](bugs/eviction-during-checkout.md)
 - [One failed allocation corrupted the history index](bugs/failed-allocation-corrupts-hash-table.md)
-- [A failed forced sync leaves a filtered file absent (open)](bugs/failed-forced-sync-leaves-filtered-file-absent.md)
+- [A failed forced sync leaves a filtered file absent](bugs/failed-forced-sync-leaves-filtered-file-absent.md)
 - [One voter's failure during a removal stopped the cluster](bugs/failure-during-removal-stops-cluster.md)
 - [A filtered submodule does not fail over](bugs/filtered-submodule-does-not-fail-over.md)
 - [A power loss after a successful sync lost work that Git had written](bugs/flush-omits-git-files.md)
+- [A forced clean failed on a nested repository with an unreadable `.git`](bugs/forced-clean-fails-on-unreadable-repository.md)
 - [A forced sync deletes a submodule's repository, or a submodule outside the profile](bugs/forced-sync-deletes-nested-repository.md)
 - [A forced sync deletes a repository inside a submodule, or a bare one](bugs/forced-sync-deletes-repository-inside-submodule.md)
+- [A forced sync does not flush the correct files that Git wrote](bugs/forced-sync-does-not-flush-kept-files.md)
 - [Every forced sync fails on a socket or a long path that is in its way](bugs/forced-sync-fails-on-socket-or-long-path.md)
 - [A forced sync of a mount kept a wrong executable bit](bugs/forced-sync-keeps-executable-bit.md)
 - [A forced sync keeps Git LFS pointers](bugs/forced-sync-keeps-lfs-pointers.md)
 - [The status forgot a lost object when all voters restarted](bugs/forgotten-damage.md)
+- [An edge forwarded writes to a voter that could not load the repository](bugs/forwarding-to-voter-that-cannot-load.md)
 - [The check of free space is too low](bugs/free-space-check-is-too-low.md)
 - [A full index met an unsafe name outside the profile](bugs/full-index-meets-unsafe-name.md)
 - [`git gc` deleted pushed or deepened history in a shallow workspace](bugs/gc-deletes-history-in-shallow-workspace.md)
@@ -205,40 +219,60 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [git clean deleted tracked files after a reverted rename, or with GIT_DIR](bugs/git-clean-after-move.md)
 - [git mv of a submodule committed the old .gitmodules](bugs/git-mv-omits-gitmodules.md)
 - [Stock Git's automatic resend was called rejected, or restored a deleted branch](bugs/git-resends-push.md)
+- [A group got the lower of two grants](bugs/group-keeps-lower-grant.md)
 - [libcurl sent a write again, unmarked](bugs/http-client-resends-writes.md)
 - [A voter whose disk hung held `weir push` with keepalives](bugs/hung-disk-holds-push.md)
+- [Hydrated content is absent offline](bugs/hydrated-content-is-absent.md)
+- [An image from a voter's abandoned future can lose an entry (open)](bugs/image-of-abandoned-future.md)
 - [The import's step did not bound a push](bugs/import-step-is-unbounded.md)
 - [A configuration file inside a mount deadlocked it](bugs/included-config-deadlocks-mount.md)
 - [`init` overwrote the authority's key](bugs/init-overwrites-authority-key.md)
+- [`init` gave one port to two nodes](bugs/init-shares-etcd-client-port.md)
+- [An interrupted update of one submodule blocks edits in all](bugs/interrupted-submodule-blocks-others.md)
 - [The repair of a damaged mount failed if HEAD was not pushed](bugs/journal-repair-needs-pushed-head.md)
 - [`--keep` deleted the files of a running restore](bugs/keep-deletes-files-of-running-restore.md)
 - [`--keep` removed the last copy of a lost object while its repository was replaced](bugs/keep-removes-last-copy-of-replaced-repository.md)
+- [After a killed flusher, a write error goes unnoticed (fixed in part)](bugs/killed-flusher-misses-write-error.md)
 - [Two lagging voters exchanged their old snapshots for ever](bugs/lagging-voters-exchange-snapshots.md)
 - [`git pull` failed on Git 2.56 when many files merged](bugs/lazy-fetch-of-stored-blobs.md)
 - [Damage in the leader's database kept a healthy voter out](bugs/leader-damage-keeps-voter-out.md)
+- [A later `text` rule overrode the migration guide's repair](bugs/lfs-attribute-repair-loses-to-later-rule.md)
 - [The migration guide's repair missed CRLF, so checkouts changed binary files](bugs/lfs-attribute-repair-misses-crlf.md)
 - [`git lfs unlock --force PATH` could not break the lock of a scope](bugs/lfs-forced-unlock-misses-lock-of-scope.md)
 - [`git lfs unlock` released the lock of another scope](bugs/lfs-unlock-of-other-scope.md)
 - [Git libraries read a mount's index as empty](bugs/library-sees-empty-index.md)
+- [Four limits that showed only in long or full-size runs (open)](bugs/limits-at-full-size.md)
+- [Four limits of recovery that stay](bugs/limits-of-recovery.md)
 - [A lock during its owner's push recorded no edit branch](bugs/lock-during-own-push.md)
+- [Three known limits of locks that were not changed](bugs/lock-limits-that-stay.md)
+- [Another spelling of a locked name passes the lock](bugs/lock-misses-other-spelling.md)
 - [A resumed voter released confirmed locks, and a killed one kept refused locks](bugs/lock-rollback-releases-confirmed-lock.md)
+- [A command misreports whether a lock is held](bugs/lock-state-is-misreported.md)
+- [A lock is bypassed in a repository with no default branch](bugs/lock-without-default-branch.md)
 - [A failed allocation in a thread of the log ended the server](bugs/log-threads-end-on-failed-allocation.md)
 - [A voter with an empty disk, or an image from when it was the only voter, started alone](bugs/lone-voter-starts-alone.md)
+- [An upgrade step left a lone voter without `((voters))`](bugs/lone-voter-without-voters.md)
 - [du on a full disk made every deletion fail](bugs/lookups-use-up-journal-reserve.md)
+- [A lost object fails submits that do not need it (fixed in part)](bugs/lost-object-fails-other-submits.md)
 - [One lost tree failed work that did not need it](bugs/lost-object-fails-other-work.md)
-- [Commits with very many parents exhaust the history index (open)](bugs/many-parents-exhaust-history-index.md)
+- [A lost commit, tree or chunk list stops garbage collection (open)](bugs/lost-object-stops-collection.md)
+- [Commits with very many parents exhausted the history index](bugs/many-parents-exhaust-history-index.md)
 - [Pushes of many refs exhausted every voter](bugs/many-refs-exhaust-voters.md)
 - [A store to a shared mapping was missed or lost in a mount](bugs/mapped-store-lost.md)
 - [`member add` accepted a node of another cluster](bugs/member-add-accepts-other-cluster.md)
 - [A shortage of memory truncated admitted packs](bugs/memory-shortage-truncates-fetches.md)
 - [A request that waited for memory did not notice that its client had left](bugs/memory-wait-ignores-departed-client.md)
 - [A submitted merge returned a removed commit](bugs/merge-returns-removed-commit.md)
+- [A merged edit branch blocks locks again](bugs/merged-edit-branch-counts-again.md)
+- [Replaced large files stay in merged packs](bugs/merged-packs-keep-replaced-large-files.md)
 - [Repeated merges exhausted the history index's budget](bugs/merges-exhaust-index-budget.md)
 - [The migration guide's last step could not rewind the default branch](bugs/migration-cannot-rewind-default-branch.md)
+- [The removal of `index.sparse` looked at one worktree](bugs/migration-reads-one-worktree.md)
 - [Migration selected the wrong default branch](bugs/migration-selects-wrong-default-branch.md)
 - [Nested JSON in a request crashed a voter](bugs/nested-json-crashes-voters.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
 - [A delta or a tag that Git cannot parse was accepted](bugs/objects-that-git-cannot-parse.md)
+- [A voter with an image from before a recovery kept a rebooted cluster down](bugs/old-image-blocks-rejoin.md)
 - [A voter with a log from before a recovery, and no stored state, never rejoined](bugs/old-image-without-state.md)
 - [A clone lacked a tag that the server had listed](bugs/omitted-tags.md)
 - [The wrong one of two recoveries stopped](bugs/order-of-recoveries.md)
@@ -251,19 +285,28 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Pins missed local work, whose files then expired](bugs/pins-miss-local-work.md)
 - [A mount kept the size 1 after a lost blob was pushed again](bugs/placeholder-size-stays.md)
 - [A power loss after `git commit` damaged the branch](bugs/power-loss-after-commit.md)
+- [A power loss after `git config` leaves the workspace without its configuration](bugs/power-loss-damages-configuration.md)
 - [A power loss just after a lone voter got its second voter left both waiting](bugs/power-loss-while-second-voter-joins.md)
+- [The memory for a push's objects was outside every budget](bugs/push-objects-outside-memory-budget.md)
 - [A push of a commit to a tag's name creates a branch](bugs/push-of-commit-to-tag-creates-branch.md)
 - [A push failed after the merge of a tag from one of several other promisor remotes](bugs/push-of-tag-from-other-promisor.md)
 - [After a name had moved to another cluster, pushes went to the old one](bugs/push-reaches-old-cluster.md)
 - [A push got no keepalive while its read barrier waited](bugs/push-waits-for-barrier-without-keepalive.md)
 - [A push failed after a merge from a second partial remote](bugs/push-with-second-promisor.md)
+- [A queued push could wait for memory without limit](bugs/queue-waits-for-memory-without-limit.md)
 - [A quoted configuration key with a dot was accepted and ignored](bugs/quoted-configuration-key.md)
+- [A reader's pin blocked the erasure of removed content](bugs/reader-pin-blocks-erasure.md)
+- [The manual lacked steps for rebuilding a cluster and for leaving a bucket](bugs/rebuilt-cluster-lacks-steps.md)
+- [`recover` shortened retention if the voter kept its name](bugs/recover-ignores-own-retention.md)
 - [`recover` ranked a deposed leader above a voter with an acknowledged push](bugs/recover-ranks-deposed-leader-first.md)
 - [`recover` silently skipped etcd's log](bugs/recover-skips-log.md)
 - [One `weir admin ref restore` was applied twice](bugs/ref-restore-applied-twice.md)
+- [`weir admin ref restore` reverts a locked file (fixed in part)](bugs/ref-restore-ignores-lock.md)
 - [`git fetch --refetch` fetches only new commits](bugs/refetch-fetches-only-new-commits.md)
+- [A refused transfer lost its age, and could starve](bugs/refused-transfer-starves.md)
 - [One voter's death cut a clone from a starting edge](bugs/relayed-fetch.md)
 - [A power-loss test got the stopped file system back](bugs/remount-returns-stopped-file-system.md)
+- [One reboot during a removal blocked every push](bugs/removal-blocks-promotion.md)
 - [A forced removal stopped all pushes while another voter was dead](bugs/removal-without-majority.md)
 - [`weir pin --remove` expired a commit at once](bugs/removed-pin.md)
 - [New bases at a full quota kept old pins from being renewed](bugs/renewals-lost-at-quota.md)
@@ -271,39 +314,58 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A repeated `weir lock` reported a conflict and kept locks](bugs/repeated-lock-conflict-keeps-locks.md)
 - [A repeated push was reported as rejected, and its first copy took effect later](bugs/repeated-push-refused-without-finalization.md)
 - [After a repeated restore, `gc --erase` left the expired bytes on every voter](bugs/repeated-restore-prevents-erasure.md)
+- [A repeated submit lost the cause of its refusal](bugs/repeated-submit-loses-refusal-cause.md)
 - [A repeated `weir unlock` released a later lock of the same workspace](bugs/repeated-unlock-releases-later-lock.md)
 - [A repeated `weir unlock` released the next lock, or denied its own effect](bugs/repeated-unlock-releases-next-lock.md)
 - [Repeated watch events stopped an intact majority](bugs/repeated-watch-events.md)
 - [`recover --replace` claimed to stop voters that it could not name](bugs/replace-stops-nobody.md)
 - [Old voters ignored a recovery at a new URL, and a clone at an old URL stopped production](bugs/replacement-or-clone.md)
-- [A commit that was replayed on another branch lands again (open)](bugs/replay-on-other-branch-lands-again.md)
+- [A commit that was replayed on another branch lands again](bugs/replay-on-other-branch-lands-again.md)
 - [After `git pull`, a replayed commit landed again and undid its revert](bugs/replayed-commit-lands-again-through-merge.md)
+- [A rolling restart cut clones that still advanced](bugs/restart-cuts-advancing-clone.md)
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
 - [`restore --allow-damage` failed after one of two lost objects was repaired](bugs/restore-fails-after-partial-repair.md)
 - [After a restore into a new cluster, no record of a submit expired](bugs/restore-stops-expiry-of-submit-records.md)
-- [A resumed clone failed on the lock of its own killed Git](bugs/resumed-clone-meets-git-lock.md)
+- [A resumed clone failed on the lock of its own killed Git, and then removed that of a running Git](bugs/resumed-clone-meets-git-lock.md)
+- [A resumed clone reset the profile](bugs/resumed-clone-resets-profile.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
+- [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
+- [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
+- [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
+- [A shallow fetch stayed with a node that had lost its quorum](bugs/shallow-fetch-does-not-leave-partitioned-node.md)
 - [A shallow `git fetch` does not retry](bugs/shallow-fetch-does-not-retry.md)
 - [A shallow fetch repeated a permanent refusal](bugs/shallow-fetch-repeats-permanent-refusal.md)
+- [A `--shallow-since` clone could not be unshallowed](bugs/shallow-since-names-unsent-commit.md)
 - [A silent server held a read far beyond weir.retryTimeout](bugs/silent-server-exceeds-retry-timeout.md)
 - [One slow clock revived an expired token](bugs/slow-clock-revives-expired-token.md)
+- [A slow object store refused changes of members](bugs/slow-store-refuses-member-changes.md)
+- [Slow syncs on every voter stopped ref reads](bugs/slow-syncs-stop-reads.md)
 - [A small push exhausted or stalled the history index on every voter](bugs/small-push-exhausts-history-index.md)
+- [The check of free space and its allocation were two steps](bugs/space-check-and-allocation-race.md)
 - [A sparse filter ran on after its client had left](bugs/sparse-filter-runs-after-client-leaves.md)
 - [The sparse index that Weir turned on lost staged changes](bugs/sparse-index-default.md)
 - [A spooled push needed twice its size on disk](bugs/spooled-push-needs-twice-its-space.md)
 - [A former leader served stale refs after a handover](bugs/stale-read-after-handover.md)
+- [Any status 404 counted as a voter's agreement](bugs/status-404-counts-as-agreement.md)
+- [`weir status` in a mount read every tree outside the profile](bugs/status-expands-sparse-index.md)
 - [The fault `store-hung` failed when its threads started late](bugs/store-hung-starts-late.md)
+- [A long outage of the object store ends a response (open)](bugs/store-outage-ends-response.md)
 - [A stop during git gc prevented the next mount](bugs/stray-git-directory-blocks-mount.md)
 - [`weir submit` acknowledged a commit that it never sent](bugs/submit-acknowledged-without-push.md)
+- [A submit is refused for an imported path that a push may carry](bugs/submit-refuses-published-unportable-path.md)
 - [Submodules on the workspace's cluster do not fail over](bugs/submodules-do-not-fail-over.md)
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)
 - [An unforced sync replaces a submodule's mirror URL](bugs/sync-replaces-submodule-mirror-url.md)
 - [Thread stacks exhausted the memory limit, and a failed thread start aborted the node](bugs/thread-stacks-exhaust-memory-limit.md)
 - [`recover` and the service used different membership files](bugs/two-membership-files.md)
+- [A submit with no answer lands after a later command](bugs/unanswered-submit-lands-later.md)
+- [Refs went backwards after a majority was restored from disk images](bugs/undeclared-rollback-of-majority.md)
 - [An undone forced sync deletes Git LFS pointers](bugs/undone-forced-sync-deletes-lfs-pointers.md)
 - [An undone sync discards staged changes](bugs/undone-sync-discards-staged-changes.md)
+- [A lock is released although another worktree or branch has an edit](bugs/unlock-ignores-other-worktree.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)
+- [A lock is released after a save or a force-push during the upload](bugs/unlock-races-with-upload.md)
 - [An unreadable block in an entry table stopped the repository on that voter](bugs/unreadable-block-in-entry-table.md)
 - [An unreadable block in the history index killed the voter at every start](bugs/unreadable-block-in-history-index.md)
 - [An unreadable block in the state database or etcd's log was never repaired](bugs/unreadable-block-in-replication-files.md)
@@ -311,9 +373,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A forced sync fails on a read-only submodule directory](bugs/unwritable-submodule-directory.md)
 - [An upgrade stopped a recovered cluster for the token of an abandoned history](bugs/upgrade-obeys-abandoned-token.md)
 - [`weir verify` reports a store to a mapping as damage](bugs/verify-calls-mapped-store-damage.md)
+- [`verify --clean` passes on Git LFS pointers](bugs/verify-passes-on-lfs-pointers.md)
 - [`weir verify` reported damage that did not exist](bugs/verify-reports-false-damage.md)
 - [`weir verify` took the trees of another promisor remote for damage](bugs/verify-with-treeless-promisor.md)
 - [One voter's log forked, and nothing noticed](bugs/voter-log-forks-undetected.md)
+- [A voter on a secondary address never joined](bugs/voter-with-secondary-address.md)
+- [A voter with no free inode stayed ready](bugs/voter-without-inodes.md)
 - [A voter with no object store counted as holding evicted segments](bugs/voter-without-object-store.md)
 - [A watch skipped updates after a second restore of one snapshot](bugs/watch-after-second-restore.md)
+- [A resumed watch of HEAD skipped updates of the former default branch](bugs/watch-of-head-skips-updates.md)
+- [Limits of a workspace that were examined and stay (open)](bugs/workspace-limits-left-open.md)
 - [`weir push` and `weir add` exit with the wrong code](bugs/wrong-exit-codes-of-push-and-add.md)
