@@ -146,6 +146,19 @@ def test_fetch_removes_the_private_directory_of_a_killed_one(origin, cluster):
     assert not list(objects.glob("weir-*"))
 
 
+def test_fetch_keeps_a_recent_private_directory_of_release_0_2(origin):
+    origin.commit({"file": "first"})
+    workspace = origin.clone()
+    origin.commit({"file": "second"})
+    recent, old = (workspace.path / ".git/objects" / name for name in ("weir-01ab", "weir-02ab"))
+    recent.mkdir()
+    old.mkdir()
+    os.utime(old, (0, 0))
+    workspace.run_weir("fetch")
+    assert recent.exists()
+    assert not old.exists()
+
+
 def test_request_in_flight_during_a_redirect_gets_no_token_of_the_new_origin(
     origin, cluster, repository, tmp_path
 ):
@@ -262,6 +275,65 @@ def test_wrong_size_without_a_checksum_gives_no_wrong_content(
         assert workspace.get_git_status() == []
 
 
+@pytest.mark.parametrize("encoded_size", [b"\x05", b"\x80\x80\x80\x08"], ids=["small", "large"])
+def test_wrong_size_is_fetched_again_by_the_next_mount(
+    origin, cluster, daemon, tmp_path, encoded_size
+):
+    origin.commit({"file": "x" * 17})
+    is_repaired = threading.Event()
+
+    def answer(request, forward):
+        if is_repaired.is_set() or not request.path.endswith("/sizes"):
+            return forward()
+        length = len(encoded_size)
+        return 200, b"\x0a%c\x08\x01\x12%c%s" % (length + 4, length, encoded_size)
+
+    with ScriptedProxy(cluster, answer) as proxy:
+        workspace = origin.clone(
+            "--virtual", env=write_settings(tmp_path, {"http.proxy": proxy.url})
+        )
+        with pytest.raises(OSError):
+            (workspace.path / "file").read_text()
+        is_repaired.set()
+        run_weir("unmount", workspace.path)
+        run_weir("mount", workspace.path)
+        assert (workspace.path / "file").read_text() == "x" * 17
+        assert workspace.get_git_status() == []
+
+
+def test_readers_of_one_page_share_one_failure(git, start_cluster, daemon, tmp_path):
+    cluster, origin = start_private_origin(git, start_cluster, tmp_path)
+    origin.commit({"src/file": "content"})
+    is_refusing, is_released = threading.Event(), threading.Event()
+    refused_paths = []
+
+    def answer(request, forward):
+        if is_refusing.is_set() and "/objects" in request.path:
+            refused_paths.append(request.path)
+            is_released.wait(60)
+            time.sleep(0.3)  # It uses up the retry timeout.
+            return 503, b"no quorum"
+        return forward()
+
+    with ScriptedProxy(cluster, answer) as proxy:
+        settings = {"http.proxy": proxy.url, "weir.retryTimeout": "200ms"}
+        path = origin.clone("--virtual", env=write_settings(tmp_path, settings)).path / "src/file"
+        is_refusing.set()
+        readers = [subprocess.Popen(["cat", path], stderr=subprocess.DEVNULL) for _ in range(6)]
+        descriptors = [f"/proc/{reader.pid}/fd/3" for reader in readers]
+        try:
+            wait_until(
+                lambda: all(os.path.realpath(link) == str(path) for link in descriptors),
+                "every reader has opened the file",
+            )
+        finally:
+            is_released.set()
+        assert [reader.wait() for reader in readers] == [1] * len(readers)
+        assert 0 < len(refused_paths) <= 2
+        is_refusing.clear()
+        assert run_command(["cat", path]).stdout == "content"
+
+
 @pytest.mark.parametrize("content, endpoint, max_attempt_count", [
     (b"small", "/objects", 2),
     (LARGE_CONTENT, "/manifest/", 3),
@@ -319,6 +391,23 @@ def test_hydrated_large_file_is_read_on_a_full_disk(origin, daemon, tmp_path):
         workspace = origin.clone("--virtual", name="disk/workspace")
         workspace.run_weir("hydrate")
         assert (workspace.path / "file").read_bytes() == LARGE_CONTENT
+
+
+@needs_mounts
+def test_unpushed_large_file_is_read_on_a_full_disk(origin, daemon, tmp_path):
+    base = origin.commit({"small": "1"})
+    content = b"".join(b"%07d" % index + bytes(4089) for index in range(20000))
+    with mount("none", tmp_path / "disk", "-t", "tmpfs", "-o", "size=16m", is_unmount_lazy=True):
+        workspace = origin.clone("--virtual", name="disk/workspace")
+        blob = workspace.run("hash-object", "-w", "--stdin", stdin=content, binary=True).stdout
+        entry = f"100644,{blob.decode().strip()},file"
+        workspace.run("update-index", "--add", "--cacheinfo", entry)
+        commit = workspace.get_output(
+            "commit-tree", "-m", "local", "-p", base, workspace.get_output("write-tree")
+        )
+        workspace.run("reset", "-q")
+        workspace.run_weir("sync", commit)
+        assert (workspace.path / "file").read_bytes() == content
 
 
 def test_restarted_mount_has_the_token_of_the_latest_command(git, start_cluster, daemon, tmp_path):

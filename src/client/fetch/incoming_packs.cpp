@@ -16,6 +16,9 @@ namespace {
 constexpr std::string_view kDirectoryName = "weir-incoming-1";
 // That of a TemporaryDirectory, which is followed by hex digits.
 constexpr std::string_view kPrivatePrefix = "weir-";
+// Marks a private directory whose owner locks it. A fetch of release 0.2.0 does not.
+constexpr auto kLockedMarker = std::filesystem::perms::sticky_bit;
+constexpr std::chrono::hours kMinUnmarkedAge{24};
 
 // A power loss may undo it, which costs a download.
 void create_volatile_directory(const Path& path) {
@@ -32,7 +35,12 @@ void remove_abandoned_directories(const Path& objects_directory) {
   std::vector<Path> paths = list_directory(objects_directory);
   std::erase_if(paths, [](const Path& path) {
     const std::string name = path.filename();
-    return !name.starts_with(kPrivatePrefix) || !decode_hex(name.substr(kPrivatePrefix.size()));
+    if (!name.starts_with(kPrivatePrefix) || !decode_hex(name.substr(kPrivatePrefix.size()))) {
+      return true;
+    }
+    std::error_code error;
+    return (status(path, error).permissions() & kLockedMarker) != kLockedMarker &&
+           last_write_time(path, error) > std::chrono::file_clock::now() - kMinUnmarkedAge;
   });
   if (!paths.empty()) {
     const File lock = lock_directory(objects_directory / "pack", LOCK_EX);
@@ -59,6 +67,8 @@ IncomingPacks::IncomingPacks(const ObjectStore& store) : store_(store) {
     const File creation_lock = lock_directory(pack_directory, LOCK_SH);
     directory_ = private_directory_.emplace(store.get_directory()).get_path();
     lock_ = lock_directory(directory_, LOCK_EX);
+    std::error_code ignored;
+    permissions(directory_, kLockedMarker, std::filesystem::perm_options::add, ignored);
   }
 }
 

@@ -1,4 +1,8 @@
 // The file downloads-v1/NUMBER is a sorted array of IdHash, in the host's byte order.
+//
+// The locks above the numbered bytes publish a value, which is their length. Each has its own slot
+// of kSlotBytes. An owner slot has the holder's id for a numbered byte, and the heartbeat slot of
+// that id has the time of the holder's last heartbeat. Release 0.3.0 publishes neither.
 
 #include "client/host_store/download_locks.h"
 
@@ -11,6 +15,7 @@
 #include "util/algorithm.h"
 #include "util/retry.h"
 #include "util/text.h"
+#include "util/threads.h"
 
 namespace weir::client {
 namespace {
@@ -44,6 +49,43 @@ bool is_locked(const File& file, uint64_t number) {
   return ::fcntl(file.get_descriptor(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
 }
 
+constexpr uint64_t kSlotBytes = uint64_t{1} << 30;
+constexpr uint64_t kSlotCount = uint64_t{1} << 30;
+constexpr uint64_t kValueCount = kSlotBytes / 2;  // So the ranges of two slots never merge.
+constexpr uint64_t kOwnerSlotsOffset = uint64_t{1} << 62;
+constexpr uint64_t kHeartbeatSlotsOffset = kOwnerSlotsOffset + kSlotCount * kSlotBytes;
+constexpr std::chrono::seconds kHeartbeatInterval{1};
+constexpr uint64_t kMaxHeartbeatAgeSeconds = 5;
+
+struct flock make_slot_range(int16_t type, uint64_t offset, uint64_t key, uint64_t length) {
+  return {.l_type = type,
+          .l_whence = SEEK_SET,
+          .l_start = static_cast<off_t>(offset + (key % kSlotCount) * kSlotBytes),
+          .l_len = static_cast<off_t>(length)};
+}
+
+// If it fails, other processes wait until their timeout.
+void publish_value(const File& file, uint64_t offset, uint64_t key, uint64_t value) {
+  for (struct flock range : {make_slot_range(F_UNLCK, offset, key, kSlotBytes),
+                             make_slot_range(F_WRLCK, offset, key, 1 + value % kValueCount)}) {
+    ::fcntl(file.get_descriptor(), F_OFD_SETLK, &range);
+  }
+}
+
+std::optional<uint64_t> read_published_value(const File& file, uint64_t offset, uint64_t key) {
+  struct flock range = make_slot_range(F_RDLCK, offset, key, 1);
+  return ::fcntl(file.get_descriptor(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK
+             ? std::optional<uint64_t>(range.l_len - 1)
+             : std::nullopt;
+}
+
+bool is_holder_paused(const File& file, uint64_t number) {
+  const std::optional<uint64_t> id = read_published_value(file, kOwnerSlotsOffset, number);
+  const std::optional<uint64_t> time =
+      id ? read_published_value(file, kHeartbeatSlotsOffset, *id) : std::nullopt;
+  return time && (get_unix_time() - *time) % kValueCount > kMaxHeartbeatAgeSeconds;
+}
+
 RetryLimits make_limits(Milliseconds timeout, const std::stop_token& stop_token = {}) {
   return {.timeout = timeout,
           .first_delay = kFirstPollInterval,
@@ -53,6 +95,22 @@ RetryLimits make_limits(Milliseconds timeout, const std::stop_token& stop_token 
 
 }  // namespace
 
+class DownloadLocks::Heartbeat {
+ public:
+  explicit Heartbeat(File file) : file_(std::move(file)) {}
+
+  uint64_t get_id() const { return id_; }
+
+ private:
+  const File file_;
+  const uint64_t id_ = generate_nonce() % kValueCount;
+  PeriodicTask task_{"heartbeat", kHeartbeatInterval, [this](const std::stop_token& /*token*/) {
+                       publish_value(file_, kHeartbeatSlotsOffset, id_, get_unix_time());
+                     }};
+};
+
+DownloadLocks::~DownloadLocks() = default;
+
 DownloadLocks::DownloadLocks(StoreDirectory& directory)
     : directory_(directory),
       hash_seed_(compute_checksum(directory.get_path("").parent_path().filename().native())) {}
@@ -60,7 +118,7 @@ DownloadLocks::DownloadLocks(StoreDirectory& directory)
 std::optional<File> DownloadLocks::lock_key(ByteView key) const {
   try {
     File file = open_lock_file();
-    poll_until([&] { return try_set_lock(file, compute_checksum(key, hash_seed_)); },
+    poll_until([&] { return try_acquire(file, compute_checksum(key, hash_seed_)); },
                make_limits(DownloadTimeouts().small_download));
     return keep_lock(std::move(file));
   } catch (const Error&) {
@@ -99,7 +157,7 @@ std::optional<File> DownloadLocks::lock_ids(std::span<const git::ObjectId> ids,
     // The ascending order excludes a deadlock.
     auto rest = std::span(hashes).first(is_listed ? 0 : std::min(hashes.size(), kLockedIdCount));
     const auto try_lock_rest = [&] {
-      while (!rest.empty() && try_set_lock(file, hash_seed_ + 1 + rest.front())) {
+      while (!rest.empty() && try_acquire(file, hash_seed_ + 1 + rest.front())) {
         rest = rest.subspan(1);
       }
       return rest.empty();
@@ -113,6 +171,20 @@ std::optional<File> DownloadLocks::lock_ids(std::span<const git::ObjectId> ids,
 
 File DownloadLocks::open_lock_file() const {
   return File::open(directory_.get_options().user_directory / "locks", O_RDWR | O_CREAT);
+}
+
+bool DownloadLocks::try_acquire(const File& file, uint64_t number) const {
+  if (!try_set_lock(file, number)) {
+    return is_holder_paused(file, number);
+  }
+  if (directory_.get_options().use == StoreUse::foreground) {
+    const std::scoped_lock lock(heartbeat_mutex_);
+    if (!heartbeat_) {
+      heartbeat_ = std::make_unique<Heartbeat>(open_lock_file());
+    }
+    publish_value(file, kOwnerSlotsOffset, number, heartbeat_->get_id());
+  }
+  return true;
 }
 
 std::optional<File> DownloadLocks::keep_lock(File file) const {
@@ -131,7 +203,8 @@ bool DownloadLocks::has_conflicting_list(const File& file, std::span<const IdHas
     }
     const std::optional<File> list = number ? File::open_if_exists(path, O_RDONLY) : std::nullopt;
     std::error_code removed;
-    if (!list || last_write_time(path, removed) < std::chrono::file_clock::now() - max_age) {
+    if (!list || last_write_time(path, removed) < std::chrono::file_clock::now() - max_age ||
+        is_holder_paused(file, *number)) {
       continue;
     }
     const MappedFile mapping(*list);
@@ -158,7 +231,7 @@ bool DownloadLocks::has_conflicting_list(const File& file, std::span<const IdHas
 
 void DownloadLocks::add_list(const File& file, std::span<const IdHash> hashes) {
   const uint64_t number = generate_nonce();
-  try_set_lock(file, number);
+  try_acquire(file, number);
   directory_.add_file(fmt::format("{}/{}", kListDirectoryName, number),
                       ByteView(reinterpret_cast<const char*>(hashes.data()), hashes.size_bytes()));
 }

@@ -4,6 +4,7 @@
 // A lock is one byte of an empty file, so it ends with its process. A small download locks the
 // bytes of a few of its ids. A large one writes the list of all its ids, and locks the byte that
 // names the list. Every wait has a timeout, and a lock that cannot be taken costs only bytes.
+// Nobody waits for a process whose heartbeat has stopped.
 
 #pragma once
 
@@ -31,6 +32,7 @@ class DownloadLocks {
  public:
   // `directory` must outlive this object.
   explicit DownloadLocks(StoreDirectory& directory);
+  ~DownloadLocks();
 
   // Waits until no other process or thread downloads `key`.
   std::optional<File> lock_key(ByteView key) const;
@@ -42,8 +44,12 @@ class DownloadLocks {
 
  private:
   using IdHash = uint32_t;
+  class Heartbeat;
 
   File open_lock_file() const;
+  // Takes the lock `number` and names this process as its holder. Returns false if the caller
+  // should wait, because a running process holds it.
+  bool try_acquire(const File& file, uint64_t number) const;
   // Returns nullopt under StoreUse::following.
   std::optional<File> keep_lock(File file) const;
   // `hashes` are sorted.
@@ -52,6 +58,9 @@ class DownloadLocks {
 
   StoreDirectory& directory_;
   const uint64_t hash_seed_;  // Separates the locks of repositories.
+
+  mutable std::mutex heartbeat_mutex_;
+  mutable std::unique_ptr<Heartbeat> heartbeat_;  // From the first lock on.
 
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, size_t> repeated_counts_;  // By the number of the list.

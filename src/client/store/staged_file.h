@@ -29,7 +29,8 @@ class StagedFile {
 // Whether the staged file at `path` exists and its process lives.
 bool is_staged_file_live(const Path& path);
 
-// The staged files in `directory` whose processes have died.
+// The staged files in `directory` whose processes have died. Returns none while a paused process
+// holds the lock of `directory`, so a later call finds them.
 std::vector<Path> list_stale_staged_files(const Path& directory);
 
 // Waits for flock(2) with `operation`, LOCK_SH or LOCK_EX. Closing the result releases the lock.

@@ -7,8 +7,8 @@ thread_local const CancellationScope* current_scope = nullptr;
 
 }  // namespace
 
-CancellationScope::CancellationScope(absl::FunctionRef<bool()> is_cancelled)
-    : is_cancelled_(is_cancelled) {
+CancellationScope::CancellationScope(absl::FunctionRef<bool()> is_cancelled, pid_t caller_id)
+    : is_cancelled_(is_cancelled), caller_id_(caller_id) {
   current_scope = this;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <sys/types.h>
 
 #include <future>
 #include <system_error>
@@ -23,7 +24,7 @@ class RequestCancelled : public std::system_error {
 // outlive it. Scopes do not nest.
 class CancellationScope {
  public:
-  explicit CancellationScope(absl::FunctionRef<bool()> is_cancelled);
+  explicit CancellationScope(absl::FunctionRef<bool()> is_cancelled, pid_t caller_id = 0);
   CancellationScope(CancellationScope&&) = delete;
   ~CancellationScope();
 
@@ -31,9 +32,12 @@ class CancellationScope {
   static const CancellationScope* find_current();
   // Throws RequestCancelled.
   void check_not_cancelled() const;
+  // The thread that waits for the request, or 0 if it is unknown.
+  pid_t get_caller_id() const { return caller_id_; }
 
  private:
   const absl::FunctionRef<bool()> is_cancelled_;
+  const pid_t caller_id_;
 };
 
 // Returns the result of `download()`, or throws RequestCancelled without waiting for it. So

@@ -1,7 +1,10 @@
 // When a read ahead fails, the kernel at once repeats the read of the page that the program waits
 // for. After an outage that would double the wait, so the repetition gets the same error.
+// The kernel also repeats it for each other program that has waited for that page, one at a time.
 
 #pragma once
+
+#include <sys/types.h>
 
 #include <mutex>
 #include <vector>
@@ -17,8 +20,8 @@ class FailedReads {
  public:
   void record_failure(const git::ObjectId& blob_id, uint64_t offset, size_t size,
                       const Error& error);
-  // Throws the error of a read that has just failed and that covers `offset`. Each is thrown once,
-  // so a program's own next read reaches the network.
+  // Throws the error of a read that has just failed and that covers `offset`. Each is thrown once
+  // to each thread that is older than the failure, so a program's next read reaches the network.
   void throw_if_repeated(const git::ObjectId& blob_id, uint64_t offset);
 
  private:
@@ -28,6 +31,8 @@ class FailedReads {
     uint64_t end_offset = 0;
     Deadline expiry_time;
     Error error;
+    uint64_t tick_count = 0;  // Since the boot, as /proc states the start time of a thread.
+    std::vector<pid_t> answered_thread_ids;
   };
 
   std::mutex mutex_;

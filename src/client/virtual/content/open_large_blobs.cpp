@@ -16,6 +16,7 @@ constexpr size_t kMaxOpenBlobCount = 256;
 constexpr size_t kTotalBatchCount = 8 * LargeBlobReader::kMaxBatchCount;
 constexpr std::chrono::seconds kActiveTime{2};
 constexpr std::chrono::minutes kIdleTime{1};
+constexpr uint64_t kWindowBytes = 64 * kMebibyte;
 
 }  // namespace
 
@@ -33,6 +34,11 @@ struct OpenLargeBlobs::Blob {
   std::mutex mutex;
   std::optional<File> extracted_file;
   std::optional<LargeBlobReader> remote_reader;
+
+  // For a stored blob that the disk has no space to extract. Guarded by `mutex`.
+  bool is_stored = false;
+  uint64_t window_offset = 0;
+  Bytes window;  // Empty until the cluster has failed to supply the blob.
 
   // Guarded by OpenLargeBlobs::mutex_.
   bool is_extracted = false;
@@ -63,7 +69,7 @@ void OpenLargeBlobs::read_at(const git::ObjectId& id, uint64_t blob_size, uint64
     if (blob->extracted_file) {
       blob->extracted_file->read_at(offset, output);
     } else {
-      blob->remote_reader->read_at(offset, output, kTotalBatchCount / download_count);
+      read_unextracted_blob(*blob, offset, output, kTotalBatchCount / download_count);
     }
   } catch (const Error&) {
     // The next read finds the blob locally if it has been hydrated by then.
@@ -97,9 +103,50 @@ void OpenLargeBlobs::open_source(Blob& blob) {
     // Chunks need neither disk space nor an intact local copy.
     spdlog::warn("cannot extract blob {}, so it is read as chunks: {}", blob.id.to_hex(),
                  error.what());
+    blob.is_stored = error.get_code() == ErrorCode::io_failure;
     set_extracted(false);
   }
   blob.remote_reader.emplace(fetcher_.get_remote(), blob.id, blob.size, buffers_);
+}
+
+// The cluster lacks a blob that was never pushed. Then each window costs a pass over the whole
+// blob.
+void OpenLargeBlobs::read_unextracted_blob(Blob& blob, uint64_t offset, MutableByteView output,
+                                           size_t batch_count) const {
+  std::unique_lock lock(blob.mutex);
+  if (blob.window.empty()) {
+    const bool is_stored = blob.is_stored;
+    lock.unlock();
+    try {
+      blob.remote_reader->read_at(offset, output, batch_count);
+      return;
+    } catch (const Error&) {
+      if (!is_stored) {
+        throw;
+      }
+    }
+    lock.lock();
+  }
+  if (offset < blob.window_offset ||
+      offset + output.size() > blob.window_offset + blob.window.size()) {
+    // It starts before `offset`, because reads ahead arrive in any order.
+    const uint64_t begin = offset - std::min(offset, kWindowBytes / 8);
+    const uint64_t end = std::max(begin + kWindowBytes, offset + output.size());
+    Bytes window;
+    uint64_t position = 0;
+    CallbackSink sink([&](ByteView data) {
+      const uint64_t first = std::max(position, begin);
+      if (const uint64_t last = std::min(position + data.size(), end); first < last) {
+        window += data.substr(first - position, last - first);
+      }
+      position += data.size();
+    });
+    objects_.read_to_sink(blob.id, sink);  // It verifies the hash.
+    check_mounted_blob(blob.id, blob.size, blob.id, position);
+    blob.window = std::move(window);
+    blob.window_offset = begin;
+  }
+  blob.window.copy(output.data(), output.size(), offset - blob.window_offset);
 }
 
 // A pack has no random access, and a part of a blob cannot be verified.

@@ -30,6 +30,8 @@ class OpenLargeBlobs {
 
   // Does nothing if `blob` has its source.
   void open_source(Blob& blob);
+  void read_unextracted_blob(Blob& blob, uint64_t offset, MutableByteView output,
+                             size_t batch_count) const;
   File extract_stored_blob(const Blob& blob) const;
   void close_excess_blobs();
   // Calls `should_close` under `mutex_`, for the most recently read blob first.

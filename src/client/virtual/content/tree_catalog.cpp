@@ -230,6 +230,17 @@ void TreeCatalog::fetch_all_sizes(const SelectedTree& selection) {
   absl::erase_if(encoded_sizes_, [&](const auto& entry) {
     return !std::ranges::binary_search(trees, entry.first);
   });
+  save_all_sizes();
+}
+
+void TreeCatalog::discard_saved_sizes(const git::ObjectId& tree) {
+  const std::scoped_lock lock(mutex_);
+  if (encoded_sizes_.contains(tree) && incomplete_trees_.insert(tree).second) {
+    save_all_sizes();
+  }
+}
+
+void TreeCatalog::save_all_sizes() {
   Bytes record;
   for (const auto& [tree, sizes] : encoded_sizes_) {
     if (!incomplete_trees_.contains(tree)) {

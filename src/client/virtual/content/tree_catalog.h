@@ -77,6 +77,8 @@ class TreeCatalog {
   // empties its caches, once those trees are the majority.
   void fetch_all_sizes(const SelectedTree& selection);
   bool has_surplus_sizes() const;
+  // Makes the next mount fetch the sizes of `tree` again. This one keeps them, as the kernel does.
+  void discard_saved_sizes(const git::ObjectId& tree);
   // Asks again for the size of one blob. Returns nullopt if the cluster still lacks it.
   std::optional<uint64_t> fetch_blob_size(const git::ObjectId& id);
 
@@ -96,6 +98,8 @@ class TreeCatalog {
   // The size is negative for a blob that the cluster lacks.
   std::vector<int64_t> request_blob_sizes(const std::vector<git::ObjectId>& ids);
   void store_sizes(const std::vector<std::pair<git::ObjectId, BlobSizes>>& trees);
+  // The caller holds `mutex_`.
+  void save_all_sizes();
   void load_record(ByteView record);
 
   const ObjectStore& objects_;
@@ -107,6 +111,7 @@ class TreeCatalog {
   mutable std::shared_mutex mutex_;
   absl::flat_hash_map<git::ObjectId, Bytes> encoded_sizes_;
   // The server lacked one of their blobs. A push may bring it back, so their sizes are not saved.
+  // Nor are they if one of them may be wrong.
   absl::flat_hash_set<git::ObjectId> incomplete_trees_;
   size_t used_tree_count_ = 0;  // As of the last fetch_all_sizes(), or at least.
   RecordFile sizes_file_;

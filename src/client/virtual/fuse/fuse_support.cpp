@@ -34,7 +34,7 @@ int run_operation(absl::FunctionRef<void()> operation) {
 int run_killable_operation(pid_t caller_id, absl::FunctionRef<bool()> is_interrupted,
                            absl::FunctionRef<void()> operation) {
   const auto is_killed = [&] { return is_interrupted() && has_fatal_signal(caller_id); };
-  const CancellationScope scope(is_killed);
+  const CancellationScope scope(is_killed, caller_id);
   return run_operation([&] {
     while (true) {
       try {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/transport/retry_policy.h"
 #include "client/virtual/content/blob_reader.h"
 
 namespace weir::client {
@@ -41,7 +42,15 @@ class RepositoryTreeSource final : public TreeSource {
   SizesPointer find_sizes(const git::ObjectId& tree) override { return catalog_.find_sizes(tree); }
   void fetch_sizes(const git::ObjectId& tree) override { catalog_.fetch_sizes({tree}); }
   Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) override {
-    return blobs_.read_range(blob, offset, size);
+    try {
+      return blobs_.read_range(blob, offset, size);
+    } catch (const Error& error) {
+      // A wrong size gives corruption, or another refusal if the blob is asked for as a large one.
+      if (!is_outage(error.get_code()) && !blob.enclosing_trees.empty()) {
+        catalog_.discard_saved_sizes(blob.enclosing_trees.front());
+      }
+      throw;
+    }
   }
   std::optional<uint64_t> fetch_blob_size(const git::ObjectId& blob) override {
     return catalog_.fetch_blob_size(blob);

@@ -1,0 +1,13 @@
+# A paused clone delayed another by 60 s for each download lock
+
+Known from the journal, where 121 s were measured.
+
+**Cause.** A lock showed that its holder lived, but not that it ran.
+
+**Fix.** A holder publishes its id beside each lock, and a thread publishes the time each second. Nobody waits for a holder whose time is over 5 s old. Both values are the lengths of further locks in the same empty file, so they need no disk space and end with their process. A wrong guess, as after a step of the clock, only repeats a download.
+
+**Rejected.** The state in `/proc`: it shows no frozen cgroup, and no other PID namespace.
+
+**Cost.** A thread, and one more kernel lock for each lock. A paused process of release 0.3.0 has no heartbeat, and still costs 60 s.
+
+**Test.** `test_paused_download_blocks_no_clone`.
