@@ -8,6 +8,8 @@ Found by a model that had not written the code, testing the clients. With the no
 
 **Rejected.** The remote helper: it would store promisor packs in a repository that has no promisor remote.
 
-**Not fixed.** A node that accepts the connection and never answers blocks Git until its own timeouts. A URL with a user name is not rewritten.
+**A silent node.** Git has no timeout for a node that accepts the connection and never answers. It now gets `lowSpeedTime=10` for the URLs of the cluster's nodes, unless the user has set `http.lowSpeedTime`. Busy nodes can be silent too, so if all fail after a stall, one last attempt has no timeout (`test_submodule_failover.py`).
+
+**Not fixed.** That timeout starts after the TLS handshake, for which curl waits 5 minutes. A URL with a user name is not rewritten.
 
 **Test.** `tests/cases/client/submodule-update-does-not-fail-over.sh`.
