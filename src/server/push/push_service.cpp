@@ -12,6 +12,7 @@
 #include "server/push/update_check.h"
 #include "server/repository/branch_index.h"
 #include "server/repository/sweep_wait.h"
+#include "util/outage.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -108,8 +109,17 @@ class Push {
           validate_updates(request_.updates, *pack_, repository_.get_algorithm());
       std::vector<proto::EntryDeletion> deletions = list_replaced_entries(snapshot);
       // What the push is about to repair is not lost. The next attempt checks for other losses.
-      replication::CommitPush command =
-          check_updates(snapshot, updates, /*checks_losses=*/deletions.empty());
+      replication::CommitPush command;
+      const auto check = [&] {
+        command = check_updates(snapshot, updates, /*checks_losses=*/deletions.empty());
+      };
+      if (deletions.empty()) {
+        check();
+      } else if (!run_unless_unreadable(check)) {
+        // The checks read stored history, which may include what this push repairs.
+        replace_entries(std::move(deletions));
+        continue;
+      }
       if (command.push.updates.empty() && !updates.empty()) {
         return list_rejections(updates, {});
       }

@@ -21,6 +21,9 @@ constexpr std::string_view kAdvertisementContentType =
 constexpr std::string_view kCapabilities =
     "report-status report-status-v2 delete-refs side-band-64k quiet atomic ofs-delta no-thin "
     "push-options";
+// Git never sends an object that an advertised ref names. With this header no ref is advertised, so
+// a push can bring such an object again.
+constexpr std::string_view kRepairHeader = "Weir-Repair";
 // A client reads the response only after it has sent its request, so the rest of a refused pack is
 // read and dropped. Past this size the client may see a closed connection instead of the cause.
 constexpr uint64_t kMaxDiscardedBytes = 8 * kGibibyte;
@@ -69,7 +72,9 @@ void advertise_refs(const ReceivePackRouteParts& parts, net::Request& request,
     git::write_packet_line(output, fmt::format("{} {}{}", ref.value, name, capabilities));
     capabilities.clear();
   };
-  replication::visit_refs(*refs.state, refs.record.id, "refs/", write_ref);
+  if (!request.headers.find(kRepairHeader)) {
+    replication::visit_refs(*refs.state, refs.record.id, "refs/", write_ref);
+  }
   if (!capabilities.empty()) {
     write_ref("capabilities^{}", {git::ObjectId(repository->get_algorithm())});
   }

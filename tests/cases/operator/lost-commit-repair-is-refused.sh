@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: the README describes it.
 # Promise: docs/operators/backup.md: after `restore --allow-damage`, "repair the lost objects there"; "for a lost commit ...".
 # Trigger: one commit in the middle of main is damaged in the backup. Another user holds a lock on an unrelated
 #   file. The repository is restored with --allow-damage, and the commit is pushed as the manual says, also with `-o import`.
