@@ -282,7 +282,8 @@ void Segment::scrub(absl::FunctionRef<void(uint64_t)> on_progress) const {
       loss = error;
     });
     on_progress(buffer.size());
-    rest.begin = block.end;
+    // Entries that were evicted meanwhile would be read from the object store, into its caches.
+    rest.begin = std::max(block.end, get_entry_range(get_local_part()).begin);
   }
   scrub_table();
   on_progress(get_info().size - get_info().table_offset);

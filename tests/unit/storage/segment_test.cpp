@@ -153,6 +153,21 @@ TEST_F(SegmentReplica, ScrubRestoresEntriesTableAndDeletedFile) {
   EXPECT_EQ(read_file(path), intact);
 }
 
+TEST_F(SegmentReplica, ScrubSkipsEntriesThatAreEvictedMeanwhile) {
+  TestPack large_pack;
+  for (int number = 0; number < 300; ++number) {
+    large_pack.add_blob(generate_random_bytes(20'000));
+  }
+  segment = origin.push(large_pack).at(0);
+  peer = std::make_shared<FakePeer>(segment);
+  replica.emplace(git::HashAlgorithm::sha1, peer);
+  const SegmentPointer installed = install(SegmentPart::whole);
+  installed->scrub(
+      [&](uint64_t) { replica->store.try_evict(segment->get_id(), [] { return true; }); });
+  EXPECT_EQ(installed->get_local_part(), SegmentPart::tail);
+  EXPECT_EQ(peer->read_count, 0);
+}
+
 TEST(Segment, DetectsDamageInABlockThatWasIntactBefore) {
   TestRepository repository;
   TestPack pack;
