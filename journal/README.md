@@ -172,6 +172,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A large chunked request never counted as received](bugs/chunked-request-never-received.md)
 - [A cleaning sync keeps repositories, pipes and directories outside the profile](bugs/clean-keeps-debris-outside-profile.md)
 - [The cleanup after lost races starved a push of many refs](bugs/cleanup-starves-large-push.md)
+- [A clone fails if the node in its URL is dead and unknown, or removed](bugs/clone-from-removed-node.md)
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
 - [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
@@ -200,6 +201,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [One failed allocation corrupted the history index](bugs/failed-allocation-corrupts-hash-table.md)
 - [A failed forced sync leaves a filtered file absent](bugs/failed-forced-sync-leaves-filtered-file-absent.md)
 - [One voter's failure during a removal stopped the cluster](bugs/failure-during-removal-stops-cluster.md)
+- [A fetch removed the private directory of a running fetch of 0.2.0](bugs/fetch-removes-directory-of-old-fetch.md)
 - [A filtered submodule does not fail over](bugs/filtered-submodule-does-not-fail-over.md)
 - [A power loss after a successful sync lost work that Git had written](bugs/flush-omits-git-files.md)
 - [A forced clean failed on a nested repository with an unreadable `.git`](bugs/forced-clean-fails-on-unreadable-repository.md)
@@ -219,6 +221,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [git clean deleted tracked files after a reverted rename, or with GIT_DIR](bugs/git-clean-after-move.md)
 - [git mv of a submodule committed the old .gitmodules](bugs/git-mv-omits-gitmodules.md)
 - [Stock Git's automatic resend was called rejected, or restored a deleted branch](bugs/git-resends-push.md)
+- [A Git command may skip files while its mount's process is killed](bugs/git-skips-files-when-mount-dies.md)
 - [A group got the lower of two grants](bugs/group-keeps-lower-grant.md)
 - [libcurl sent a write again, unmarked](bugs/http-client-resends-writes.md)
 - [A voter whose disk hung held `weir push` with keepalives](bugs/hung-disk-holds-push.md)
@@ -253,6 +256,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A voter with an empty disk, or an image from when it was the only voter, started alone](bugs/lone-voter-starts-alone.md)
 - [An upgrade step left a lone voter without `((voters))`](bugs/lone-voter-without-voters.md)
 - [du on a full disk made every deletion fail](bugs/lookups-use-up-journal-reserve.md)
+- [The documented repair of a lost commit was refused](bugs/lost-commit-repair-is-refused.md)
 - [A lost object fails submits that do not need it (fixed in part)](bugs/lost-object-fails-other-submits.md)
 - [One lost tree failed work that did not need it](bugs/lost-object-fails-other-work.md)
 - [A lost commit, tree or chunk list stops garbage collection (open)](bugs/lost-object-stops-collection.md)
@@ -280,7 +284,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Refusals without a retry hint, and a queue without keepalives](bugs/overload-without-hint-or-keepalive.md)
 - [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
 - [A paused daemon or mount blocked commands for ever](bugs/paused-daemon-blocks-commands.md)
+- [A paused clone delayed another by 60 s for each download lock](bugs/paused-download-delays-clone.md)
 - [A leader that was paused in a sweep stopped all pushes](bugs/paused-leader-holds-sweep.md)
+- [A paused process blocked every writer of a directory of the host store](bugs/paused-process-holds-store-directory.md)
 - [A renewal of pins shifted a test's fault point](bugs/pin-renewal-shifts-fault-point.md)
 - [Pins missed local work, whose files then expired](bugs/pins-miss-local-work.md)
 - [A mount kept the size 1 after a lost blob was pushed again](bugs/placeholder-size-stays.md)
@@ -296,6 +302,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A queued push could wait for memory without limit](bugs/queue-waits-for-memory-without-limit.md)
 - [A quoted configuration key with a dot was accepted and ignored](bugs/quoted-configuration-key.md)
 - [A reader's pin blocked the erasure of removed content](bugs/reader-pin-blocks-erasure.md)
+- [Programs that read one page of a mount each waited for the retry timeout](bugs/readers-of-one-page-wait-in-turn.md)
 - [The manual lacked steps for rebuilding a cluster and for leaving a bucket](bugs/rebuilt-cluster-lacks-steps.md)
 - [`recover` shortened retention if the voter kept its name](bugs/recover-ignores-own-retention.md)
 - [`recover` ranked a deposed leader above a voter with an acknowledged push](bugs/recover-ranks-deposed-leader-first.md)
@@ -366,6 +373,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A lock is released although another worktree or branch has an edit](bugs/unlock-ignores-other-worktree.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)
 - [A lock is released after a save or a force-push during the upload](bugs/unlock-races-with-upload.md)
+- [On a full disk, a mount could not read a large file that was never pushed](bugs/unpushed-large-file-on-full-disk.md)
 - [An unreadable block in an entry table stopped the repository on that voter](bugs/unreadable-block-in-entry-table.md)
 - [An unreadable block in the history index killed the voter at every start](bugs/unreadable-block-in-history-index.md)
 - [An unreadable block in the state database or etcd's log was never repaired](bugs/unreadable-block-in-replication-files.md)
@@ -384,3 +392,4 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A resumed watch of HEAD skipped updates of the former default branch](bugs/watch-of-head-skips-updates.md)
 - [Limits of a workspace that were examined and stay (open)](bugs/workspace-limits-left-open.md)
 - [`weir push` and `weir add` exit with the wrong code](bugs/wrong-exit-codes-of-push-and-add.md)
+- [A mount saved a wrong size for ever](bugs/wrong-size-is-saved.md)
