@@ -30,7 +30,7 @@ def list_index_files(node):
     return list(node.data_dir.glob("repositories/*/chunk-index/*.sst"))
 
 
-def test_many_segments_survive_restarts_damage_and_a_new_disk(start_cluster):
+def test_many_segments_survive_restarts_damage_and_a_new_disk(start_cluster, git, tmp_path):
     cluster = start_cluster(edges=1)
     voter, edge = cluster.voters[0], cluster.edges[0]
     run_bench(voter, "fill", "--segments", SEGMENT_COUNT, "--chunks", CHUNKS_PER_SEGMENT)
@@ -40,6 +40,11 @@ def test_many_segments_survive_restarts_damage_and_a_new_disk(start_cluster):
     wait_until(lambda: list_index_files(voter), "the voter has saved its index")
     voter.stop()  # After a kill, the file might not be part of the index yet.
     voter.start()
+    # The index gets keys that the kill leaves unsaved.
+    listing = run_weir("admin", "--url", voter.url, "--json", "repo", "list").stdout
+    [name] = [item["name"] for item in json.loads(listing)["repositories"]]
+    pushed = random.Random(1).randbytes(6 * MEBIBYTE)
+    push_change(voter.get_repository_url(name), "refs/heads/main", pushed)
     voter.kill()
     for path in list_index_files(voter):
         content = bytearray(path.read_bytes())
@@ -49,12 +54,16 @@ def test_many_segments_survive_restarts_damage_and_a_new_disk(start_cluster):
     voter.start()
     read_chunks(voter, 200)
     assert "the chunk index will be rebuilt" in voter.log.read_text()
+    git.clone(voter.get_repository_url(name), tmp_path / "clone", "--branch=main")
+    assert (tmp_path / "clone" / "file").read_bytes() == pushed
+    segment_count = len(voter.list_segment_files())
+    assert segment_count > SEGMENT_COUNT
 
     voter.kill()
     shutil.rmtree(voter.data_dir / "repositories")
     voter.start()
     read_chunks(voter, 200)
-    wait_until(lambda: len(voter.list_segment_files()) == SEGMENT_COUNT, "repair is complete")
+    wait_until(lambda: len(voter.list_segment_files()) == segment_count, "repair is complete")
     wait_until(lambda: voter.get_metric("weir_missing_segment_bytes") == 0, "the metric is 0")
 
 

@@ -4,10 +4,12 @@ import json
 import random
 import shutil
 import subprocess
+import urllib.parse
 
 import pytest
 from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit, make_repair_commit
+from support.metering_proxy import ScriptedProxy
 from support.packs import ZERO_ID, push_change
 from support.programs import find_program, make_environment
 from support.traffic import Traffic, get_commit_id
@@ -181,6 +183,38 @@ def test_voters_are_added_after_a_damaged_restore_is_repaired(
         check_repository(git, node.get_repository_url("art"), tmp_path / node.name, {MAIN: tip})
 
 
+def clone_through_edge(site, path):
+    """Runs `weir clone`, and sends each of its requests to the edge, whichever node it chooses."""
+    targets = []
+
+    def forward_to_edge(request, forward):
+        targets.append(urllib.parse.urlsplit(request.path).path)
+        request.path = site.cluster.edges[0].url + targets[-1]
+        return forward()
+
+    with ScriptedProxy(site.cluster, forward_to_edge) as proxy:
+        run_weir("clone", site.url, path, env={"http_proxy": proxy.url})
+    assert any(target.endswith("/history-plan") for target in targets)
+
+
+def test_a_secret_is_erased_after_a_native_clone_with_no_restart(start_site, git, tmp_path):
+    site = start_site(retention="2s")
+    secret = random.Random(1).randbytes(64)
+    source = git.init(tmp_path / "source")
+    kept = source.commit_files({"large": random.Random(2).randbytes(MEBIBYTE)})
+    source.commit_files({"secret": secret})
+    source.run("-c", "core.compression=0", "push", site.url, f"{kept}:{MAIN}", "main:topic")
+    clone_through_edge(site, tmp_path / "workspace")
+    assert site.is_on_any_voter(secret)
+    source.run("push", site.url, ":topic")
+
+    def is_erased():
+        site.run_admin("gc", "game", "--erase")
+        return not site.is_on_any_voter(secret)
+
+    wait_until(is_erased, "no voter's disk has the secret")
+
+
 def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git, tmp_path):
     site = start_site(retention="1h")
     secret = random.Random(1).randbytes(64)
@@ -190,9 +224,7 @@ def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git
     source.commit_files({"secret": secret})
     secret_id = source.resolve_revision("HEAD:secret")
     source.run("-c", "core.compression=0", "push", site.url, f"{kept}:{MAIN}", "main:topic")
-    # `weir clone` may choose the edge, whose plan would lease the segment for a tenth of the longer
-    # retention.
-    git.clone(site.cluster.get_url("game"), tmp_path / "workspace")
+    clone_through_edge(site, tmp_path / "workspace")
     run_weir("pin", source.resolve_revision(), cwd=tmp_path / "workspace")
     source.run("push", site.url, ":topic")
 
@@ -214,6 +246,8 @@ def test_a_secret_is_erased_once_a_shortened_retention_has_ended(start_site, git
             set_retention(voter, "1s")
             site.traffic.wait_for_progress()
         wait_until(lambda: site.get_status()["retention_ms"] == 1000, "the shorter one applies")
+        # The edge has leased the clone's segments for a tenth of its own retention setting.
+        set_retention(site.cluster.edges[0], "1s")
 
         def is_expired():
             site.run_admin("gc", "game")

@@ -16,8 +16,7 @@ FILE_COUNT = 1200
 
 @pytest.fixture(scope="module")
 def expiring_cluster(tmp_path_factory):
-    """Of several nodes, one could still serve a blob that has expired on another."""
-    with Cluster(tmp_path_factory.mktemp("cluster"), voters=1, retention="2s") as running:
+    with Cluster(tmp_path_factory.mktemp("cluster"), retention="2s") as running:
         yield running
 
 
@@ -25,7 +24,9 @@ class RewrittenBranch:
     """A branch `topic` whose tip can be replaced by a commit with its blobs at other paths."""
 
     def __init__(self, git, cluster, path):
-        self.url = cluster.get_url(cluster.create_repository())
+        name = cluster.create_repository()
+        self.node_urls = [node.get_repository_url(name) for node in cluster.nodes]
+        self.url = self.node_urls[0]
         self.local = git.init(path / "local")
         self.local.commit_files({"README": "base", "0/0": "base"})
         self.base = self.local.resolve_revision()
@@ -41,8 +42,15 @@ class RewrittenBranch:
 
     def rewrite(self):
         self.push_files(1, "rewritten")
+        self.wait_for_expiry()
+
+    def wait_for_expiry(self):
         body = encode_command("fetch", [f"want {self.discarded_blob}", "done"])
-        wait_until(lambda: "expired" in request_from_weir(self.url, body).error, "the blob expires")
+        # A node may still serve a blob that has expired on another.
+        wait_until(
+            lambda: all("expired" in request_from_weir(url, body).error for url in self.node_urls),
+            "the blob expires on every node",
+        )
 
     def check_workspace(self, workspace):
         assert workspace.resolve_revision() == self.local.resolve_revision()
@@ -121,6 +129,8 @@ def test_undo_restores_a_partly_written_file(branch, workspace, tmp_path, fault)
         (workspace.path / "README").write_text("expires\n" * 512)
         old_files["README.weir-kept-1"] = ("file", b"expires\n" * 512)
     assert (workspace.path / "README").read_text() != "base"
-    branch.rewrite()
+    # rewrite() would push the first tip's blobs again, and fail if they are collected meanwhile.
+    branch.local.run("push", "-q", branch.url, f"+{branch.base}:refs/heads/topic")
+    branch.wait_for_expiry()
     assert "the checkout was undone" in workspace.run_weir("status", "--offline").stderr
     assert read_working_tree(workspace.path) == old_files

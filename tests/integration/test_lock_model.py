@@ -38,6 +38,8 @@ from support.packs import (
 
 SEED_COUNT = int(os.environ.get("WEIR_LOCK_SEEDS", "4"))
 STEP_COUNT = 300
+# No seed below this needs the exemption for conflicting merge bases, so none gets it.
+STRICT_SEED_COUNT = 12
 USERS = ["alice", "bob", "carol"]
 PATHS = ["art/hero", "art/tree"]
 TOPICS = [f"refs/heads/topic{index}" for index in range(4)]
@@ -315,6 +317,10 @@ def test_no_work_is_lost_or_blocked_if_each_edit_is_made_under_a_lock(cluster, s
     studio = Studio(cluster, seed)
     model, generator, path = studio.model, studio.random, PATHS[0]
     newest = "first"
+
+    def may_refuse():
+        return seed >= STRICT_SEED_COUNT and has_conflicting_merge_bases(model, path)
+
     studio.acquire_lock(USERS[0], path, TRUNK, [model.refs[TRUNK]])
     for _ in range(STEP_COUNT // 2):
         user, branch = generator.choice(USERS), generator.choice([TRUNK, *TOPICS])
@@ -327,7 +333,7 @@ def test_no_work_is_lost_or_blocked_if_each_edit_is_made_under_a_lock(cluster, s
             studio.release_lock(path)
             is_granted = studio.acquire_lock(user, path, branch, [tip])
             assert is_current or not is_granted
-            assert is_granted or not is_current or has_conflicting_merge_bases(model, path)
+            assert is_granted or not is_current or may_refuse()
             if not is_granted:
                 assert studio.acquire_lock(owner, path, branch, list(model.refs.values()))
         elif kind == "rebase":
@@ -350,5 +356,5 @@ def test_no_work_is_lost_or_blocked_if_each_edit_is_made_under_a_lock(cluster, s
             merge = merge_commits(*sides, "no conflict")
             if merge.files[path] is not CONFLICT:
                 is_accepted = studio.push_updates(user, [Update(ref, merge)])
-                assert is_accepted or has_conflicting_merge_bases(model, path)
+                assert is_accepted or may_refuse()
                 assert not is_current or merge.files[path] == newest

@@ -8,7 +8,7 @@ import pytest
 from support import run_weir, wait_until
 from support.packs import push_change
 from support.programs import find_program, run_command
-from support.voters import read_ref, set_retention, start_new_voter, wait_for_log_line
+from support.voters import read_ref, set_retention, start_new_voter, wait_for_unlisted_node
 
 MAIN = "refs/heads/main"
 
@@ -24,7 +24,7 @@ def restart_with_config(node, text):
     node.config.write_text(text)
     offset = node.log.stat().st_size
     node.start(wait=False)
-    wait_for_log_line(node, "weir admin member add", offset)
+    wait_for_unlisted_node(node, offset)
 
 
 def test_a_new_voter_does_not_inherit_the_retention_of_its_name(start_cluster, tmp_path):

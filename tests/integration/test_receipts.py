@@ -36,7 +36,7 @@ def test_copies_on_replaced_disks_do_not_count_for_a_slow_push(git, start_cluste
     for node in cluster.nodes[1:]:
         replace_disk(cluster, node)
     assert "ok refs/heads/main" in push.finish()
-    assert cluster.nodes[0].get_metric("weir_stale_receipts_total") > 0
+    assert cluster.nodes[0].get_metric("weir_stale_receipts_total") > 0, "stale receipts counted"
     cluster.nodes[0].kill()
 
     wait_until(cluster.nodes[1].is_ready, "the other voters have a leader")

@@ -38,6 +38,18 @@ def wait_for_log_line(node: Node, text: str, offset: int = 0) -> None:
     )
 
 
+def wait_for_unlisted_node(node: Node, log_offset: int = 0) -> None:
+    """Waits until `node` asks for `member add` and listens. It may log that before it listens."""
+    wait_for_log_line(node, "weir admin member add", log_offset)
+
+    def is_listening() -> bool:
+        with contextlib.suppress(OSError):
+            return node.send_request("GET", "/healthz").status == 200
+        return False
+
+    wait_until(is_listening, f"{node.name} listens")
+
+
 def copy_data_directory(node: Node, destination: Path) -> Path:
     """Copies the data directory of a running node, as a file system snapshot would."""
     node.pause()
@@ -107,7 +119,7 @@ def start_new_voter(cluster: Cluster, reused_name: Optional[str] = None) -> Node
     )
     cluster.nodes.append(node)
     node.start(wait=False)
-    wait_for_log_line(node, "weir admin member add")
+    wait_for_unlisted_node(node)
     return node
 
 

@@ -2,7 +2,7 @@
 
 import signal
 import subprocess
-from typing import Callable, Optional, Self, Sequence
+from typing import Callable, Optional, Self
 
 from fault.record import Kind, Outcome, Update
 from fault.workload.connection import RequestError
@@ -32,8 +32,8 @@ def make_command_error(command: str, result: subprocess.CompletedProcess[bytes])
 
 class WeirClient(ProcessClient):
     tool = "weir"
-    # The members at the last successful clone, which `weir` has therefore cached.
-    _cached_nodes: Sequence[str] = ()
+    # The nodes of successful clones. `weir` uses a cached node list only for the node that gave it.
+    _cached_nodes: frozenset[str] = frozenset()
     _host: Optional[ClientHost] = None
 
     def run(self) -> None:
@@ -97,7 +97,6 @@ class WeirClient(ProcessClient):
             if git_directory.exists() and not (git_directory / "weir-unfinished-clone").exists():
                 self.verify_workspace()
                 return True
-        members = self.context.options.node_urls
         with self.record(Kind.READ, action="clone", node=node) as event:
             try:
                 self.run_weir(*arguments)
@@ -105,7 +104,8 @@ class WeirClient(ProcessClient):
                 if node in self._cached_nodes and node in self.context.options.node_urls:
                     event.node = ""
             # A host's cache is damaged and deleted at random.
-            self._cached_nodes = () if self._host else members
+            if not self._host:
+                self._cached_nodes |= {node}
             event.refs = {ref: self.run_local_git("rev-parse", "HEAD")}
         if event.outcome == Outcome.OK:
             self.verify_working_tree()

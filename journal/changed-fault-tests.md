@@ -1,0 +1,38 @@
+# A check of the fault tests that were changed after a failure
+
+A model that had not made these changes compared each test with its earlier version. Load averages were 300 to 900 on 32 cores.
+Each stricter integration test below passed 10 of 10 runs in its final form.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 6d1ddc6a: the test of the erasure runbook clones with stock Git | **Weaker:** no erasure followed a native clone | Every request of a `weir clone` goes to the edge, which the test restarts with the shorter retention too. A second test lets the edge's lease end with no restart. Without a restart, the lease delays an erasure by a tenth of the edge's own setting, at most 10 minutes |
+| The lock oracle accepts a refusal while any two branches have conflicting merge bases | **Weaker** than necessary: it applied to every seed, and 5 of 2,000 need it | The first 12 seeds pass without it, and no longer get it. The suite runs four |
+| The lock oracle lets a topic lose the newest version once the trunk has it | Right: the trunk must then have that version, so nothing is lost | Unchanged. The model still has no modes, second scope or concurrent requests |
+| Two narrowed expectations of [pass 5](review-cluster.md) | Not compared: I have only that page's description. Both allow a refusal or a wait, and neither a loss | Unchanged |
+| 044144a8: the clone that survives its URL's node first clones from that node | As strict for the promise as it now is. It still kills and pauses that node | Unchanged |
+| `WeirClient._cached_nodes` | **Wrong**: it expected a failover from nodes that had given no list | It has the nodes of all successful clones. The group `processes` passed once |
+| 39787382: the lost entries' keys are listed after the kill | As strict. A key that the voter deleted before the kill says nothing about the survivor, and the list must now have two keys | Unchanged |
+| c463f3cd: the tests of expiry during a checkout use one voter | **Weaker** | Three voters, and the blob must have expired on each. See below |
+| 6f5c3d29, 789597e7: the chunk index is saved before it is damaged | **Weaker:** it had no unsaved keys | A chunked file is pushed just before the kill, and read after the rebuild |
+| 6f5c3d29: the planned slice checks the client's statuses, and not the nodes' 404 count | As strict for the promise: the client gets no 404. The count included an edge's correct search among voters | Unchanged |
+| 579e55e2: the test of postponed deletions scrubs each second | As strict: only the set-up changed | Unchanged |
+| `overload` runs with a retention of 300 s, and alone | No check was loosened, since the checker accepts `expired` after the retention period. It covers less | One run of `--faults overload kill --retention 10` had no violation. It has still not run with the object store |
+| `keep-stalled-slots` accepts `recovery` | **Weak** | Its log must also have "a store that hangs stops", as it did |
+| `evict-without-any-check` accepts `recovery` | **Weak** | It needs `saved`, and gave 5 |
+| `count-stale-receipts` accepts `recovery` | **Empty:** three runs of `slow-push` with the defect had no violation | `test_receipts.py` replaces that plan, and failed with the defect. The simulation keeps it too |
+
+The three mutations were in one build, which I ran by hand with the script's options. Four other plans still rely on random clients, and a starved pinning client still checks nothing.
+
+## What the stricter tests found
+
+- **A bug that stays open.** With three voters, `test_undo_restores_a_partly_written_file` failed in 4 of 20 runs, in a push of its set-up.
+  That is [a refusal of a valid push](bugs/push-of-collected-duplicate-is-refused.md), which has its own case now. The set-up no longer pushes expired blobs again, and its checks are the same.
+- **`slow-push` proves little at a retention of 10 s.** Two of its four pushes got that refusal, which the checker accepts. The other two lost nothing despite the
+  defect, probably because repair copied the segments before the last disk was replaced.
+- **A race in the tests' helpers.** A new node logs its request for `member add` before it listens. `wait_for_unlisted_node` waits for both.
+
+## Not resolved
+
+- `test_request_cost_runs_every_operation` exceeded its 180 s again, at a load average of up to 930. At about 300 the command took 101 s. I suspected the watchers'
+  niceness of 19, but it took as long with 0. The test is unchanged.
+- The suite's one unnamed error has no log, and I did not repeat the whole suite.
