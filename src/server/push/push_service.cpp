@@ -143,6 +143,7 @@ class Push {
     if (!request_.ingest) {
       pack_.emplace(snapshot.objects, std::vector<storage::SegmentPointer>(), storage::ObjectSet());
     } else if (pack_) {
+      pack_->restore_dependencies(store, snapshot.objects, options_);
       pack_->revalidate(snapshot.objects);
     } else {
       pack_.emplace(request_.ingest(store, snapshot.objects, options_));

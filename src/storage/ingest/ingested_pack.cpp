@@ -1,7 +1,9 @@
 #include "storage/ingest/ingested_pack.h"
 
 #include "storage/chunk_reader.h"
+#include "storage/ingest/deleted_dependencies.h"
 #include "util/error.h"
+#include "util/outage.h"
 
 namespace weir::storage {
 
@@ -41,6 +43,20 @@ ContentPointer IngestedPack::read_content(const git::ObjectId& id) const {
   return existing_objects_.read_content(existing_objects_.get_ordinal(id));
 }
 
+void IngestedPack::restore_dependencies(SegmentStore& store, const ObjectReader& reader,
+                                        const IngestOptions& options) {
+  CopiedDependencies copied;
+  const auto copy = [&] {
+    copied = copy_deleted_dependencies(store, existing_objects_, reader, dependencies_, options);
+  };
+  if (has_released_segments_ || !run_unless_unreadable(copy) || copied.segments.empty()) {
+    return;
+  }
+  segments_.insert(segments_.begin(), copied.segments.begin(), copied.segments.end());
+  dependencies_ = std::move(copied.dependencies);
+  pushed_objects_ = index_segments();
+}
+
 void IngestedPack::revalidate(ObjectReader reader) {
   ObjectSet dependencies;
   for (const Ordinal ordinal : dependencies_) {
@@ -62,6 +78,7 @@ void IngestedPack::revalidate(ObjectReader reader) {
 
 void IngestedPack::release_segments() {
   segments_.clear();
+  has_released_segments_ = true;
   pushed_objects_ = index_segments();
 }
 

@@ -36,6 +36,12 @@ class IngestedPack {
   // Throws expired, not_found, or limit_exceeded past kMaxBufferedObjectBytes.
   ContentPointer read_content(const git::ObjectId& id) const;
 
+  // After an epoch change, before revalidate(): adds segments with the dependencies that `reader`
+  // lacks, read from the earlier snapshot. It adds none if one of them is unreadable there, or
+  // after release_segments(), when no segments show the caller that the replacements are committed.
+  void restore_dependencies(SegmentStore& store, const ObjectReader& reader,
+                            const IngestOptions& options);
+
   // After an epoch change: checks that everything the push relies on is present for `reader`. The
   // caller then checks its ref tips again with find_type().
   // Throws conflict, naming an object, if garbage collection deleted a dependency.
@@ -53,6 +59,7 @@ class IngestedPack {
   ObjectSet dependencies_;
   Replacements replacements_;
   ObjectReader pushed_objects_;
+  bool has_released_segments_ = false;
 };
 
 // Reads one pack from `input`, to its trailer, and verifies it against the objects of `reader`:

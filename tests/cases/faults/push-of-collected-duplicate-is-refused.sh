@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-# Known issue: a push fails if garbage collection deletes the server's copy of an object that the push contains.
 # Promise: a valid push that contains all of its objects succeeds.
 # Trigger: a slow push contains a blob of a deleted branch, which expires and is collected before the push ends.
 # Expected: the push succeeds.
@@ -11,6 +10,7 @@ start_cluster 1 0 "retention = '2s'"
 commit_random_file first 100
 git push -q "$REMOTE" main || fail_setup "the first push failed"
 commit_random_file duplicate 100
+commit_random_file chunked-duplicate 20000000
 git push -q "$REMOTE" main:topic || fail_setup "the push of topic failed"
 blob=$(git rev-parse main:duplicate)
 commit_random_file large 40000000
@@ -35,3 +35,4 @@ is_collected() {
 [ ! -e "$WORK/not-collected" ] || fail_setup "the blob did not expire"
 ! grep -q 'garbage collection deleted' "$WORK/report" || report_wrong "$(head -1 "$WORK/report")"
 grep -q 'ok refs/heads/revived' "$WORK/report" || fail_setup "the push failed: $(cat "$WORK/report")"
+git clone -q --bare -b revived "$REMOTE" "$WORK/clone" && git -C "$WORK/clone" fsck --full || report_wrong "the pushed branch is incomplete"

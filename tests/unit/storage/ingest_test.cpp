@@ -233,5 +233,31 @@ TEST(Ingest, RevalidatesOnlyWhileItsDependenciesExist) {
               ThrowsError(ErrorCode::conflict, blob_id.to_hex()));
 }
 
+TEST(Ingest, RestoresTheClosureOfDeletedDependencies) {
+  TestRepository repository;
+  const IngestOptions options{.max_unchunked_blob_bytes = 1000};
+  const Bytes content = generate_random_bytes(3 * kMebibyte);
+  TestPack base_pack;
+  const git::ObjectId blob_id = base_pack.add_blob(content);
+  const git::ObjectId tree_id = base_pack.add(ObjectType::tree, build_file_tree(blob_id));
+  std::vector<SegmentId> base_segments;
+  for (const SegmentPointer& segment : repository.push(base_pack, options)) {
+    base_segments.push_back(segment->get_id());
+  }
+  TestPack pack;
+  pack.add(ObjectType::tree, build_file_tree(blob_id));
+  IngestedPack ingested = repository.ingest(pack.encode(), options);
+  ASSERT_TRUE(ingested.get_segments().empty());
+
+  repository.database.replace_segments(base_segments, {});
+  ingested.restore_dependencies(repository.store, repository.database.open_reader(), options);
+  ingested.revalidate(repository.database.open_reader());
+
+  TestRepository empty_repository;
+  empty_repository.database.add_segments(ingested.get_segments());
+  EXPECT_EQ(empty_repository.read(tree_id), build_file_tree(blob_id));
+  EXPECT_TRUE(empty_repository.read(blob_id) == content);
+}
+
 }  // namespace
 }  // namespace weir::storage
