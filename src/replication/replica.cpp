@@ -372,6 +372,8 @@ ReplicaStatus Replica::get_status() const {
   return {.applied_sequence = state->get_position().sequence,
           .durable_sequence = parts.durable_sequence,
           .is_leader = parts.supervisor && parts.supervisor->is_leader(),
+          .has_quorum = parts.supervisor &&
+                        (parts.supervisor->is_leader() || parts.supervisor->is_follower()),
           .has_joined = self != nullptr && self->phase == MemberPhase::active &&
                         (!parts.supervisor || parts.supervisor->is_trusted()),
           .problem = parts.get_problem()};

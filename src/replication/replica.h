@@ -14,6 +14,7 @@ struct ReplicaStatus {
   Sequence applied_sequence = 0;
   Sequence durable_sequence = 0;  // The state up to here is synced to this node's disk.
   bool is_leader = false;         // A hint that this voter's etcd member leads. Never exclusive.
+  bool has_quorum = false;        // A hint that this voter's etcd member is in a majority.
   // The membership lists this node as active. A voter has also finished any rejoin, so it would
   // restart at once after a crash.
   bool has_joined = false;

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import time
 
 import pytest
 from support import run_weir, wait_until
@@ -410,6 +411,50 @@ def test_an_undeclared_recovery_is_a_clone_if_the_original_is_serving(start_proj
     push_change(others[0].get_repository_url(project.name), "refs/heads/later", b"later")
 
 
+def wait_for_quorum_time(voters, unix_time):
+    def has_later_time(node):
+        path = node.data_dir / "etcd/quorum-time"
+        return path.exists() and int(path.read_text()) > unix_time
+
+    wait_until(lambda: all(map(has_later_time, voters)), "the voters store a later quorum time")
+
+
+def test_an_original_that_is_restarting_when_its_clone_first_starts_goes_on(start_project):
+    project = start_project(retention="4s")
+    survivor, *others = project.cluster.voters
+    prefix = recover_with_only_new_urls(project)
+    start_old_voters(others)
+    wait_for_quorum_time(others, time.time())
+    for node in others:
+        node.stop()
+
+    store_writer_token(project, survivor, prefix)
+    start_old_voters(others)
+
+    for node in others:
+        node.wait_until_ready()
+        push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"later")
+
+
+def test_an_original_with_a_store_outage_when_its_clone_first_starts_goes_on(start_project):
+    project = start_project(retention="4s")
+    (survivor, *others), proxy = project.cluster.voters, project.proxy
+    prefix = recover_with_only_new_urls(project)
+    survivor.config.write_text(survivor.config.read_text().replace(proxy.url, proxy.store.url))
+    start_old_voters(others)
+    wait_for_quorum_time(others, time.time())
+    proxy.is_down = True
+    wait_for_quorum_time(others, time.time() + 16)  # Above the longest tolerated interruption.
+
+    store_writer_token(project, survivor, prefix)
+    proxy.is_down = False
+
+    record_prefix = prefix.replace("writers", "clones")
+    wait_until(lambda: proxy.store.list_keys(record_prefix), "a clone record")
+    for node in others:
+        push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"later")
+
+
 @pytest.mark.skipif(is_sanitized(), reason="libfaketime hangs inside a sanitizer's runtime")
 def test_a_recovery_with_a_slow_clock_supersedes_those_in_the_bucket(start_project, tmp_path):
     project = start_project(voters=1, retention="4s")
@@ -469,11 +514,10 @@ def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
         check_push_is_refused(node, name)
 
 
-@pytest.mark.parametrize("is_whole_machine", [False, True])
-def test_an_image_of_an_earlier_recovery_stops_no_other_voter(
-    start_cluster, tmp_path, is_whole_machine
-):
-    """The image lists no other voter. Without a later membership file, it starts alone."""
+@pytest.mark.parametrize("scope", ["data disk", "machine's files", "machine's blocks"])
+def test_an_image_of_an_earlier_recovery_stops_no_other_voter(start_cluster, tmp_path, scope):
+    """The image lists no other voter. With its membership file's inode, it starts alone."""
+    starts_alone = scope == "machine's blocks"
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
@@ -490,20 +534,23 @@ def test_an_image_of_an_earlier_recovery_stops_no_other_voter(
     tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
     survivor.kill()
     replace_data_directory(survivor, image)
-    if is_whole_machine:
+    if starts_alone:
         old_record.replace(get_membership_file(survivor))
+    elif scope == "machine's files":
+        shutil.move(shutil.copy2(old_record, tmp_path / "copy"), get_membership_file(survivor))
     delete_markers(cluster)
     offset = survivor.log.stat().st_size
     for node in others:
         node.pause()
-    survivor.start(wait=is_whole_machine)
-    if not is_whole_machine:
-        wait_for_log_line(survivor, "the disk may be empty or old", offset)
+    survivor.start(wait=starts_alone)
+    if not starts_alone:
+        cause = "the disk may be empty or old" if scope == "data disk" else "is a copy"
+        wait_for_log_line(survivor, cause, offset)
 
     for node in others:
         node.resume()
 
-    if is_whole_machine:
+    if starts_alone:
         wait_for_log_line(survivor, "has replaced the cluster", offset)
         check_push_is_refused(survivor, name)
     else:

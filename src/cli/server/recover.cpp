@@ -23,8 +23,8 @@ first run with --accept-data-loss. A clone cannot replace its original afterward
 )";
 
 constexpr std::string_view kUndeclaredNotice =
-    R"(Without --clone, an old cluster that is not serving when this node starts is taken to be
-replaced, and stops when it reads the object store.
+    R"(Without --clone, an old cluster that does not serve between now and this node's start is taken
+to be replaced, and stops when it reads the object store.
 )";
 
 constexpr std::string_view kReplacementNotice = R"(
@@ -168,8 +168,12 @@ replication::RecoveryKind choose_recovery_kind(const replication::ClusterRecover
   if (options.is_declared_clone) {
     return clone;
   }
-  return options.is_declared_replacement || recovery.is_configured_as_old_member() ? replacement
-                                                                                   : undeclared;
+  if (options.is_declared_replacement || recovery.is_configured_as_old_member()) {
+    return replacement;
+  }
+  // Voters of an earlier release record no clone, and would be suspended after their upgrade.
+  return get_format_level(recovery.get_state()) < replication::kCloneRecordFormatLevel ? clone
+                                                                                       : undeclared;
 }
 
 std::string describe_recovery(const replication::ClusterRecovery& recovery,

@@ -89,7 +89,14 @@ void declare_clone(State& state) {
   state.put(kCloneRound.make_key(), get_tier(state).round());
 }
 
-void presume_replacement(State& state) {
+void presume_replacement(State& state, const Membership& old_membership) {
+  std::vector<ReplacedHistory> histories = list_replaced_histories(state);
+  for (ReplacedHistory& history : histories) {
+    // The original reads these tokens too, and a version above its own would stop it.
+    history.presumed_version = history.presumed_version.value_or(old_membership.version);
+  }
+  declare_clone(state);
+  state.put(kReplacedHistories.make_key(), histories);
   add_previous_history(state, get_membership(state).version);
 }
 
@@ -111,6 +118,11 @@ uint64_t count_recoveries(const Membership& membership) {
 
 bool has_recovery_time(const Membership& membership) {
   return count_recoveries(membership) >= kMinRecoveryNumberFromClock;
+}
+
+int64_t get_recovery_unix_time(const Membership& membership) {
+  return std::chrono::sys_seconds(kRecoveryNumberEpoch).time_since_epoch().count() +
+         static_cast<int64_t>(count_recoveries(membership));
 }
 
 uint64_t count_ancestors(Sequence sequence) {

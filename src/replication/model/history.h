@@ -20,6 +20,9 @@
 namespace weir::replication {
 
 inline constexpr FormatLevel kHistoryFormatLevel = 3;
+// From this level on, every voter can record that a recovery is a clone.
+inline constexpr FormatLevel kCloneRecordFormatLevel = 4;
+inline constexpr std::chrono::sys_days kRecoveryNumberEpoch = std::chrono::year{2020} / 1 / 1;
 
 // Random, so it has no order. It is zero below kHistoryFormatLevel.
 struct HistoryId {
@@ -50,9 +53,10 @@ void declare_replacement(State& state, const Membership& old_membership);
 // that no client of the original follows it.
 void declare_clone(State& state);
 
-// After declare_clone(), if the operator has declared neither: the original is to stop unless it is
-// serving when the new history appears in the object store (server/tier/recovery_monitor.h).
-void presume_replacement(State& state);
+// After begin_history(), if the operator has declared neither: a clone, whose original is to stop
+// unless it has served since (server/tier/recovery_monitor.h). So are the clusters that the
+// original has replaced, since the new history deletes the original's tokens.
+void presume_replacement(State& state, const Membership& old_membership);
 
 // An earlier history that used the object store, and that this one has replaced, directly or not.
 struct ReplacedHistory {
@@ -78,6 +82,8 @@ uint64_t get_clone_round(const State& state);
 uint64_t count_recoveries(const Membership& membership);
 // Whether count_recoveries() is taken from the time, and so orders unrelated histories too.
 bool has_recovery_time(const Membership& membership);
+// The time of the latest recovery, by the clock of the machine that ran it, if has_recovery_time().
+int64_t get_recovery_unix_time(const Membership& membership);
 
 // The number of histories from which the history that has `sequence` descends.
 uint64_t count_ancestors(Sequence sequence);

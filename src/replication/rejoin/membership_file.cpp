@@ -77,8 +77,13 @@ void MembershipFile::update(HistoryId history_id, const Membership& membership) 
 }
 
 void MembershipFile::accept_copy() const {
-  if (const std::optional<MembershipRecord> record = read(); record && record->is_copy) {
-    write_record(*record);
+  try {
+    if (const std::optional<MembershipRecord> record = read(); record && record->is_copy) {
+      write_record(*record);
+    }
+  } catch (const Error& error) {
+    // The voter replaces the file, or reports the error if it depends on it.
+    spdlog::warn("the membership file is unchanged: {}", error.what());
   }
 }
 

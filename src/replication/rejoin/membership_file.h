@@ -44,7 +44,7 @@ class MembershipFile {
   // Stores the record durably, unless the file has it or a later one of that history, and is no
   // copy. Throws io_failure.
   void update(HistoryId history_id, const Membership& membership);
-  // States that a copy of the file has the latest record. Throws io_failure.
+  // States that a copy of the file has the latest record. Only logs a failure.
   void accept_copy() const;
 
  private:

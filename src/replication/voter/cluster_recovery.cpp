@@ -17,7 +17,6 @@ namespace weir::replication {
 namespace {
 
 constexpr std::chrono::seconds kEtcdStartTimeout{60};
-constexpr std::chrono::sys_days kRecoveryNumberEpoch = std::chrono::year{2020} / 1 / 1;
 // Leaves room for later recoveries after one under a clock that was far ahead.
 constexpr int64_t kMaxRecoveryNumberFromClock = int64_t{1} << 31;
 
@@ -143,11 +142,10 @@ void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
   begin_history(state_, std::max(last_recovery_number_ + 1, get_recovery_number_from_clock()));
   if (kind == RecoveryKind::replacement) {
     declare_replacement(state_, old_membership);
+  } else if (kind == RecoveryKind::undeclared) {
+    presume_replacement(state_, old_membership);
   } else {
     declare_clone(state_);
-  }
-  if (kind == RecoveryKind::undeclared) {
-    presume_replacement(state_);
   }
   store_.save(state_);
   record_membership();

@@ -8,9 +8,6 @@
 namespace weir::server {
 namespace {
 
-// After a longer pause, or a longer outage of the store, the cluster may have been given up.
-constexpr Milliseconds kMaxListingAge = 3 * RecoveryMonitor::kInterval;
-
 std::string describe_token(const ForeignToken& token) {
   return fmt::format("object {} of the object store", token.key);
 }
@@ -24,7 +21,7 @@ bool has_object(Bucket& bucket, const std::string& key) {
 }  // namespace
 
 void RecoveryMonitor::inspect_tokens() {
-  const Clock::time_point start_time = Clock::now();
+  const int64_t start_time = get_unix_time();
   const replication::StatePtr state = replica_.get_state();
   const ForeignTokens foreign = read_foreign_tokens(bucket_, *state);
   for (const ForeignToken& token : foreign.tokens) {
@@ -41,12 +38,11 @@ void RecoveryMonitor::inspect_tokens() {
     }
   }
   if (replacement != nullptr) {
+    quorum_tracker_.record_replacement();
     replica_.update_suspension(replacement->membership, describe_token(*replacement));
   } else if (foreign.is_complete) {
     replica_.update_suspension({}, "");
-  }
-  if (foreign.is_complete) {
-    last_listing_time_ = start_time;
+    quorum_tracker_.record_listing(start_time);
   }
 }
 
@@ -55,10 +51,11 @@ bool RecoveryMonitor::is_clone(const ForeignToken& token) {
       fmt::format("clones/{}{:016x}", token.key_prefix, token.membership.version);
   const auto [entry, is_new] = evidence_.try_emplace(key, CloneEvidence::none);
   CloneEvidence& evidence = entry->second;
-  if (is_new && is_witness()) {
+  if (is_new && is_witness(token)) {
     evidence = CloneEvidence::witnessed;
-    spdlog::info("{} is taken for that of a clone, since this cluster is serving",
-                 describe_token(token));
+    spdlog::info(
+        "{} is taken for that of a clone, since this cluster has served after that recovery",
+        describe_token(token));
   }
   if (evidence == CloneEvidence::witnessed) {
     bucket_.put_bytes(key, token.key);
@@ -69,9 +66,11 @@ bool RecoveryMonitor::is_clone(const ForeignToken& token) {
   return evidence == CloneEvidence::recorded;
 }
 
-bool RecoveryMonitor::is_witness() {
-  return last_listing_time_ && Clock::now() - *last_listing_time_ <= kMaxListingAge &&
-         run_unless_unreadable([this] { replica_.read_current_state(); });
+bool RecoveryMonitor::is_witness(const ForeignToken& token) {
+  const int64_t recovery_time = get_recovery_unix_time(token.membership);
+  return quorum_tracker_.had_quorum_after(recovery_time) ||
+         (quorum_tracker_.has_continuous_quorum(recovery_time) &&
+          run_unless_unreadable([this] { replica_.read_current_state(); }));
 }
 
 }  // namespace weir::server
