@@ -25,6 +25,8 @@ whether it was serving. The token now says "may replace", and the old voters dec
 | Has a quorum, and a voter listed the tokens in the last 15 s | A clone. That voter stores `clones/CLUSTER/VERSION`, so the decision outlasts restarts |
 | Is stopped, has no quorum, or has not reached the store | Its voters are suspended, also across restarts, until the token goes or such a record appears |
 
+That rule [suspended healthy clusters](staging-clone-suspends-production.md), and now uses the quorum instead of the age of the listing.
+
 The record is in the bucket and not in the log, because a suspended voter cannot follow the log. Voters now list the tokens every 5 s instead of every minute, since an original that restarts before it has seen the token is suspended.
 
 | Rejected | Why |
