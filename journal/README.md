@@ -181,6 +181,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A crash just after etcd's space alarm lost an acknowledged push](bugs/crash-after-space-alarm.md)
 - [A crash at exit in `pthread_detach` had no test](bugs/crash-at-exit-in-pthread-detach.md)
 - [One cut link hid pushes on a voter that reached a majority](bugs/cut-link-hides-pushes.md)
+- [One damaged membership file stopped dev-cluster](bugs/damaged-membership-file-stops-dev-cluster.md)
 - [A damaged pack index gave a file another file's bytes](bugs/damaged-pack-index.md)
 - [A dead learner kept other voters out](bugs/dead-learner.md)
 - [An idle member did not defragment its large database](bugs/defragmentation-waits-for-next-write.md)
@@ -294,6 +295,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A power loss after `git config` leaves the workspace without its configuration](bugs/power-loss-damages-configuration.md)
 - [A power loss just after a lone voter got its second voter left both waiting](bugs/power-loss-while-second-voter-joins.md)
 - [The memory for a push's objects was outside every budget](bugs/push-objects-outside-memory-budget.md)
+- [A push failed if the server's copy of one of its objects was collected](bugs/push-of-collected-duplicate-is-refused.md)
 - [A push of a commit to a tag's name creates a branch](bugs/push-of-commit-to-tag-creates-branch.md)
 - [A push failed after the merge of a tag from one of several other promisor remotes](bugs/push-of-tag-from-other-promisor.md)
 - [After a name had moved to another cluster, pushes went to the old one](bugs/push-reaches-old-cluster.md)
@@ -340,6 +342,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
 - [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
+- [A second recovery with no option resumed suspended voters](bugs/second-recovery-resumes-old-voters.md)
 - [A shallow fetch stayed with a node that had lost its quorum](bugs/shallow-fetch-does-not-leave-partitioned-node.md)
 - [A shallow `git fetch` does not retry](bugs/shallow-fetch-does-not-retry.md)
 - [A shallow fetch repeated a permanent refusal](bugs/shallow-fetch-repeats-permanent-refusal.md)
@@ -353,6 +356,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A sparse filter ran on after its client had left](bugs/sparse-filter-runs-after-client-leaves.md)
 - [The sparse index that Weir turned on lost staged changes](bugs/sparse-index-default.md)
 - [A spooled push needed twice its size on disk](bugs/spooled-push-needs-twice-its-space.md)
+- [A staging clone with no option suspended a healthy production cluster](bugs/staging-clone-suspends-production.md)
 - [A former leader served stale refs after a handover](bugs/stale-read-after-handover.md)
 - [Any status 404 counted as a voter's agreement](bugs/status-404-counts-as-agreement.md)
 - [`weir status` in a mount read every tree outside the profile](bugs/status-expands-sparse-index.md)
