@@ -26,7 +26,12 @@ No safety rule depends on these deadlines: the age of a barrier counts from its 
 **Rejected.** Doubling without a limit lets one lost request delay the recovery from a long outage. Accepting the late answer of an abandoned
 attempt needs concurrent rounds through `MajorityLog`, and would leave the other timeouts.
 
-**Limit and cost.** With 500 ms added, a voter took a push, but the edge's ref read still failed. An edge's barrier waits for up to
-two barriers of a voter, each of up to two rounds, within 10 s. If the leader dies while the disks are slow, one attempt can wait for up to 7 s.
+**With 500 ms added**, the edge still failed in 2 of 2 runs. A trace showed a voter's round at 1.5 to 3 s, since proposals queue behind syncs in progress, and the edge's at 3.4 s and more.
+A caller waits for two rounds, but the limit of 7 s applied to both together. It now applies to each, and 2 of 3 runs passed on a very busy machine.
 
-**Tests:** the cases `slow-syncs-stop-reads` and `slow-syncs-stop-edge`. The second failed before the fix, and passed 6 of 6 runs after it.
+**Open.** Deadlines grow only after a first success. In the trace that took 9 s on a voter and 12 s on the edge, so reads fail while the disks are becoming slow, and probably after 15 s without a read.
+The third run failed with a timed-out round, which was not traced. No case is marked as expected to fail, since the outcome varies: run `slow-syncs-stop-edge` with `DELAY_MS=500`.
+
+**Cost.** If the leader dies while the disks are slow, one attempt can wait for up to 7 s, and a barrier for 14 s.
+
+**Tests:** the cases `slow-syncs-stop-reads` and `slow-syncs-stop-edge`. The second failed before the fix, and passed 6 of 6 runs after it. `RecentLatency.LeavesTimeForEachOfTwoSlowCalls` covers the limit.

@@ -29,14 +29,14 @@ class RecentLatency {
     if (latency_ < kMaxFastLatency || now > expiry_time_) {
       return deadline;
     }
-    return std::max(deadline, now + std::min(kSafetyFactor * call_count * latency_, kMaxTimeout));
+    return std::max(deadline, now + call_count * std::min(kSafetyFactor * latency_, kMaxTimeout));
   }
 
  private:
   // One call below this shows that the disks are fast again.
   static constexpr Clock::duration kMaxFastLatency = Milliseconds(100);
   static constexpr Clock::duration kLifetime = std::chrono::seconds(15);
-  // Less than the stall timeout of a call between nodes.
+  // For each call. Less than the stall timeout of a call between nodes.
   static constexpr Clock::duration kMaxTimeout = std::chrono::seconds(7);
   static constexpr int kSafetyFactor = 2;
 
