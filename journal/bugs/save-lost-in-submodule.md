@@ -4,7 +4,7 @@ Known from the journal. A test reproduced it with a filter driver that saves a l
 
 **Cause.** `git checkout` checks all files first, and later unlinks whatever it finds at their paths.
 
-**Fix.** An unforced update now writes the files and the index with the workspace's own checkout, which orders each step with saves ([concurrent-saves.md](../concurrent-saves.md)). Git's checkout then finds the index at the target, moves HEAD and runs the hook.
+**Fix.** An unforced update now writes the files and the index with the workspace's own checkout, which orders each step with saves ([concurrent-saves.md](../concurrent-saves.md)). It then [moves HEAD and runs the hook](submodule-file-replaces-directory.md).
 Git still fetches: if a blob is absent, `git diff-tree --shortstat` loads it from any server. That answers the objection in [submodules.md](../submodules.md). There is no intent log, since the marker of the update covers an interruption, and a repeated update restores the temporary names.
 `lockable` and `weir.keepBlobs` do not apply, as before.
 

@@ -11,7 +11,7 @@ from support.disks import cut_power, mount, needs_mounts
 from support.fault_points import record_calls
 from support.mounts import get_git_directory
 from support.programs import get_binary_directory, inject_faults, make_environment
-from support.workspaces import Workspace, make_submodule
+from support.workspaces import Workspace, make_link, make_submodule
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
@@ -67,6 +67,23 @@ def test_untracked_attributes_select_a_filter_driver(origin, name):
     assert (workspace.path / "src/c.txt").read_text() == "NEW\n"
 
 
+@pytest.mark.parametrize(
+    "content, mode",
+    [("#!/absent/python\n", 0o755), ("#!/bin/sh\n", 0o644)],
+    ids=["shebang", "mode"],
+)
+def test_an_optional_process_driver_that_cannot_start_is_skipped(origin, content, mode):
+    workspace = make_filtered_workspace(origin)
+    (workspace.path / "driver").write_text(content)
+    (workspace.path / "driver").chmod(mode)
+    workspace.run("config", "filter.asset.process", "./driver")
+    attributes = "*.up filter=upper\n*.dat filter=asset\n"
+    origin.commit({".gitattributes": attributes, "a.up": "new\n", "a.dat": "stored\n"})
+    workspace.run_weir("sync")
+    assert (workspace.path / "a.up").read_text() == "NEW\n"
+    assert (workspace.path / "a.dat").read_text() == "stored\n"
+
+
 def test_an_undone_forced_sync_keeps_a_file_whose_rename_was_staged(origin):
     workspace = make_filtered_workspace(origin, "false")
     workspace.run("mv", "a.up", "c.up")
@@ -99,6 +116,65 @@ def test_a_save_during_the_checkout_of_a_submodule_is_kept(git, origin, library,
     assert (submodule.path / "b").read_text() == "mine\n"
     assert submodule.resolve_revision("HEAD") == commit
     assert submodule.get_git_status() == [" M b"]
+
+
+def test_a_submodule_exchanges_files_and_directories(git, origin, library, kind, tmp_path):
+    old_commit = library.commit({"a/inner": "1", "b/inner": "1", "c": "1"})
+    origin.commit({"lib": make_submodule(old_commit)})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    submodule = Workspace(git, workspace.path / "lib")
+    submodule.run("switch", "-c", "topic")
+    hook = get_git_directory(submodule) / "hooks/post-checkout"
+    hook.parent.mkdir(exist_ok=True)
+    hook.write_text(f'#!/bin/sh\necho "$@" $(cat a) $(git rev-parse HEAD) >>{tmp_path}/calls\n')
+    hook.chmod(0o755)
+    library.commit({"a/inner": None, "b/inner": None, "c": None})
+    commit = library.commit({"a": "2", "b": make_link("c"), "c/inner": "2"})
+    origin.commit({"lib": make_submodule(commit)})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert submodule.get_git_status() == workspace.get_git_status() == []
+    assert (tmp_path / "calls").read_text() == f"{old_commit} {commit} 1 2 {commit}\n"
+    assert submodule.resolve_revision("topic") == old_commit
+    assert submodule.get_output("rev-parse", "--abbrev-ref", "@{-1}") == "topic"
+
+    hook.write_text("#!/bin/sh\necho refused; exit 1\n")
+    origin.commit({"lib": make_submodule(old_commit)})
+    result = workspace.run_weir("sync", "--recurse-submodules", check=False)
+    assert result.returncode == EXIT_CONFLICT and "refused" in result.stderr
+    assert submodule.resolve_revision("HEAD") == old_commit
+
+
+def test_a_sync_completes_the_failed_checkout_of_a_submodule(git, origin, library, kind):
+    files = {".gitattributes": "*.up filter=upper\n", ".gitignore": "ignored\n", "a.up": "old\n"}
+    origin.commit({"lib": make_submodule(library.commit(files))})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    submodule = Workspace(git, workspace.path / "lib")
+    configure_driver(submodule, "false")
+    commit = library.commit({"a.up": "new\n", "file": "2", "added": "2", "ignored": "2"})
+    origin.commit({"lib": make_submodule(commit)})
+    assert workspace.run_weir("sync", "--recurse-submodules", check=False).returncode != 0
+    assert (submodule.path / "added").read_text() == "2"
+    configure_driver(submodule, "tr a-z A-Z")
+    for name in ("added", "ignored"):
+        (submodule.path / name).write_text("mine")
+        result = workspace.run_weir("sync", "--recurse-submodules", check=False)
+        assert result.returncode == EXIT_CONFLICT
+        assert (submodule.path / name).read_text() == "mine"
+        (submodule.path / name).write_text("2")
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (submodule.path / "a.up").read_text() == "NEW\n"
+    assert submodule.get_git_status() == workspace.get_git_status() == []
+
+
+def test_a_forced_sync_without_clean_keeps_a_directory_at_a_removed_file(origin, library, kind):
+    workspace = origin.clone("--recurse-submodules", *kind)
+    origin.commit({"lib": make_submodule(library.commit({"file": None, "other": "2"}))})
+    (workspace.path / "lib/file").unlink()
+    (workspace.path / "lib/file").mkdir()
+    (workspace.path / "lib/file/result").write_text("mine")
+    workspace.run_weir("sync", "--force", "--recurse-submodules")
+    assert (workspace.path / "lib/file/result").read_text() == "mine"
+    assert (workspace.path / "lib/other").read_text() == "2"
 
 
 def test_a_partial_submodule_of_another_server_is_updated(git, origin, library, tmp_path):
@@ -214,7 +290,14 @@ def test_an_empty_worktree_configuration_is_damage_only_after_a_reboot(origin, h
 
 
 @pytest.mark.parametrize(
-    "key, value", [("http.extraHeader", "A: hunter2"), ("remote.b.url", "http://a:hunter2@b/c")]
+    "key, value",
+    [
+        ("http.extraHeader", "A: hunter2"),
+        ("remote.b.url", "http://a:hunter2@b/c"),
+        ("remote.b.url", "ftp://a:hunter2@b/c"),
+        ("remote.b.proxy", "a:hunter2@b:1080"),
+        ("credential.https://b.helper", "!echo password=hunter2"),
+    ],
 )
 def test_no_backup_of_the_configuration_holds_a_credential(origin, key, value):
     origin.commit({"file": "1"})

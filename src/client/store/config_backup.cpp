@@ -1,6 +1,7 @@
 #include "client/store/config_backup.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -40,15 +41,25 @@ bool is_certainly_damaged(const Path& path, ByteView content) {
   return content.find('\0') != ByteView::npos || (content.empty() && path.filename() == "config");
 }
 
+// Whether `line` has an HTTP URL with a user, which may be a token, or any URL with a password.
+bool has_url_credential(std::string_view line) {
+  const size_t separator = line.find("://");
+  return line.find('@', line.find("://", line.find("http"))) != line.npos ||
+         (separator != line.npos && line.find('@', line.find(':', separator + 1)) != line.npos);
+}
+
 bool may_hold_credential(const Bytes& content) {
-  const std::string text = absl::AsciiStrToLower(content);
+  const std::string text = absl::StrReplaceAll(absl::AsciiStrToLower(content), {{"\\\n", ""}});
   return std::ranges::any_of(split_trimmed_lines(text), [](std::string_view line) {
     // A section header may have the name of a branch.
     const size_t key_start = line.starts_with('[') ? line.rfind(']') + 1 : 0;
     const std::string_view key = line.substr(key_start, line.find('=', key_start) - key_start);
     const auto is_in_key = [&](const char* word) { return key.find(word) != key.npos; };
-    return line.find('@', line.find("://", line.find("http"))) != line.npos ||
-           std::ranges::any_of(std::array{"extraheader", "pass", "token", "secret"}, is_in_key);
+    const auto is_in_line = [&](const char* word) { return line.find(word) != line.npos; };
+    // A proxy needs no scheme, and a command, such as a credential helper, may have assignments.
+    return has_url_credential(line) || (is_in_key("proxy") && is_in_line("@")) ||
+           std::ranges::any_of(std::array{"extraheader", "pass", "token", "secret"}, is_in_key) ||
+           std::ranges::any_of(std::array{"password=", "token=", "secret=", "sshpass"}, is_in_line);
   });
 }
 

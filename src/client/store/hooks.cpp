@@ -27,21 +27,31 @@ bool Hooks::has_file(std::string_view name) const {
   return !hooks_directory_.empty() && ::access((hooks_directory_ / name).c_str(), X_OK) == 0;
 }
 
-int Hooks::run(std::string_view name, const std::vector<std::string>& arguments,
-               ByteView input) const {
+std::vector<std::string> Hooks::make_git_arguments(
+    std::string_view name, const std::vector<std::string>& arguments) const {
   // `git hook run` passes input on only from 2.40. An alias for the hook's file runs it in Git's
   // environment on every version. A Git without `hook list` ignores configured hooks.
-  GitCommand command{.input = input, .shows_errors = true};
+  std::vector<std::string> git_arguments;
   if (std::ranges::count(configured_events_, name) > 0 &&
       try_run_git(directory_, {{"hook", "list", std::string(name)}}).exit_code == 0) {
-    command.arguments = {
-        "hook", "run", "--ignore-missing", "--to-stdin=/dev/stdin", std::string(name), "--"};
+    git_arguments = {"hook", "run", "--ignore-missing", "--to-stdin=/dev/stdin", std::string(name),
+                     "--"};
   } else if (has_file(name)) {
-    command.arguments = {"-c", "alias.weir-hook=!exec >&2", "weir-hook", hooks_directory_ / name};
+    git_arguments = {"-c", "alias.weir-hook=!exec >&2", "weir-hook", hooks_directory_ / name};
   } else {
+    return {};
+  }
+  std::ranges::copy(arguments, std::back_inserter(git_arguments));
+  return git_arguments;
+}
+
+int Hooks::run(std::string_view name, const std::vector<std::string>& arguments,
+               ByteView input) const {
+  GitCommand command{
+      .arguments = make_git_arguments(name, arguments), .input = input, .shows_errors = true};
+  if (command.arguments.empty()) {
     return 0;
   }
-  std::ranges::copy(arguments, std::back_inserter(command.arguments));
   // As Git does, it sets GIT_DIR only where it must, so that a hook can use another repository.
   const bool is_default_layout = directory_.git_dir == directory_.work_tree / ".git";
   if (is_default_layout) {

@@ -19,6 +19,10 @@ class Hooks {
   int run(std::string_view name, const std::vector<std::string>& arguments,
           ByteView input = {}) const;
 
+  // Returns the arguments of a Git command that runs the hook `name`, or none if there is no hook.
+  std::vector<std::string> make_git_arguments(std::string_view name,
+                                              const std::vector<std::string>& arguments) const;
+
  private:
   bool has_file(std::string_view name) const;
 

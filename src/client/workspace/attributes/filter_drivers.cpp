@@ -1,7 +1,9 @@
 #include "client/workspace/attributes/filter_drivers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -9,6 +11,7 @@
 #include "client/store/paths.h"
 #include "client/workspace/attributes/attributes.h"
 #include "util/child_process.h"
+#include "util/environment.h"
 #include "util/text.h"
 
 namespace weir::client {
@@ -44,6 +47,43 @@ Index create_index(std::span<const IndexRecord> files,
   const auto repeated = std::ranges::unique(index.entries, {}, &IndexEntry::path);
   index.entries.erase(repeated.begin(), repeated.end());
   return index;
+}
+
+bool is_executable_file(const Path& path) {
+  std::error_code absent;
+  return is_regular_file(path, absent) && ::access(path.c_str(), X_OK) == 0;
+}
+
+bool lacks_interpreter(const Path& program, const Path& work_tree) {
+  if (::access(program.c_str(), R_OK) != 0) {
+    return false;
+  }
+  constexpr size_t kMaxInterpreterLineBytes = 256;
+  const MappedFile file(program);
+  const std::string start(file.get_data().substr(0, kMaxInterpreterLineBytes));
+  if (!start.starts_with("#!")) {
+    return false;
+  }
+  const std::vector<std::string> words = absl::StrSplit(start.substr(2, start.find('\n') - 2),
+                                                        absl::ByAnyChar(" \t"), absl::SkipEmpty());
+  return !words.empty() && !is_executable_file(work_tree / words.front());
+}
+
+// Whether Git, in `work_tree`, runs `command` without a shell, and execve(2) fails for it.
+bool is_exec_failure_expected(const std::string& command, const Path& work_tree) {
+  if (command.find_first_of("|&;<>()$`\\\"' \t\n*?[#~=%") != std::string::npos) {
+    return false;
+  }
+  std::vector<std::string> directories = {""};
+  if (command.find('/') == std::string::npos) {
+    directories = absl::StrSplit(find_environment_variable("PATH").value_or(""), ':');
+  }
+  for (const std::string& directory : directories) {
+    if (const Path program = work_tree / directory / command; is_executable_file(program)) {
+      return lacks_interpreter(program, work_tree);
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -183,8 +223,12 @@ void FilterDrivers::stage_files(std::span<const IndexRecord> files,
     overrides.arguments.push_back(fmt::format("--config-env={}={}", key, variable));
     overrides.added_environment.push_back(fmt::format("{}={}", variable, value));
   };
-  // Git passes a driver's command to the shell.
+  // With the prefix, Git passes a driver's command to the shell.
   for (const auto& [key, command] : commands_) {
+    // Git tolerates an optional driver that it cannot execute, but dies if a shell exits instead.
+    if (key.ends_with(".process") && is_exec_failure_expected(command, directory_.work_tree)) {
+      continue;
+    }
     add_setting(
         key, R"(cd "$WEIR_WORK_TREE" || exit; export GIT_WORK_TREE="$WEIR_WORK_TREE"; )" + command);
   }
