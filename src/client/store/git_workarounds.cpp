@@ -87,6 +87,14 @@ GitVersion read_git_version(pid_t pid) {
   return version;
 }
 
+// Whether `word` is an option of `git diff` that is known to name no tree and take no next word.
+bool is_diff_output_option(std::string_view word) {
+  constexpr std::array<std::string_view, 5> kOptions = {"--name-only", "--no-relative",
+                                                        "--no-renames", "-O/dev/null", "-z"};
+  return std::ranges::count(kOptions, word) > 0 || word.starts_with("--diff-filter=") ||
+         word.starts_with("--ignore-submodules=");
+}
+
 }  // namespace
 
 bool is_git_process(pid_t pid) {
@@ -106,11 +114,12 @@ AlternateListing choose_alternate_listing(pid_t pid) {
              : AlternateListing::loose_objects;
 }
 
-// The other commands refresh the index first. Any word may name a tree, as --branches does.
+// The other commands refresh the index first. Any other word may name a tree, as --branches does.
 bool can_use_file_monitor(pid_t pid) {
   const GitCommandLine git = read_command_line(pid);
   const bool may_compare_tree =
-      git.command == "diff-index" || (git.command == "diff" && !git.words.empty());
+      git.command == "diff-index" ||
+      (git.command == "diff" && !std::ranges::all_of(git.words, is_diff_output_option));
   return !may_compare_tree || read_git_version(pid) >= kFirstGitWithFixedDiff;
 }
 
