@@ -2,7 +2,7 @@
 
 Known from the journal. A node states a wrong size with a valid checksum, or with none. Reads of the file then failed until `weir-virtual/sizes` was deleted by hand.
 
-**Fix, in part.** A read that fails for another cause than an outage removes its directory's sizes from that file. The next mount asks again.
+**Fix, in part.** A read that fails with [an error that a wrong size can cause](refused-read-discards-saved-sizes.md) removes its directory's sizes from that file. The next mount asks again.
 
 **Rejected.** Correcting the size in the running mount. The kernel takes the offset of an append, and the end of a read in progress, from the size that it has cached. An error would become a truncated read or an overwrite.
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/transport/retry_policy.h"
 #include "client/virtual/content/blob_reader.h"
 
 namespace weir::client {
@@ -45,8 +44,7 @@ class RepositoryTreeSource final : public TreeSource {
     try {
       return blobs_.read_range(blob, offset, size);
     } catch (const Error& error) {
-      // A wrong size gives corruption, or another refusal if the blob is asked for as a large one.
-      if (!is_outage(error.get_code()) && !blob.enclosing_trees.empty()) {
+      if (may_have_wrong_size(blob, error.get_code()) && !blob.enclosing_trees.empty()) {
         catalog_.discard_saved_sizes(blob.enclosing_trees.front());
       }
       throw;
@@ -58,6 +56,13 @@ class RepositoryTreeSource final : public TreeSource {
   void record_cached_read(const MountedBlob& blob) override { blobs_.record_cached_read(blob); }
 
  private:
+  // A wrong size gives corruption, or a refused manifest if a small blob is stated to be large.
+  static bool may_have_wrong_size(const MountedBlob& blob, ErrorCode code) {
+    return code == ErrorCode::corruption ||
+           (blob.size >= wire::kLargeBlobBytes &&
+            (code == ErrorCode::not_found || code == ErrorCode::invalid_input));
+  }
+
   TreeCatalog& catalog_;
   MountedBlobReader& blobs_;
 };
