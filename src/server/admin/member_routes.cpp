@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 
 #include "net/address.h"
 #include "replication/model/format_level.h"
@@ -412,11 +413,19 @@ void forward_own_removal(const MemberRouteParts& parts, const net::Request& requ
     try {
       if (voter.name != parts.peers.get_self().name) {
         net::ClientRequest forwarded =
-            parts.peers.make_request(voter, request.method, request.target);
-        forwarded.stall_timeout = kMaxRemovalDuration;
+            parts.peers.make_request(voter, request.method, request.target,
+                                     {.silent = 2 * kPeerTimeout, .busy = kMaxRemovalDuration});
         forwarded.is_idempotent = false;
         forwarded.on_send = [&] { is_sent = true; };
-        forwarded.is_server_alive = [&] { return response.is_client_connected(); };
+        // The probe has its own thread, so that it does not delay passing a disconnect on.
+        std::future<bool> probe;
+        forwarded.is_server_alive = [&, probe_voter = std::move(forwarded.is_server_alive)] {
+          if (!probe.valid()) {
+            probe = std::async(std::launch::async, probe_voter);
+          }
+          return response.is_client_connected() &&
+                 (probe.wait_for(Milliseconds(0)) != std::future_status::ready || probe.get());
+        };
         response.send(net::kJsonContentType, parts.peers.send(voter, forwarded).body);
         return;
       }
