@@ -103,6 +103,9 @@ void LockCheck::check_restorations(std::span<CheckedUpdate> updates,
         paths =
             list_differing_paths(context_.objects, changed_paths, checked->get_tip(), undone_value);
       }
+      if (!paths.empty()) {
+        erase_paths(paths, list_tracked_paths(*checked, old_tip, paths));
+      }
     } catch (const Error& error) {
       if (is_outage(error) || !is_unreadable(error)) {
         throw;
@@ -116,6 +119,23 @@ void LockCheck::check_restorations(std::span<CheckedUpdate> updates,
           describe_violation(*paths.begin()));
     }
   }
+}
+
+PathSet LockCheck::list_tracked_paths(const CheckedUpdate& checked, const git::ObjectId& old_tip,
+                                      const PathSet& changed_paths) {
+  const std::string trunk_name = get_scope_branch(context_.state, context_.repository, scope_);
+  const git::ObjectId trunk_tip = context_.find_tip(trunk_name);
+  if (checked.update.name == trunk_name || lacks_trunk() ||
+      !context_.stored.has_commit(trunk_tip) || !context_.stored.has_commit(checked.get_tip())) {
+    return {};
+  }
+  BranchChange change{.name = checked.update.name,
+                      .trunk = MergeSide::from_stored({trunk_tip}),
+                      .old_tips = {old_tip},
+                      .result = MergeSide::from_stored({checked.get_tip()}),
+                      .changed_paths = changed_paths};
+  compare_with_trunk(change, /*is_creation=*/false);
+  return change.tracked_paths;
 }
 
 void LockCheck::check_scope(const std::string& scope, const UpdateList& updates,
@@ -346,13 +366,30 @@ std::string LockCheck::check_added_spellings(const BranchChange& change) {
         for (const LockRecord& lock :
              list_locks_by_folded_path(context_.state, repository_id, scope_, fold_name(path))) {
           if (refusal.empty() && version && lock.path != path && lock.owner != context_.author &&
-              is_new_file(path) && is_new_file(lock.path)) {
+              is_new_file(path) && is_new_file(lock.path) &&
+              !is_renamed_by_owner(lock, path, version)) {
             refusal = fmt::format("{}; {} differs from it only in case or Unicode normalization",
                                   describe_violation(lock.path), quote_text(path));
           }
         }
       });
   return refusal;
+}
+
+bool LockCheck::is_renamed_by_owner(const LockRecord& lock, std::string_view path,
+                                    const FileVersion& version) const {
+  return std::ranges::any_of(
+      read_edit_branches(context_.state, context_.repository, scope_, {lock.path}),
+      [&](const EditBranch& branch) {
+        const auto change =
+            find_latest_ref_change(context_.state, context_.repository.id, branch.name);
+        if (!change || change->author != lock.owner || !context_.stored.has_commit(branch.tip)) {
+          return false;
+        }
+        const git::ObjectId tree = git::peel_to_tree(context_.objects, branch.tip);
+        return !find_file(context_.objects, tree, lock.path) &&
+               find_file(context_.objects, tree, path) == version;
+      });
 }
 
 bool LockCheck::lacks_trunk() const {

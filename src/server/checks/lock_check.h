@@ -72,6 +72,9 @@ class LockCheck {
   const VersionMap& read_edits(const git::ObjectId& commit);
   BranchChange read_branch_change(const CheckedUpdate& checked, NewCommits& new_commits);
   void compare_with_trunk(BranchChange& change, bool is_creation);
+  // BranchChange::tracked_paths of a restoration from `old_tip`, which must be stored.
+  PathSet list_tracked_paths(const CheckedUpdate& checked, const git::ObjectId& old_tip,
+                             const PathSet& changed_paths);
   // The locked paths that differ between one of `commits` and one of `bases`, or the empty tree.
   PathSet list_changed_paths(const CommitIds& commits, const CommitIds& bases);
 
@@ -80,6 +83,10 @@ class LockCheck {
   std::string check_branch_change(const BranchChange& change) const;
 
   std::string check_added_spellings(const BranchChange& change);
+  // Whether an edit branch of `lock`, last updated by its owner, has `version` at `path` and lacks
+  // the locked path.
+  bool is_renamed_by_owner(const replication::LockRecord& lock, std::string_view path,
+                           const FileVersion& version) const;
 
   // Whether the current scope is the default one, and any branch may be its trunk.
   bool lacks_trunk() const;

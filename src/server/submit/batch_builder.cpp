@@ -101,7 +101,10 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
     throw Error(ErrorCode::invalid_input, "{} is not a commit, or was not sent", submitted_tip);
   }
   const IdList new_commits = list_commits(submitted_tip, {stored_tip_});
-  copies_ = list_commit_copies(*snapshot_.state, snapshot_.record.id, new_commits);
+  // The branch may reach a copy and lack its change, as after `git merge -s ours`.
+  if (!request.reapplies_commits()) {
+    copies_ = list_commit_copies(*snapshot_.state, snapshot_.record.id, new_commits);
+  }
   if (const std::optional<ObjectId> landed_id =
           new_commits.empty() ? submitted_tip : find_landed_id(submitted_tip, request.nonce())) {
     add_commit(result, submitted_tip, *landed_id);

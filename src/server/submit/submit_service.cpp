@@ -109,9 +109,13 @@ void SubmitService::serve_landing(net::Request& request, net::Response& response
            history.list_commits({{submitted_id}}, {{ref->value}}).empty();
   };
   proto::Landing landing;
-  const CommitCopies copies =
-      list_commit_copies(*snapshot.state, snapshot.record.id, {submitted_id});
+  CommitCopies copies = list_commit_copies(*snapshot.state, snapshot.record.id, {submitted_id});
   if (!copies.empty() && !is_on_branch()) {
+    // The branch's own copy comes first: after a reapplication it also reaches an earlier one.
+    if (commit) {
+      CommitIds& ids = copies[submitted_id];
+      ids.insert(ids.begin(), git::ObjectId::from_bytes(commit->landed_id()));
+    }
     const auto copy =
         ref ? find_reached_copy(history, copies, submitted_id, ref->value) : std::nullopt;
     if (copy) {

@@ -40,6 +40,7 @@ report_wrong() {
   exit 1
 }
 is_control() { [ "$CONTROL" = 1 ]; }
+run_step() { "$@" >"$WORK/step.log" 2>&1 || fail_setup "$*: $(cat "$WORK/step.log")"; }
 wait_until() {
   local end=$((SECONDS + $1))
   shift
