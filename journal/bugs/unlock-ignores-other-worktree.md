@@ -8,7 +8,7 @@
 submit after a squash, so a branch does not count if the pushed commits have made its version. A worktree without an index (`--no-checkout`) has no edits.
 
 **Still open.** Other workspaces cannot be seen. Refusing to release another workspace's lock was rejected: it would need `--force` after each new clone and each `git lfs lock`. A worktree that was moved without
-`git worktree repair` is not found. An edit in a worktree of another lock scope counts too, which only refuses.
+`git worktree repair` is not found. An uncommitted edit in a worktree of another lock scope counts too, which only refuses.
 
 **Cost.** A few Git processes and a scan for each other worktree.
 

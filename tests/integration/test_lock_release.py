@@ -195,3 +195,17 @@ def test_unanswered_push_does_not_release_a_lock_that_was_confirmed_later(
         alice.run_weir("lock", HERO)
         assert b"ng refs/" in proxy.deliver_push()
     assert bob.list_locks() == {HERO: "alice"}
+
+
+def test_unpushed_revert_to_the_trunk_version_prevents_an_unlocking_submit(origin):
+    origin.commit({HERO: "v1"})
+    workspace = origin.clone()
+    workspace.run_weir("lock", HERO)
+    workspace.run("switch", "-c", "draft")
+    workspace.commit_files({HERO: "v2"})
+    workspace.run("push", "origin", "draft")
+    workspace.commit_files({HERO: "v1"})
+    workspace.run("switch", "main")
+    workspace.commit_files({HERO: "v3"})
+    assert "on refs/heads/draft" in workspace.run_weir("submit", "--unlock", check=False).stderr
+    assert list_locked_paths(workspace) == [HERO]

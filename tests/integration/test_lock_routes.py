@@ -578,3 +578,32 @@ def test_restoration_changes_no_locked_file_but_brings_back_a_deleted_branch(ali
     push_unrelated_commits(alice, 1)
     run_admin("ref", "restore", "art")
     assert bob.list_locks() == {HERO: "alice"}
+
+
+def test_other_spelling_that_another_user_added_to_an_edit_branch_is_not_merged(alice, bob):
+    alice.run_weir("lock", "--new", "art/Oak.psd")
+    alice.clone.commit_files({"art/Oak.psd": "v1"})
+    alice.push("HEAD:refs/heads/trees")
+    bob.switch("trees", "origin/trees")
+    bob.clone.commit_files({"art/oak.psd": "v2"})
+    bob.push()
+    assert "differs from it only in case" in bob.get_push_error("HEAD:main")
+
+
+def test_unlocking_push_is_refused_only_if_it_includes_the_scope_of_an_unpushed_edit(
+    alice, run_admin
+):
+    run_admin("rule", "set", "lock-scope", "release")
+    alice.push("main:release")
+    alice.run_weir("adopt")
+    for branch in ("release", "main"):
+        alice.clone.run("switch", branch)
+        alice.run_weir("lock", HERO)
+        alice.clone.commit_files({HERO: f"{branch} 1"})
+    alice.clone.run("switch", "release")
+    alice.clone.commit_files({HERO: "release 2"})
+    error = alice.get_push_error("-o", "unlock", "main", "release~:release")
+    assert "on refs/heads/release" in error
+    alice.push("-o", "unlock", "main")
+    locks = json.loads(alice.run_weir("--json", "locks").stdout)["locks"]
+    assert [lock["branch"] for lock in locks] == ["refs/heads/release"]

@@ -19,7 +19,15 @@ Path get_recorded_work_tree(const GitDirectory& directory, const Path& git_dir) 
       }
     }
   }
-  return git_dir / Config::load_file(git_dir / "config").get_string("core.worktree").value_or("..");
+  const Config config = Config::load_file(git_dir / "config");
+  // `git sparse-checkout` moves core.worktree to this file.
+  if (const Path path = git_dir / "config.worktree";
+      config.get_bool("extensions.worktreeConfig") == true && exists(path)) {
+    if (const auto work_tree = Config::load_file(path).get_string("core.worktree")) {
+      return git_dir / *work_tree;
+    }
+  }
+  return git_dir / config.get_string("core.worktree").value_or("..");
 }
 
 }  // namespace

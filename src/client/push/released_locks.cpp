@@ -12,6 +12,7 @@
 #include "client/workspace/checkout/unnamed_tips.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/files/uncommitted_edits.h"
+#include "client/workspace/history/tracking.h"
 #include "util/schema.h"
 #include "util/text.h"
 #include "wire/lock_requests.pb.h"
@@ -26,22 +27,44 @@ constexpr std::string_view kUnlockPathPrefix = "unlock=";
 using Paths = std::set<std::string>;
 using Locations = std::map<std::string, std::string>;  // Where each path has an edit.
 
-Paths query_held_paths(Remote& remote) {
+using ScopedPaths = std::set<std::pair<std::string, std::string>>;  // Each path with its scope.
+
+// The user's locks in the scope of the ref `branch`, or else in every scope.
+ScopedPaths query_own_locks(Remote& remote, const std::optional<std::string>& branch) {
   proto::LockQuery query;
+  if (branch) {
+    query.set_branch(*branch);
+  }
   query.add_paths("");
   query.set_is_own_only(true);
   const Bytes body = query.SerializeAsString();
   Bytes buffer;
-  Paths paths;
+  ScopedPaths locks;
   remote.download({.endpoint = std::string(wire::kQueryLocksEndpoint), .body = body}, buffer,
                   [&](ByteView bytes) {
                     const auto response =
                         parse_message<proto::LockResponse>(bytes, ErrorCode::corruption);
                     for (const proto::HeldLock& lock : response.locks()) {
-                      paths.insert(lock.path());
+                      locks.emplace(lock.path(), lock.scope());
                     }
                   });
+  return locks;
+}
+
+Paths query_held_paths(Remote& remote) {
+  Paths paths;
+  for (const auto& [path, scope] : query_own_locks(remote, std::nullopt)) {
+    paths.insert(path);
+  }
   return paths;
+}
+
+// The ref that `ref` updates on the server.
+std::string get_destination(const RefPush& ref) {
+  return ref.name.starts_with(wire::kSubmitRefPrefix)
+             ? std::string(kBranchPrefix) +
+                   ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
+             : ref.name;
 }
 
 // Visits each commit with those of `paths` that it edits, until `visit` returns false. `revisions`
@@ -91,11 +114,9 @@ std::optional<git::ObjectId> query_uncounted_commit(ObjectFetcher& fetcher, cons
   if (!ref.old_id.is_zero()) {
     return ref.old_id;
   }
-  const std::string branch =
-      ref.name.starts_with(wire::kSubmitRefPrefix)
-          ? std::string(kBranchPrefix) +
-                ref.name.substr(std::string_view(wire::kSubmitRefPrefix).size())
-          : fetcher.list_remote_refs({{"HEAD"}}).head_target;
+  const std::string branch = ref.name.starts_with(wire::kSubmitRefPrefix)
+                                 ? get_destination(ref)
+                                 : fetcher.list_remote_refs({{"HEAD"}}).head_target;
   if (branch.empty()) {
     return std::nullopt;
   }
@@ -123,11 +144,25 @@ bool is_sent(const RefPush& ref) {
   return ref.status != PushStatus::rejected && !ref.new_id.is_zero();
 }
 
-// Those of `paths` whose version in `tip` was not made by a commit that `refs` have and `tip`
-// lacks. A squash, a rebase or a replay leaves such an original behind.
-Paths list_uncopied_paths(LocalRepository& repository, ObjectFetcher& fetcher, Paths paths,
-                          const git::ObjectId& tip, std::span<const RefPush> refs) {
-  std::vector<std::string> revisions = {"--reverse", '^' + tip.to_hex()};
+// Those of `candidate_paths` that the commits of `own_revisions` edit, and whose version in `tip`
+// was not made by a commit that `refs` have and those edits lack. A squash, a rebase or a replay
+// leaves such an original behind, and `tip` may have merged the copy since.
+Paths list_uncopied_paths(LocalRepository& repository, ObjectFetcher& fetcher,
+                          const Paths& candidate_paths, const git::ObjectId& tip,
+                          std::vector<std::string> own_revisions, std::span<const RefPush> refs) {
+  Paths paths;
+  std::vector<std::string> revisions = {"--reverse"};
+  visit_edits(repository, fetcher, candidate_paths, std::move(own_revisions),
+              [&](const git::ObjectId& commit, Paths edited_paths) {
+                if (!edited_paths.empty()) {
+                  revisions.push_back('^' + commit.to_hex());
+                }
+                paths.merge(edited_paths);
+                return true;
+              });
+  if (paths.empty()) {
+    return {};
+  }
   for (const RefPush& ref : refs) {
     if (is_sent(ref)) {
       revisions.push_back(ref.new_id.to_hex());
@@ -144,6 +179,31 @@ Paths list_uncopied_paths(LocalRepository& repository, ObjectFetcher& fetcher, P
                 return !paths.empty();
               });
   return paths;
+}
+
+// Erases from `paths` those that the user has locked in the scope of the upstream of `tip`, if a
+// push of `refs` cannot release the locks of that scope.
+void erase_paths_of_other_scope(const LocalRepository& repository, Remote& remote, Paths& paths,
+                                const LocalRef& tip, std::span<const RefPush> refs) {
+  const std::optional<std::string> upstream =
+      tip.name.starts_with(kBranchPrefix) ? find_upstream(repository, tip.name) : std::nullopt;
+  if (paths.empty() || !upstream) {
+    return;
+  }
+  ScopedPaths kept_locks = query_own_locks(remote, upstream);
+  std::erase_if(kept_locks, [&](const auto& lock) { return !paths.contains(lock.first); });
+  for (const RefPush& ref : refs) {
+    if (kept_locks.empty() || ref.status == PushStatus::rejected) {
+      continue;
+    }
+    // A deletion releases locks of the default scope.
+    for (const auto& lock : query_own_locks(remote, is_sent(ref) ? get_destination(ref) : "")) {
+      kept_locks.erase(lock);
+    }
+  }
+  for (const auto& [path, scope] : kept_locks) {
+    paths.erase(path);
+  }
 }
 
 // Those of `paths` that change in unpushed commits of a branch, a detached HEAD or a stopped
@@ -183,12 +243,11 @@ Locations find_withheld_edits(LocalRepository& repository, ObjectFetcher& fetche
     for (const git::ObjectId& base : bases) {
       revisions.push_back(base.to_hex());
     }
-    if (Paths own_paths = list_edited_paths(repository, fetcher, edited_paths, revisions);
-        !own_paths.empty()) {
-      for (const std::string& path :
-           list_uncopied_paths(repository, fetcher, std::move(own_paths), tip.id, refs)) {
-        locations.emplace(path, "a commit that is not being pushed, on " + escape_text(tip.name));
-      }
+    Paths own_paths =
+        list_uncopied_paths(repository, fetcher, edited_paths, tip.id, revisions, refs);
+    erase_paths_of_other_scope(repository, fetcher.get_remote(), own_paths, tip, refs);
+    for (const std::string& path : own_paths) {
+      locations.emplace(path, "a commit that is not being pushed, on " + escape_text(tip.name));
     }
   }
   return locations;
