@@ -126,6 +126,14 @@ class Recorder:
             }
         )
 
+    def __getstate__(self) -> tuple[str, float]:
+        """A copy in another process appends to the same file, with the same time 0."""
+        return str(self._file.name), self._origin
+
+    def __setstate__(self, state: tuple[str, float]) -> None:
+        path, self._origin = state
+        self._file = Path(path).open("ab", buffering=0)
+
     def get_time(self) -> float:
         return time.monotonic() - self._origin
 

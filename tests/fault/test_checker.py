@@ -288,6 +288,13 @@ def test_visibility_ignores_a_node_with_a_fault() -> None:
     assert measure_max_visibility_seconds(record, RefHistory(record)) == 2
 
 
+def test_visibility_ignores_a_push_after_the_last_poll() -> None:
+    poll = Event(Kind.READ, 2, 3, client="poller", node="n1", refs={"x": "a"})
+    late_read = Event(Kind.READ, 18, 19, node="n1", refs={"x": "b"})
+    record = make_record([poll, make_push(6, 7, "a", "b"), late_read])
+    assert measure_max_visibility_seconds(record, RefHistory(record)) is None
+
+
 def test_gap_is_the_longest_on_any_healthy_node() -> None:
     reads = [Event(Kind.READ, end - 1, end, node="n2") for end in (6, 13, 18)]
     record = make_record([*reads, Event(Kind.READ, 1, 2, node="n1")])

@@ -13,24 +13,31 @@ from fault.record import Event, Kind, Outcome, Record
 def measure_max_visibility_seconds(record: Record, history: RefHistory) -> Optional[float]:
     """Returns the longest time from a push's acknowledgement until a healthy node has served it.
 
-    It is an upper bound: it includes the pause between two polls.
+    It is an upper bound: it includes the pause between two polls. A push counts only for the nodes
+    whose pollers had started and had not stopped.
     """
     faults = record.select(Kind.FAULT)
     # The audit begins only once the slowest client has stopped.
     reads = [read for read in record.select(Kind.READ) if read.client != "audit"]
     reads.sort(key=lambda read: read.end)
     polled_refs = {ref for read in reads if read.client.startswith("poller") for ref in read.refs}
+    poll_times = collections.defaultdict(list)
+    for read in reads:
+        if read.client.startswith("poller"):
+            poll_times[read.node].append(read.start)
     reads_by_source = collections.defaultdict(list)
     for read in reads:
         for ref in polled_refs & read.refs.keys() if read.node else ():
             reads_by_source[read.node, ref].append(read)
     delays = []
     for (node, ref), reads in reads_by_source.items():
+        times = poll_times[node]
         observed = (history.get_position(ref, read.refs[ref]) or 0 for read in reads)
         positions = list(itertools.accumulate(observed, max))
         for position, (_, push) in enumerate(history.chains[ref], 1):
             index = bisect.bisect_left(positions, position)
-            if push.outcome == Outcome.OK and 0 < index < len(reads):
+            is_polled = bool(times) and times[0] <= push.end <= times[-1]
+            if push.outcome == Outcome.OK and is_polled and 0 < index < len(reads):
                 delays.append(Event(Kind.READ, push.end, reads[index].end, node=node))
     delays.sort(key=lambda delay: delay.start - delay.end)
     return next((d.end - d.start for d in delays if not is_affected_by_fault(d, faults)), None)

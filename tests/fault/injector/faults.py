@@ -5,9 +5,12 @@ from fault.injector import (
     clock_faults,
     compound_faults,
     disk_faults,
+    edge_faults,
     expiry_faults,
+    handover_faults,
     history_faults,
     long_operations,
+    lost_responses,
     network_faults,
     operations,
     overload,
@@ -28,6 +31,19 @@ STORE_FAULTS: dict[str, Fault] = {
     "store-wrong-writes": store_faults.make_store_fault("damages_writes", True, is_outage=False),
     "store-off-and-on": store_faults.turn_tier_off_and_on,
     "cloned-cluster": history_faults.clone_cluster,
+    "store-overload": overload.overload_with_store,
+}
+OVERLOAD_FAULTS = {"overload", "overload-pause", "store-overload"}
+# These run only if named, so that a seed keeps its sequence of the default faults.
+OPTIONAL_FAULTS: dict[str, Fault] = {
+    "handover": handover_faults.make_handover_fault(handover_faults.hand_over),
+    "handover-pause": handover_faults.make_handover_fault(handover_faults.hand_over_while_paused),
+    "handover-cut": handover_faults.make_handover_fault(handover_faults.hand_over_while_cut_off),
+    "handover-slow": handover_faults.congest_leaders,
+    "lost-responses": lost_responses.drop_responses,
+    "stopped-edge": edge_faults.make_returning_edge(Machine.kill, Machine.start),
+    "paused-edge": edge_faults.make_returning_edge(Machine.pause, Machine.resume),
+    "overload-pause": overload.overload_and_pause,
 }
 FAULTS: dict[str, Fault] = {
     "kill": process_faults.apply_to_minority(Machine.kill, Machine.start),
@@ -75,8 +91,10 @@ FAULTS: dict[str, Fault] = {
     "revocation-in-partition": expiry_faults.revoke_token_in_partition,
     "pinned-deletion": expiry_faults.pin_deleted_branch,
     "overload": overload.overload_cluster,
+    **OPTIONAL_FAULTS,
     **STORE_FAULTS,
 }
 # An overload needs admission limits that are too small for the other faults. A run that is killed
 # while a disk is frozen leaves processes that end only after `fsfreeze --unfreeze`.
-DEFAULT_FAULTS = [name for name in FAULTS if name not in ("overload", "frozen-disk", *STORE_FAULTS)]
+_NON_DEFAULT_FAULTS = {"overload", "frozen-disk", *OPTIONAL_FAULTS, *STORE_FAULTS}
+DEFAULT_FAULTS = [name for name in FAULTS if name not in _NON_DEFAULT_FAULTS]

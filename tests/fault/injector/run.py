@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Iterator, Sequence
 
 from fault.injector.cluster import Cluster
-from fault.injector.faults import FAULTS, STORE_FAULTS
+from fault.injector.faults import FAULTS, OVERLOAD_FAULTS, STORE_FAULTS
 from fault.injector.injector import FaultInjector
 from fault.injector.network import CLIENT_ADDRESS
 from fault.injector.overload import ADMISSION_SETTINGS
@@ -41,7 +41,7 @@ class RunOptions:
 def run_with_faults(options: RunOptions, load: WorkloadOptions, recorder: Recorder) -> None:
     """Needs the sandbox. Fills in the fields of `load` that describe the cluster."""
     settings = [f"retention = '{load.retention_seconds}s'", *_SETTINGS]
-    settings += ADMISSION_SETTINGS if "overload" in options.fault_names else []
+    settings += ADMISSION_SETTINGS if OVERLOAD_FAULTS & {*options.fault_names} else []
     has_fake_clock = "clock-jump" in options.fault_names
     cluster = Cluster(options.output_directory, recorder, settings, has_fake_clock)
     with contextlib.ExitStack() as stack:

@@ -140,6 +140,8 @@ class LightClient(Client):
         commit_id = self.context.choose_served_value(self.random)
         self.fetch_objects(commit_id, self.context.blob_ids[commit_id])
 
-    def replace_values(self, refs: dict[str, str], objects: list[GitObject]) -> Event:
+    def replace_values(
+        self, refs: dict[str, str], objects: list[GitObject], node: str = ""
+    ) -> Event:
         updates = [Update(ref, old_id, objects[0].id) for ref, old_id in refs.items()]
-        return self.push_objects(updates, objects)
+        return self.push_objects(updates, objects, node)

@@ -68,6 +68,9 @@ class ProcessClient(Client):
         variables |= {"GIT_SSL_CAINFO": str(options.ca_file)} if options.ca_file else {}
         self._environment = make_environment(variables)
 
+    def set_proxy(self, url: str) -> None:
+        self._environment |= {"https_proxy": url, "no_proxy": ""}
+
     def run_process(
         self, arguments: Sequence[str], kill_delay_seconds: Optional[float] = None
     ) -> subprocess.CompletedProcess[bytes]:

@@ -26,7 +26,8 @@ from fault.workload.lock_client import LockClient
 from fault.workload.metrics_client import MetricsClient
 from fault.workload.partial_read_client import PartialReadClient
 from fault.workload.pin_client import PinClient
-from fault.workload.probe_clients import PollingClient, PushingClient
+from fault.workload.poller_process import PollerProcess
+from fault.workload.probe_clients import PushingClient
 from fault.workload.process_client import get_branch_name
 from fault.workload.project_clients import ProjectPushingClient, ProjectSyncingClient
 from fault.workload.rule_client import RuleClient
@@ -137,7 +138,7 @@ class Workload:
         self._threads[-1].start()
 
     def start_probes(self, node: str) -> None:
-        self.start_client(PollingClient(self.context, f"poller-{len(self._threads)}", node))
+        self.start_client(PollerProcess(self.context, f"poller-{len(self._threads)}", node))
         self.start_client(PushingClient(self.context, f"pusher-{len(self._threads)}", node))
 
     def _start_host(self, host: ClientHost) -> None:
