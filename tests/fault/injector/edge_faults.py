@@ -7,7 +7,7 @@ from fault.injector.machine import Machine
 from fault.record import Kind, Outcome
 from fault.workload.git_client import GitClient
 from fault.workload.light_client import LightClient
-from support.packs import ZERO_ID, GitObject
+from support.packs import GitObject
 
 _COUNTER_NAMES = ["weir_compaction_merged_segments_total", "weir_gc_deleted_objects_total"]
 
@@ -21,8 +21,8 @@ def make_returning_edge(apply: Callable[[Machine], None], undo: Callable[[Machin
         assert edges, "this fault needs --edges 1 or more"
         edge = injector.mark_faulty(injector.random.choice(edges))
         kept_ref, replaced_ref = (f"refs/heads/{client.name}-{end}" for end in ("kept", "replaced"))
-        kept_id = _push_commit(injector, client, kept_ref, is_forced=False)
-        replaced_id = _push_commit(injector, client, replaced_ref, is_forced=True)
+        kept_id = injector.push_commit(client, kept_ref, is_forced=False)
+        replaced_id = injector.push_commit(client, replaced_ref, is_forced=True)
 
         def fetch_from_edge(commit_id: str) -> dict[str, GitObject]:
             return client.fetch_objects(commit_id, commit_id, node=edge.url)
@@ -31,7 +31,7 @@ def make_returning_edge(apply: Callable[[Machine], None], undo: Callable[[Machin
             cluster.wait_until(lambda: fetch_from_edge(commit_id), f"{edge.name} serves a commit")
         apply(edge)
         try:
-            _push_commit(injector, client, replaced_ref, is_forced=True)
+            injector.push_commit(client, replaced_ref, is_forced=True)
             tip_id = _push_until_collected(injector, client, kept_ref, replaced_id)
         finally:
             undo(edge)
@@ -51,20 +51,6 @@ def make_returning_edge(apply: Callable[[Machine], None], undo: Callable[[Machin
     return run_fault
 
 
-def _push_commit(injector: FaultInjector, client: LightClient, ref: str, is_forced: bool) -> str:
-    """Returns the id of the commit. It uses only voters."""
-
-    def try_push() -> str:
-        node = injector.random.choice(injector.cluster.voters).url
-        if not (refs := client.read_refs([ref], node)):
-            return ""
-        objects = client.make_objects(None if is_forced or refs[ref] == ZERO_ID else refs[ref])
-        is_saved = client.replace_values(refs, objects, node).outcome == Outcome.OK
-        return objects[0].id if is_saved else ""
-
-    return str(injector.cluster.wait_until(try_push, f"a push to {ref}"))
-
-
 def _push_until_collected(
     injector: FaultInjector, client: LightClient, ref: str, replaced_id: str
 ) -> str:
@@ -82,7 +68,7 @@ def _push_until_collected(
     initial_values = read_counters()
 
     def push_and_check() -> str:
-        tip_id = _push_commit(injector, client, ref, is_forced=False)
+        tip_id = injector.push_commit(client, ref, is_forced=False)
         increments = {name: value - initial_values[name] for name, value in read_counters().items()}
         if min(increments.values()) <= 0 or not all(map(is_expired, voters)):
             return ""

@@ -5,9 +5,10 @@ from typing import Callable
 
 from fault.injector.cluster import Cluster
 from fault.injector.machine import Machine
-from fault.record import Event, Kind
+from fault.record import Event, Kind, Outcome
 from fault.workload.light_client import LightClient
 from fault.workload.runner import Workload
+from support.packs import ZERO_ID
 
 
 class FaultInjector:
@@ -45,6 +46,19 @@ class FaultInjector:
     def wait_for_push(self) -> None:
         """Waits until a push that starts after this call has been acknowledged."""
         self.cluster.wait_until(self.make_client().create_branch, "a push is acknowledged")
+
+    def push_commit(self, client: LightClient, ref: str, is_forced: bool) -> str:
+        """Pushes to `ref` on voters until a push is acknowledged, and returns its commit's id."""
+
+        def try_push() -> str:
+            node = self.random.choice(self.cluster.voters).url
+            if not (refs := client.read_refs([ref], node)):
+                return ""
+            objects = client.make_objects(None if is_forced or refs[ref] == ZERO_ID else refs[ref])
+            is_saved = client.replace_values(refs, objects, node).outcome == Outcome.OK
+            return objects[0].id if is_saved else ""
+
+        return str(self.cluster.wait_until(try_push, f"a push to {ref}"))
 
     def mark_faulty(self, machine: Machine) -> Machine:
         self._event.nodes.append(machine.url)

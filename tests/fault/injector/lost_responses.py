@@ -42,9 +42,13 @@ def drop_responses(injector: FaultInjector) -> None:
     submitter = WeirSubmitClient(context, f"{name}-submitter")
     locker = WeirLockClient(context, name, token)
     operator = WeirClient(context, f"{name}-admin")
+    # On a loaded machine, nearly every push to a shared ref is rejected before it is sent.
+    git_ref, weir_ref = (f"refs/heads/{client.name}" for client in (git_pusher, pusher))
+    for ref in (git_ref, weir_ref):
+        injector.push_commit(injector.make_client(), ref, is_forced=True)
     operations: list[Callable[[], object]] = [
-        git_pusher.push_change,
-        pusher.require_clone(pusher.push_change),
+        lambda: git_pusher.push_change(git_ref),
+        pusher.require_clone(lambda: pusher.push_change(weir_ref)),
         helper.require_clone(helper.push_through_helper),
         submitter.require_clone(submitter.submit_commit),
         locker.require_clone(locker.lock_and_edit),
@@ -91,12 +95,15 @@ class _DropPolicy:
             return all(self._drop_counts[name] >= _MIN_DROP_COUNT for name in _REQUEST_PATTERNS)
 
     def should_drop(self, request: bytes) -> bool:
-        """Before a drop, it replaces a pushed shared ref, so that a repetition meets a conflict."""
+        """Before a drop, it replaces the pushed ref, so that a repetition meets a conflict."""
         matches = (n for n, p in _REQUEST_PATTERNS.items() if re.match(p, request, re.DOTALL))
         request_type = next(matches, "")
-        if not request_type or self._random.random() >= _DROP_PROBABILITY:
+        if not request_type:
             return False
-        if match := re.search(rb"refs/heads/shared/\d+", request):
+        is_drop_required = self._drop_counts[request_type] < _MIN_DROP_COUNT
+        if not is_drop_required and self._random.random() >= _DROP_PROBABILITY:
+            return False
+        if match := re.search(rb"refs/heads/(shared/\d+|lossy-[\w-]+)", request):
             with self._mutex:  # Clients that are made at the same time have the same seed.
                 client = self._injector.make_client()
                 if refs := client.read_refs([match[0].decode()]):

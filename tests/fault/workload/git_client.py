@@ -38,8 +38,8 @@ class GitClient(ProcessClient):
         with self.record(Kind.FETCH, action="fetch", node=node, root_id=commit_id):
             self.run_git("fetch", self.context.get_repository_url(node), f"+{commit_id}:refs/last")
 
-    def push_change(self) -> None:
-        ref = self.random.choice(SHARED_REFS)
+    def push_change(self, ref: str = "") -> None:
+        ref = ref or self.random.choice(SHARED_REFS)
         self._initialize_repository()
         with self.record(Kind.READ, action="fetch", node=self.choose_node()) as event:
             self.run_git("fetch", self.context.get_repository_url(event.node), f"+{ref}:refs/last")

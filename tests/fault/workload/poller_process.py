@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import multiprocessing.connection
+import queue
 import threading
 
 from fault.record import Kind, Outcome, Recorder
@@ -47,10 +48,17 @@ class _ChildContext(Context):
     ) -> None:
         super().__init__(options, recorder)
         self._pipe = pipe
+        self._unsent_refs: queue.SimpleQueue[dict[str, str]] = queue.SimpleQueue()
+        threading.Thread(target=self._send_refs, daemon=True).start()
 
     def add_served_values(self, refs: dict[str, str]) -> None:
-        with contextlib.suppress(ConnectionError):
-            self._pipe.send(refs)
+        """Never blocks, although the pipe is full when the parent is overloaded."""
+        self._unsent_refs.put(refs)
+
+    def _send_refs(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                self._pipe.send(self._unsent_refs.get())
 
 
 def _run_poller(

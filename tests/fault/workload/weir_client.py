@@ -146,8 +146,8 @@ class WeirClient(ProcessClient):
             if (actual_id := GitObject("blob", self.run_weir("cat", blob_id)).id) != blob_id:
                 raise RequestError(Outcome.CORRUPT, f"the output is {actual_id}, not {blob_id}")
 
-    def push_change(self) -> None:
-        ref = self.random.choice(SHARED_REFS)
+    def push_change(self, ref: str = "") -> None:
+        ref = ref or self.random.choice(SHARED_REFS)
         if parent_id := self.sync_shared_ref(ref):
             # No later value of the ref is an ancestor of `parent_id`, so a fast-forward push is a
             # compare-and-swap from it.
