@@ -36,3 +36,15 @@ The three mutations were in one build, which I ran by hand with the script's opt
 - `test_request_cost_runs_every_operation` exceeded its 180 s again, at a load average of up to 930. At about 300 the command took 101 s. I suspected the watchers'
   niceness of 19, but it took as long with 0. The test is unchanged.
 - The suite's one unnamed error has no log, and I did not repeat the whole suite.
+
+## A second check of two of these changes
+
+By a model that had made neither.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_receipts.py` replaces the plan `count-stale-receipts` | **Stricter** than a plan that detected nothing. It shows that the commit refused the stale receipts, and not that a push would be lost | It failed with the defect at "stale receipts counted", and passed without. That counter has one increment, after a commit that lacks a majority. The simulation remains the check of the outcome |
+| `test_undo_restores_a_partly_written_file` pushes the base in place of a new tip | **As strict.** The same blob expires, on every node, and the assertions are the same | Both cases pass. Without that push and the wait, both fail, since the checkout is completed and not undone |
+
+I tried to see whether the final clone of the receipts test detects the defect alone. That run ended in the set-up, after 90 s of waiting for "an early copy", at a load average of about 460.
+The set-up needs an early copy on every voter, and a failed one is not repeated until the push ends. That may be the cause; the logs do not say.

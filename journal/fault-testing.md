@@ -387,3 +387,39 @@ The list of ancestors would close both. The fault runs above predate this fix.
 | `test_absent_segments`, in 2 of 5 runs | A fault of the product. An edge kept forwarding pushes to a voter that had a quorum and disk space, but could not load the repository. I first blamed the test's timing, and then looked for an HTTP error, but the voter fails the push in its report | An edge now asks last the voter that has last failed a push. The test is unchanged, and a new one breaks each voter in turn |
 | `test_request_cost_runs_every_operation`, once | It exceeded its 180 s at a load average of up to 300 | Unchanged |
 | The fault group `store-stalls`, in 1 of 3 runs | `store-hung` needs 768 of its 800 fetches to wait. Its threads took 57 s to start, beside a large deletion on the same disk. The first 690 waited and then succeeded. The other 110 came after the outage was 40 s old, and were refused with a retry hint, as documented | **Open**, as a weakness of the test on a starved machine. It is unchanged, and the run was not repeated |
+
+## Handovers, lost responses, combined overload and returning edges
+
+The fault runs of 0.3.0 missed bugs that models found with [handovers](bugs/stale-read-after-handover.md) and [closed connections](bugs/git-resends-push.md). These faults add those kinds.
+Each waits for its trigger, fails without it, and counts it in the report. They run only if named, so that a seed keeps its sequence of the default faults.
+
+All runs had 3 voters, 1 edge and 10 clients, at load averages of 200 to 460 on 32 cores. Each lasted under 3 minutes.
+
+| Faults | Trigger in one run | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| The four `handover` faults | 16 changes of the leader | No violation in one run, so they have **not** shown the stale read, which is a race | No violation |
+| `lost-responses` | 50 dropped responses, at least 5 of each type | Two pushes by stock Git were rejected and took effect. 45 admin commands failed without saying that the outcome is unknown | No violation but the one below |
+| `stopped-edge`, `paused-edge` | 355 segments merged and 853 objects deleted meanwhile | No violation | No violation |
+| `overload-pause`, `store-overload` | Refusals before and after the pause; refusals and reads from the store | No violation | No violation |
+
+In `handover-cut`, an ordinary election that the requested voter wins counts as a handover too. `lost-responses` never delivers a request late, and its `weir lock` and `weir unlock` share one count.
+
+### The time until a push is visible
+
+| Run | Longest time on a healthy node |
+|---|---|
+| Every run on 0.4.0 without `handover-slow`, once the pollers were independent | 0.3 to 0.8 s |
+| `handover-slow` | 1.5 s in one run, and **6.5 s** in another. 0.3.0 had 2.5 s in its one run |
+
+**The 6.5 s is Weir's, and stays open.** The leader's incoming link was congested, and it had handed over. The two other voters served, while three reads in a row on the edge timed out after 2 s each.
+The edge answered about when the link was healed. A probable cause, only read: an edge asks the voters in turn, and its timeout has grown during the rounds in which none could answer. It then waits that long for the congested voter.
+I did not change it: the growing timeout is what lets reads succeed on [slow disks](bugs/slow-syncs-stop-reads.md). Asking a second voter meanwhile would keep both.
+
+### Mistakes
+
+- **A process of its own did not free the poller.** It sent the refs that it had read to the harness, which fetches them later. Under `store-overload` that pipe filled, the pollers stopped, and the report said 22 s.
+  They now queue what they send, and the same fault gave 0.6 s. So the harness's interpreter does starve threads for that long, which fits the 15.6 s of earlier runs.
+- **`lost-responses` needs a longer retention than the suite's 5 s**, and so is not in it. In one of nine runs, a push through the remote helper took 17 s, during which its replaced base expired.
+  The helper said so, and the push had not taken effect. The checker knows only Git's own message for that, and reported a failure. I left its classification alone.
+- Stock Git rarely won a race for a shared ref on the loaded machine, so its drops took up to a minute. It has its own ref now.
+- A congested leader hands over before the injector can ask it to, so `handover-slow` only waits for that.
