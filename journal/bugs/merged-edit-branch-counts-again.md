@@ -9,6 +9,6 @@ The state machine keeps a branch that has moved since the checks, so a new edit 
 
 **Still open.** The name of a branch that was deleted unmerged counts again, since creating it may be a restoration. Deleting it again ends that.
 
-**Cost.** A diff of the changed directories that have records, for each push to the trunk. A merged branch is not protected again if the trunk is rewound.
+**Cost.** A diff of the changed directories that have records, for each push to the trunk. A merged branch is [not protected again](rewound-trunk-forgets-edit-branch.md) if the trunk is rewound.
 
 **Tests:** `ks40-*`, `reverted-replay-revives-edit-branch.sh`, `test_lock_model.py`. `reused-name-of-abandoned-edit-branch-blocks-lock.sh` is expected to fail.
