@@ -118,6 +118,14 @@ uint64_t get_last_expired_change_id(const State& state, RepositoryId repository_
   return state.find(kLastExpiredId.make_key(repository_id)).value_or(0);
 }
 
+uint64_t get_max_change_id(const State& state, RepositoryId repository_id, std::string_view name) {
+  if (const auto change = find_latest_ref_change(state, repository_id, name)) {
+    return change->id;
+  }
+  return state.find(kExpiredIds.make_key(repository_id, name))
+      .value_or(get_last_expired_change_id(state, repository_id));
+}
+
 bool has_expired_ref_changes(const State& state, const RepositoryRecord& repository,
                              std::string_view pattern, uint64_t after_id) {
   const uint64_t last_expired_id = get_last_expired_change_id(state, repository.id);

@@ -66,6 +66,9 @@ std::optional<uint64_t> find_push_nonce(const State& state, RepositoryId reposit
 // Every change with a greater id is retained. It is kept from format level 2 on.
 uint64_t get_last_expired_change_id(const State& state, RepositoryId repository_id);
 
+// No change of ref `name`, retained or expired, has a greater id.
+uint64_t get_max_change_id(const State& state, RepositoryId repository_id, std::string_view name);
+
 // Whether a change with an id above `after_id` may have expired, of a ref that `pattern` matches
 // (model/protection.h). From format level 3 on, changes of other refs do not count, except those
 // of deleted refs in the same directory: see get_summary_directory() in refs.cpp.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/model/format_level.h"
+#include "replication/model/refs.h"
 #include "replication/model/rules.h"
 #include "util/text.h"
 
@@ -14,8 +15,9 @@ namespace {
 constexpr FormatLevel kErasureRecordFormatLevel = 3;
 constexpr FormatLevel kCheckedErasureFormatLevel = 4;
 constexpr FormatLevel kFormerDefaultBranchFormatLevel = 4;
-// The name by FormerDefaultBranch::end_id.
-constexpr RepositoryTable<std::string> kFormerDefaultBranches{TableId::former_default_branches};
+// By FormerDefaultBranch::end_id.
+constexpr RepositoryTable<FormerDefaultBranch> kFormerDefaultBranches{
+    TableId::former_default_branches};
 
 // The rows stay for good, since a node may return with the files at any time.
 constexpr Table<Empty> kErasedRepositories{TableId::erased_repositories};
@@ -153,12 +155,10 @@ std::vector<FormerDefaultBranch> list_former_default_branches(const State& state
                                                               RepositoryId repository_id,
                                                               uint64_t after_id) {
   std::vector<FormerDefaultBranch> branches;
-  state.scan(kFormerDefaultBranches.make_key(repository_id),
-             kFormerDefaultBranches.make_key(repository_id, after_id + 1),
-             [&](ByteView key_suffix, std::string name) {
-               branches.push_back(
-                   {Decoder(key_suffix, "a table key").read_fixed<uint64_t>(), std::move(name)});
-             });
+  state.scan(
+      kFormerDefaultBranches.make_key(repository_id),
+      kFormerDefaultBranches.make_key(repository_id, after_id + 1),
+      [&](ByteView /*key*/, FormerDefaultBranch branch) { branches.push_back(std::move(branch)); });
   return branches;
 }
 
@@ -173,7 +173,8 @@ Empty SetDefaultBranch::apply(State& state) const {
   if (former_branch != default_branch &&
       get_format_level(state) >= kFormerDefaultBranchFormatLevel) {
     state.put(kFormerDefaultBranches.make_key(repository_id, repository.refs_version),
-              former_branch);
+              FormerDefaultBranch{repository.refs_version, former_branch,
+                                  get_max_change_id(state, repository_id, former_branch)});
   }
   return {};
 }

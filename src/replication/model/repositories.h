@@ -98,6 +98,11 @@ struct EraseRepository {
 struct FormerDefaultBranch {
   uint64_t end_id = 0;
   std::string name;
+  uint64_t max_change_id = 0;  // The branch's get_max_change_id() at `end_id`.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.end_id, self.name, self.max_change_id);
+  }
 };
 
 // Returns those that ended after `after_id`, oldest first. They are recorded from format level 4

@@ -55,6 +55,7 @@ class ChangeCursor {
   // The changes below `end_id` that were made under one default branch, that of `repository`.
   struct Period {
     uint64_t end_id;
+    uint64_t max_head_change_id;
     replication::RepositoryRecord repository;
   };
 
@@ -63,10 +64,10 @@ class ChangeCursor {
                                    const replication::RepositoryRecord& repository) const {
     std::vector<Period> periods;
     for (auto& former : list_former_default_branches(state, repository_id_, position_)) {
-      periods.push_back({former.end_id, repository});
+      periods.push_back({former.end_id, former.max_change_id, repository});
       periods.back().repository.default_branch = std::move(former.name);
     }
-    periods.push_back({UINT64_MAX, repository});
+    periods.push_back({UINT64_MAX, UINT64_MAX, repository});
     return periods;
   }
 
@@ -117,7 +118,9 @@ class ChangeCursor {
     uint64_t start_id = position_;
     for (const Period& period : periods) {
       if (std::ranges::any_of(request_.patterns(), [&](const std::string& pattern) {
-            return has_expired_ref_changes(state, period.repository, pattern, start_id);
+            return (pattern != replication::kDefaultBranchPattern ||
+                    start_id < period.max_head_change_id) &&
+                   has_expired_ref_changes(state, period.repository, pattern, start_id);
           })) {
         return true;
       }
