@@ -32,7 +32,7 @@ std::vector<Bytes> answer_call(const PeerContext& context, const ReadEntriesCall
 }
 
 LogPosition answer_call(const PeerContext& context, const ReadMemberHeadCall& /*call*/) {
-  return context.etcd.read_head(get_deadline_after(kCallTimeout), {});
+  return context.majority_log.read_member_head(get_deadline_after(kCallTimeout));
 }
 
 Empty answer_call(const PeerContext& context, const ConfirmEntriesCall& call) {

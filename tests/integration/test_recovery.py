@@ -536,6 +536,7 @@ def test_an_image_of_an_earlier_recovery_stops_no_other_voter(start_cluster, tmp
     replace_data_directory(survivor, image)
     if starts_alone:
         old_record.replace(get_membership_file(survivor))
+        delete_position_file(survivor)
     elif scope == "machine's files":
         shutil.move(shutil.copy2(old_record, tmp_path / "copy"), get_membership_file(survivor))
     delete_markers(cluster)

@@ -69,3 +69,24 @@ def test_voters_refuse_a_log_that_went_back(start_cluster, tmp_path, voter_count
         start_voters(cluster)
         first_voter.wait_until_ready()
         assert read_ref(first_voter, name, MAIN) == second
+
+
+def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(voters=3)
+    voter, name = cluster.voters[0], cluster.create_repository()
+    first = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_until(
+        lambda: voter.call_admin("GET", "status")["under_replicated_bytes"] == 0,
+        "every voter has the push",
+    )
+    save_images(cluster, tmp_path)
+    arguments = ["recover", "--config", voter.config, "--accept-data-loss", "--replace"]
+    run_command([find_program("weir-server"), *arguments])
+    voter.start()
+    voter.stop()
+
+    restore_images(cluster, tmp_path)
+    start_voters(cluster)
+    for node in cluster.voters:
+        node.wait_until_ready()
+    assert read_ref(voter, name, MAIN) == first

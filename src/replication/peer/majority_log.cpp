@@ -89,11 +89,27 @@ LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& sto
       });
   const LogPosition own_head = member_log_.read_head(deadline, stop_token);
   check_not_diverged(published, own_head);
-  std::vector<LogPosition> heads =
-      round->wait_for_answers(majority - own_count, deadline, stop_token);
+  // If the position file has a later history, only the other voters can show that this one is
+  // valid.
+  const bool has_later_history = position_file_.has_later_history();
+  if (has_later_history && voters.empty()) {
+    position_file_.check_member_head(own_head);
+  }
+  const size_t answer_count =
+      has_later_history ? std::min(majority, voters.size()) : majority - own_count;
+  std::vector<LogPosition> heads = round->wait_for_answers(answer_count, deadline, stop_token);
+  if (has_later_history) {
+    position_file_.dismiss_later_history();
+  }
   heads.push_back(own_head);
   const LogPosition head = std::ranges::max(heads, {}, &LogPosition::sequence);
   position_file_.check_head(head);
+  return head;
+}
+
+LogPosition MajorityLog::read_member_head(Deadline deadline) const {
+  const LogPosition head = member_log_.read_head(deadline, {});
+  position_file_.check_member_head(head);
   return head;
 }
 

@@ -46,6 +46,8 @@ class MajorityLog final : public Log {
   void follow(const LogPosition& position, EntryVisitor visitor,
               const std::stop_token& stop_token) override;
 
+  // Answers a ReadMemberHeadCall.
+  LogPosition read_member_head(Deadline deadline) const;
   // Answers a ConfirmEntriesCall.
   void confirm_entries(const EntryChecksums& entries, const std::stop_token& stop_token = {}) const;
 

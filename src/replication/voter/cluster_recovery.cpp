@@ -10,6 +10,7 @@
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "replication/rejoin/membership_file.h"
+#include "replication/rejoin/position_file.h"
 #include "replication/state/snapshot.h"
 #include "replication/voter/start_checks.h"
 
@@ -149,6 +150,7 @@ void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
   }
   store_.save(state_);
   record_membership();
+  PositionFile::remove_file(options_);
 
   MarkerFile(options_.runtime_directory, options_.data_directory).remove();
   archive_etcd_directory(options_);

@@ -1,0 +1,17 @@
+# A lagging voter served a rolled-back log, and the others then followed
+
+Found by a model that had not written the code, testing the server's fixes.
+
+**How it showed.** One of three voters was down since the disk images were taken. After all three data disks were restored, the other two refused requests. The third served the old ref and acknowledged pushes.
+Those took the log past the recorded position, so after a restart the other two served too.
+
+**Cause.** A voter checked its [position file](undeclared-rollback-of-majority.md) only in its own barriers. It still gave its etcd member's head to the others.
+
+**Fix.** It now refuses that call too. Every barrier needs a majority's heads, so none passes while a majority has the evidence. This check sets no flag, since one member's head may be damaged.
+Its code is `unavailable`, so the caller does not take itself for diverged. Confirmations need no check: a write needs a barrier first.
+
+**Rejected.** Storing the refusal in the file: the return of the newest disks could then not end it.
+
+**What remains.** If only a minority has the evidence, the others serve the old log.
+
+**Test:** the case `lagging-voter-serves-rolled-back-log`.
