@@ -398,7 +398,7 @@ All runs had 3 voters, 1 edge and 10 clients, at load averages of 200 to 460 on 
 | Faults | Trigger in one run | 0.3.0 | 0.4.0 |
 |---|---|---|---|
 | The four `handover` faults | 16 changes of the leader | No violation in one run, so they have **not** shown the stale read, which is a race | No violation |
-| `lost-responses` | 50 dropped responses, at least 5 of each type | Two pushes by stock Git were rejected and took effect. 45 admin commands failed without saying that the outcome is unknown | No violation but the one below |
+| `lost-responses` | 64 dropped responses, at least 4 of each type | Three rejected pushes took effect. 15 admin commands failed without saying that the outcome is unknown | No violation but the one below |
 | `stopped-edge`, `paused-edge` | 355 segments merged and 853 objects deleted meanwhile | No violation | No violation |
 | `overload-pause`, `store-overload` | Refusals before and after the pause; refusals and reads from the store | No violation | No violation |
 
@@ -422,4 +422,5 @@ I did not change it: the growing timeout is what lets reads succeed on [slow dis
 - **`lost-responses` needs a longer retention than the suite's 5 s**, and so is not in it. In one of nine runs, a push through the remote helper took 17 s, during which its replaced base expired.
   The helper said so, and the push had not taken effect. The checker knows only Git's own message for that, and reported a failure. I left its classification alone.
 - Stock Git rarely won a race for a shared ref on the loaded machine, so its drops took up to a minute. It has its own ref now.
+- Dropping the first four responses of each type hid the bug of 0.3.0 in one run, since the answer to the resent copy was dropped too. An identical request is now dropped once.
 - A congested leader hands over before the injector can ask it to, so `handover-slow` only waits for that.

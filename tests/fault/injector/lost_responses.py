@@ -88,6 +88,7 @@ class _DropPolicy:
         self._injector = injector
         self._random = random.Random(injector.random.getrandbits(64))
         self._drop_counts: collections.Counter[str] = collections.Counter()
+        self._dropped_requests: set[bytes] = set()
         self._mutex = threading.Lock()
 
     def has_dropped_each_type(self) -> bool:
@@ -98,7 +99,8 @@ class _DropPolicy:
         """Before a drop, it replaces the pushed ref, so that a repetition meets a conflict."""
         matches = (n for n, p in _REQUEST_PATTERNS.items() if re.match(p, request, re.DOTALL))
         request_type = next(matches, "")
-        if not request_type:
+        # libcurl resends a request only once, and the answer to that copy is what may be wrong.
+        if not request_type or request in self._dropped_requests:
             return False
         is_drop_required = self._drop_counts[request_type] < _MIN_DROP_COUNT
         if not is_drop_required and self._random.random() >= _DROP_PROBABILITY:
@@ -110,6 +112,7 @@ class _DropPolicy:
                     client.replace_values(refs, client.make_objects(None))
         with self._mutex:
             self._drop_counts[request_type] += 1
+            self._dropped_requests.add(request)
         self._injector.context.record_counters({f"dropped_{request_type}_responses": 1})
         return True
 
