@@ -118,6 +118,22 @@ def test_a_save_during_the_checkout_of_a_submodule_is_kept(git, origin, library,
     assert submodule.get_git_status() == [" M b"]
 
 
+def test_a_filter_driver_in_a_submodule_gets_the_bound_token(git, origin, library, kind, tmp_path):
+    files = {".gitattributes": "*.up filter=upper\n", "a.up": "old\n"}
+    origin.commit({"lib": make_submodule(library.commit(files))})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    submodule = Workspace(git, workspace.path / "lib")
+    fill = f"echo url={origin.url} | git credential fill"
+    report = f'{{ echo "origins=$WEIR_TOKEN_ORIGINS"; {fill}; }} >{tmp_path}/report'
+    configure_driver(submodule, f"{report}; tr a-z A-Z")
+    origin.commit({"lib": make_submodule(library.commit({"a.up": "new\n"}))})
+    workspace.run_weir("sync", "--recurse-submodules", env={"WEIR_TOKEN": "secret"})
+    assert (submodule.path / "a.up").read_text() == "NEW\n"
+    lines = (tmp_path / "report").read_text().splitlines()
+    assert origin.url.rpartition("/")[0] in lines[0].removeprefix("origins=").split()
+    assert "password=secret" in lines
+
+
 def test_a_submodule_exchanges_files_and_directories(git, origin, library, kind, tmp_path):
     old_commit = library.commit({"a/inner": "1", "b/inner": "1", "c": "1"})
     origin.commit({"lib": make_submodule(old_commit)})

@@ -310,7 +310,7 @@ std::optional<git::Object> TreeFetchingReader::try_read(const git::ObjectId& id)
   return repository.get_objects().try_read(id);
 }
 
-GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command) {
+void add_cluster_token_helper(const LocalRepository& repository, GitCommand& command) {
   const std::string url = repository.get_remote_url();
   // The node file exists only if the remote is a cluster.
   std::vector<std::string> origins =
@@ -319,6 +319,10 @@ GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand c
     origins.push_back(url);
   }
   add_token_helper(origins, command);
+}
+
+GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command) {
+  add_cluster_token_helper(repository, command);
   return try_run_git(repository.get_directory(), command);
 }
 

@@ -102,6 +102,9 @@ class ObjectFetcher {
   std::shared_future<void> reload_;  // Its destructor waits, so it is the last member.
 };
 
+// Makes `command` send WEIR_TOKEN to the nodes of the remote's cluster.
+void add_cluster_token_helper(const LocalRepository& repository, GitCommand& command);
+
 // Runs a Git command that fetches other repositories, such as submodules. Those on the remote's
 // cluster get WEIR_TOKEN.
 GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command);

@@ -55,6 +55,9 @@ GitResult try_run_git(const Path& directory, const GitCommand& command) {
 GitResult try_run_git(const GitDirectory& directory, const GitCommand& command) {
   directory.check_not_moved();
   GitCommand bound = command;
+  bound.arguments.insert(bound.arguments.begin(), directory.global_options.begin(),
+                         directory.global_options.end());
+  std::ranges::copy(directory.added_environment, std::back_inserter(bound.added_environment));
   bound.added_environment.push_back("GIT_DIR=" + directory.git_dir.native());
   // They would change the meaning of the command's own pathspecs.
   for (const char* mode : {"LITERAL", "GLOB", "NOGLOB", "ICASE"}) {

@@ -21,6 +21,9 @@ struct GitDirectory {
   // Whether GIT_INDEX_FILE applies. In a hook it names the index of the hook's repository, and not
   // that of a submodule or a new clone.
   bool uses_index_variable = false;
+  // For each Git command here. In a submodule, they pass and bind the workspace's WEIR_TOKEN.
+  std::vector<std::string> global_options;
+  std::vector<std::string> added_environment;
 
   // Runs `git init` in `work_tree`, which is created if needed, and points HEAD to the unborn ref
   // `head_ref`. Throws conflict if .git exists. Nothing in it depends on its own location, so the

@@ -101,6 +101,7 @@ class FilterDrivers::HashProcess {
     process_.emplace(ProcessOptions{
         .arguments = {"git", "--git-dir", directory.git_dir, "--work-tree", directory.work_tree,
                       "-c", "core.safecrlf=false", "hash-object", "--stdin-paths"},
+        .added_environment = directory.added_environment,
         .directory = directory.work_tree,
         .input_descriptor = child_socket.get(),
         .output_descriptor = child_socket.get()});
