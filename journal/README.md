@@ -161,6 +161,7 @@ later one supersedes says so at its top.
 One file for each bug: who found it, how it showed, its cause, the fix, the failed attempts and the test.
 
 - [After a recovery, acknowledged bytes were only in files that no command read](bugs/abandoned-merge-loses-segment.md)
+- [An optional process driver that is not installed fails the sync](bugs/absent-process-driver-fails-sync.md)
 - [`weir adopt` overwrote the clone's own `gc.pruneExpire`](bugs/adopt-overwrites-prune-expiry.md)
 - [`weir adopt --undo` leaves most settings](bugs/adopt-undo-leaves-settings.md)
 - [Concurrent pushes exhausted a data limit that their budget fitted](bugs/arenas-exhaust-data-limit.md)
@@ -176,6 +177,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
 - [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
+- [The backup of the configuration keeps a proxy's password](bugs/config-backup-keeps-proxy-password.md)
 - [The configuration accepted values that cannot work](bugs/configuration-accepts-unusable-values.md)
 - [A copy of another voter's directory stopped the cluster](bugs/copy-of-another-voter.md)
 - [A crash just after etcd's space alarm lost an acknowledged push](bugs/crash-after-space-alarm.md)
@@ -187,6 +189,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An idle member did not defragment its large database](bugs/defragmentation-waits-for-next-write.md)
 - [Deleting someone else's edit branch gets the lock granted](bugs/deleted-edit-branch-frees-lock.md)
 - [A directory stays at the path of a file outside the profile](bugs/directory-at-file-outside-profile.md)
+- [A forced sync fails on a directory at the path of a submodule's removed file](bugs/directory-at-removed-submodule-file.md)
 - [Dropping a voter silently shortened retention](bugs/dropped-voter-shortens-retention.md)
 - [A push relied on a damaged duplicate, and collection deleted the intact one](bugs/duplicate-copies.md)
 - [An edge delayed a small push behind a large one](bugs/edge-delays-small-push.md)
@@ -227,6 +230,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [libcurl sent a write again, unmarked](bugs/http-client-resends-writes.md)
 - [A voter whose disk hung held `weir push` with keepalives](bugs/hung-disk-holds-push.md)
 - [Hydrated content is absent offline](bugs/hydrated-content-is-absent.md)
+- [Images from before a recovery passed the position file](bugs/image-from-before-recovery.md)
 - [An image from a voter's abandoned future can lose an entry (open)](bugs/image-of-abandoned-future.md)
 - [The import's step did not bound a push](bugs/import-step-is-unbounded.md)
 - [A configuration file inside a mount deadlocked it](bugs/included-config-deadlocks-mount.md)
@@ -237,6 +241,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`--keep` deleted the files of a running restore](bugs/keep-deletes-files-of-running-restore.md)
 - [`--keep` removed the last copy of a lost object while its repository was replaced](bugs/keep-removes-last-copy-of-replaced-repository.md)
 - [After a killed flusher, a write error goes unnoticed (fixed in part)](bugs/killed-flusher-misses-write-error.md)
+- [A lagging voter served a rolled-back log, and the others then followed](bugs/lagging-voter-serves-rolled-back-log.md)
 - [Two lagging voters exchanged their old snapshots for ever](bugs/lagging-voters-exchange-snapshots.md)
 - [`git pull` failed on Git 2.56 when many files merged](bugs/lazy-fetch-of-stored-blobs.md)
 - [Damage in the leader's database kept a healthy voter out](bugs/leader-damage-keeps-voter-out.md)
@@ -267,6 +272,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`member add` accepted a node of another cluster](bugs/member-add-accepts-other-cluster.md)
 - [A shortage of memory truncated admitted packs](bugs/memory-shortage-truncates-fetches.md)
 - [A request that waited for memory did not notice that its client had left](bugs/memory-wait-ignores-departed-client.md)
+- [Nobody else can merge the owner's case-only rename of a new locked file](bugs/merge-of-owners-case-rename-is-refused.md)
 - [A submitted merge returned a removed commit](bugs/merge-returns-removed-commit.md)
 - [A merged edit branch blocks locks again](bugs/merged-edit-branch-counts-again.md)
 - [Replaced large files stay in merged packs](bugs/merged-packs-keep-replaced-large-files.md)
@@ -283,6 +289,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The wrong one of two recoveries stopped](bugs/order-of-recoveries.md)
 - [An edge read segments that the voters had removed](bugs/outdated-catalog.md)
 - [Refusals without a retry hint, and a queue without keepalives](bugs/overload-without-hint-or-keepalive.md)
+- [`member remove` hung on a paused voter](bugs/own-removal-hangs-on-paused-voter.md)
 - [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
 - [A paused daemon or mount blocked commands for ever](bugs/paused-daemon-blocks-commands.md)
 - [A paused clone delayed another by 60 s for each download lock](bugs/paused-download-delays-clone.md)
@@ -305,6 +312,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A quoted configuration key with a dot was accepted and ignored](bugs/quoted-configuration-key.md)
 - [A reader's pin blocked the erasure of removed content](bugs/reader-pin-blocks-erasure.md)
 - [Programs that read one page of a mount each waited for the retry timeout](bugs/readers-of-one-page-wait-in-turn.md)
+- [`--reapply` reports a commit as landed although the branch lacks its change](bugs/reapply-skips-commit-with-reached-copy.md)
 - [The manual lacked steps for rebuilding a cluster and for leaving a bucket](bugs/rebuilt-cluster-lacks-steps.md)
 - [`recover` shortened retention if the voter kept its name](bugs/recover-ignores-own-retention.md)
 - [`recover` ranked a deposed leader above a voter with an acknowledged push](bugs/recover-ranks-deposed-leader-first.md)
@@ -312,6 +320,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [One `weir admin ref restore` was applied twice](bugs/ref-restore-applied-twice.md)
 - [`weir admin ref restore` reverts a locked file (fixed in part)](bugs/ref-restore-ignores-lock.md)
 - [`git fetch --refetch` fetches only new commits](bugs/refetch-fetches-only-new-commits.md)
+- [A refused read broke a mount's next offline start](bugs/refused-read-discards-saved-sizes.md)
 - [A refused transfer lost its age, and could starve](bugs/refused-transfer-starves.md)
 - [One voter's death cut a clone from a starting edge](bugs/relayed-fetch.md)
 - [A power-loss test got the stopped file system back](bugs/remount-returns-stopped-file-system.md)
@@ -335,10 +344,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
 - [`restore --allow-damage` failed after one of two lost objects was repaired](bugs/restore-fails-after-partial-repair.md)
 - [After a restore into a new cluster, no record of a submit expired](bugs/restore-stops-expiry-of-submit-records.md)
+- [`ref restore` is refused although a locked file only follows the trunk](bugs/restore-to-later-trunk-version-is-refused.md)
 - [A resumed clone failed on the lock of its own killed Git, and then removed that of a running Git](bugs/resumed-clone-meets-git-lock.md)
 - [A resumed clone reset the profile](bugs/resumed-clone-resets-profile.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
+- [A merged edit branch is not protected again after the trunk is rewound (open)](bugs/rewound-trunk-forgets-edit-branch.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
 - [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
@@ -360,11 +371,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A former leader served stale refs after a handover](bugs/stale-read-after-handover.md)
 - [Any status 404 counted as a voter's agreement](bugs/status-404-counts-as-agreement.md)
 - [`weir status` in a mount read every tree outside the profile](bugs/status-expands-sparse-index.md)
+- [`weir status` in a mount called lstat for every file](bugs/status-in-mount-stats-every-file.md)
 - [The fault `store-hung` failed when its threads started late](bugs/store-hung-starts-late.md)
 - [A long outage of the object store ends a response (open)](bugs/store-outage-ends-response.md)
 - [A stop during git gc prevented the next mount](bugs/stray-git-directory-blocks-mount.md)
 - [`weir submit` acknowledged a commit that it never sent](bugs/submit-acknowledged-without-push.md)
 - [A submit is refused for an imported path that a push may carry](bugs/submit-refuses-published-unportable-path.md)
+- [A filter driver in a submodule got no credential from `WEIR_TOKEN`](bugs/submodule-driver-lacks-token.md)
+- [A sync fails when a submodule replaces a directory with a file](bugs/submodule-file-replaces-directory.md)
+- [A paused voter failed the sync of a submodule with a rewritten URL](bugs/submodule-with-rewritten-url-fails-after-pause.md)
 - [Submodules on the workspace's cluster do not fail over](bugs/submodules-do-not-fail-over.md)
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)
 - [An unforced sync replaces a submodule's mirror URL](bugs/sync-replaces-submodule-mirror-url.md)
@@ -376,7 +391,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An undone sync discards staged changes](bugs/undone-sync-discards-staged-changes.md)
 - [A lock is released although another worktree or branch has an edit](bugs/unlock-ignores-other-worktree.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)
+- [`weir unlock` misses an edit in the main worktree of a sparse submodule](bugs/unlock-misses-edit-in-sparse-submodule.md)
 - [A lock is released after a save or a force-push during the upload](bugs/unlock-races-with-upload.md)
+- [An unlocking push is refused because of a branch that loses nothing](bugs/unlocking-push-counts-unrelated-branches.md)
 - [On a full disk, a mount could not read a large file that was never pushed](bugs/unpushed-large-file-on-full-disk.md)
 - [An unreadable block in an entry table stopped the repository on that voter](bugs/unreadable-block-in-entry-table.md)
 - [An unreadable block in the history index killed the voter at every start](bugs/unreadable-block-in-history-index.md)
@@ -393,6 +410,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A voter with no free inode stayed ready](bugs/voter-without-inodes.md)
 - [A voter with no object store counted as holding evicted segments](bugs/voter-without-object-store.md)
 - [A watch skipped updates after a second restore of one snapshot](bugs/watch-after-second-restore.md)
+- [A resumed watch of HEAD exited with 5 although it had missed nothing](bugs/watch-of-head-expires-by-former-branch.md)
 - [A resumed watch of HEAD skipped updates of the former default branch](bugs/watch-of-head-skips-updates.md)
 - [Limits of a workspace that were examined and stay (open)](bugs/workspace-limits-left-open.md)
 - [`weir push` and `weir add` exit with the wrong code](bugs/wrong-exit-codes-of-push-and-add.md)
