@@ -77,6 +77,10 @@ bool accept_token_offer(ByteView offer) {
   return true;
 }
 
+void bind_token_variable(const std::vector<std::string>& origins) {
+  accept_token_offer(encode_token_offer(origins));
+}
+
 bool is_plain_text(const net::Url& url) {
   return url.scheme == "http" && !url.address.is_loopback();
 }

@@ -27,6 +27,9 @@ Bytes encode_token_offer(const std::vector<std::string>& origins);
 // changes either.
 bool accept_token_offer(ByteView offer);
 
+// Binds the token in this process to `origins`, unless it is bound already.
+void bind_token_variable(const std::vector<std::string>& origins);
+
 bool is_plain_text(const net::Url& url);
 
 // Makes `command`, and the Git commands that it runs in submodules, use the token for `origins`.

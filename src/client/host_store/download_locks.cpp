@@ -64,10 +64,12 @@ struct flock make_slot_range(int16_t type, uint64_t offset, uint64_t key, uint64
           .l_len = static_cast<off_t>(length)};
 }
 
-// If it fails, other processes wait until their timeout.
+// If it fails, other processes wait until their timeout. The slot has a value at every moment,
+// since the process may be paused between the two calls.
 void publish_value(const File& file, uint64_t offset, uint64_t key, uint64_t value) {
-  for (struct flock range : {make_slot_range(F_UNLCK, offset, key, kSlotBytes),
-                             make_slot_range(F_WRLCK, offset, key, 1 + value % kValueCount)}) {
+  const uint64_t length = 1 + value % kValueCount;
+  for (struct flock range : {make_slot_range(F_WRLCK, offset, key, length),
+                             make_slot_range(F_UNLCK, offset + length, key, kSlotBytes - length)}) {
     ::fcntl(file.get_descriptor(), F_OFD_SETLK, &range);
   }
 }
@@ -97,16 +99,18 @@ RetryLimits make_limits(Milliseconds timeout, const std::stop_token& stop_token 
 
 class DownloadLocks::Heartbeat {
  public:
-  explicit Heartbeat(File file) : file_(std::move(file)) {}
+  // The process may be paused before the task's thread first runs.
+  explicit Heartbeat(File file) : file_(std::move(file)) { publish_time(); }
 
   uint64_t get_id() const { return id_; }
 
  private:
+  void publish_time() const { publish_value(file_, kHeartbeatSlotsOffset, id_, get_unix_time()); }
+
   const File file_;
   const uint64_t id_ = generate_nonce() % kValueCount;
-  PeriodicTask task_{"heartbeat", kHeartbeatInterval, [this](const std::stop_token& /*token*/) {
-                       publish_value(file_, kHeartbeatSlotsOffset, id_, get_unix_time());
-                     }};
+  PeriodicTask task_{"heartbeat", kHeartbeatInterval,
+                     [this](const std::stop_token& /*token*/) { publish_time(); }};
 };
 
 DownloadLocks::~DownloadLocks() = default;

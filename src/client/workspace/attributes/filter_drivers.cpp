@@ -285,8 +285,8 @@ EncodedIndex FilterDrivers::run_checkout(std::span<const IndexRecord> files,
     throw FilterError(
         ErrorCode::invalid_input,
         "a filter driver failed on the files from {} on; to write them as stored, set "
-        "weir.skipFilter to the driver's name",
-        quote_text(files.front().get_path()));
+        "weir.skipFilter to the driver's name in the repository at {}",
+        quote_text(files.front().get_path()), quote_text(directory_.work_tree.native()));
   }
   return EncodedIndex::read(scratch / "index", directory_.algorithm);
 }
