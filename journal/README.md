@@ -359,6 +359,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A shallow fetch repeated a permanent refusal](bugs/shallow-fetch-repeats-permanent-refusal.md)
 - [A `--shallow-since` clone could not be unshallowed](bugs/shallow-since-names-unsent-commit.md)
 - [A silent server held a read far beyond weir.retryTimeout](bugs/silent-server-exceeds-retry-timeout.md)
+- [The advice after a failed driver in a submodule named no repository](bugs/skip-filter-advice-in-submodule.md)
 - [One slow clock revived an expired token](bugs/slow-clock-revives-expired-token.md)
 - [A slow object store refused changes of members](bugs/slow-store-refuses-member-changes.md)
 - [Slow syncs on every voter stopped ref reads](bugs/slow-syncs-stop-reads.md)
@@ -379,6 +380,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A submit is refused for an imported path that a push may carry](bugs/submit-refuses-published-unportable-path.md)
 - [A filter driver in a submodule got no credential from `WEIR_TOKEN`](bugs/submodule-driver-lacks-token.md)
 - [A sync fails when a submodule replaces a directory with a file](bugs/submodule-file-replaces-directory.md)
+- [The repair of a submodule's object sent `WEIR_TOKEN` to another cluster](bugs/submodule-repair-leaks-token.md)
 - [A paused voter failed the sync of a submodule with a rewritten URL](bugs/submodule-with-rewritten-url-fails-after-pause.md)
 - [Submodules on the workspace's cluster do not fail over](bugs/submodules-do-not-fail-over.md)
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: WEIR_TOKEN goes to the origin of the remote's URL, "also for the submodules that weir updates" (S8, W16, W21).
+# Promise: WEIR_TOKEN goes to the origin of the remote's URL, "also for the submodules that weir updates".
 # Trigger: a submodule uses Git LFS at its default endpoint, which a reverse proxy serves at the remote's origin. WEIR_TOKEN is the only credential.
 # Expected: the sync writes the new content, as the clone and a forced sync do.
 # Failure: Git LFS gets no credential, and every unforced sync exits with 9. CONTROL=1 also stores the token in a credential helper.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: WEIR_TOKEN goes only to the remote's origin and to its nodes, also in submodules (S8).
+# Promise: WEIR_TOKEN goes only to the remote's origin and to its nodes, also in submodules.
 # Trigger: a submodule is a partial clone of another cluster, and one byte of a blob in its pack is damaged. An unforced sync needs that blob.
 # Expected: the other cluster never receives WEIR_TOKEN. The sync may fail.
 # Failure: weir downloads the blob again, and sends WEIR_TOKEN there. CONTROL=1 leaves the pack intact.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: `member add` with the leaving voter's URL cancels a removal that waits (docs/operators/operations.md; C1, C26).
+# Promise: `member add` with the leaving voter's URL cancels a removal that waits (docs/operators/operations.md).
 # Trigger: `member remove` is sent to the voter that it names. Another voter is paused, so the removal waits.
 #   The operator interrupts the command, and cancels the removal with `member add`. The paused voter resumes.
 #   (Short pauses before that only keep the removal in progress.)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: a rebooted voter catches up with no operator (C24), and removing a member is online (C26).
+# Promise: a rebooted voter catches up with no operator, and removing a member is online.
 # Trigger: one of three voters is leaving, and a voter whose name sorts after it reboots once.
 #   (A short pause of the leaving leader only keeps the removal in progress.)
 # Expected: that voter rejoins, the removal completes, and pushes succeed.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: `member remove` succeeds only if the voter is removed (C26).
+# Promise: `member remove` succeeds only if the voter is removed.
 # Trigger: a removal waits for a paused voter. The operator repeats the command, and `member add` cancels the removal.
 # Expected: the repeated command fails, and says that the voter has been added again.
 # Failure: it exits with 0, although the voter is active.

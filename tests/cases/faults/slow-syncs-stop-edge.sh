@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: no command fails while a majority works (C19), on an edge too.
+# Promise: no command fails while a majority works, on an edge too.
 # Trigger: each sync of every voter's etcd takes DELAY_MS longer. strace adds the delay.
 # Expected: a push through the edge succeeds, and the edge and a voter serve it and are ready.
 # Failure: read barriers with timeouts of 1 to 2 s fail, so the edge finds no voter with a quorum.

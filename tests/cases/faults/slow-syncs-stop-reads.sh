@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Promise: no `weir` command fails while a majority works (C19), and an acknowledged push is visible within 5 s (B4).
+# Promise: no `weir` command fails while a majority works, and an acknowledged push is visible within 5 s.
 # Trigger: each sync of every voter's etcd takes DELAY_MS longer, as on a busy shared disk. strace adds the delay. There is no load.
 # Expected: ref reads are slower, and succeed.
 # Failure: they get 503 after 10 s, for as long as the disks are slow.

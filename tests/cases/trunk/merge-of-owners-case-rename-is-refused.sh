@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: L5. Anyone can merge or submit the owner's latest work.
+# Promise: Anyone can merge or submit the owner's latest work.
 # Trigger: ada locks the new file art/Tree.psd, pushes it to her branch, and renames it there to art/tree.psd.
 # Expected: bob can merge her branch into main.
 # Failure: "'art/Tree.psd' is locked by ada, and you are bob; 'art/tree.psd' differs from it only in case".

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: L13, L14. An acknowledged submit is on the branch, with the tree of `git cherry-pick`.
+# Promise: An acknowledged submit is on the branch, with the tree of `git cherry-pick`.
 # Trigger: a fix is replayed on release. bob records release as merged into main with `git merge -s ours`.
 #          The fix is then submitted to main for the first time, with --reapply.
 # Expected: main has the fix, or the submit is refused.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: L5. A file that only moves to a later version of the trunk is never refused by a lock.
+# Promise: A file that only moves to a later version of the trunk is never refused by a lock.
 # Trigger: a stale force-push rewinds team to an old commit of main. ada then locks a file that main has changed since.
 # Expected: `ref restore` undoes the force-push. Any writer may push the same update.
 # Failure: it is refused, with the advice to break ada's lock.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Known issue: the README describes it.
-# Promise: L6. A lock is granted only with the latest edit; work under a lock stays protected until it is merged.
+# Promise: A lock is granted only with the latest edit; work under a lock stays protected until it is merged.
 # Trigger: bob merges ada's edit branch into main, and an administrator undoes that push with `ref restore`.
 # Expected: cy, who has v0, is refused the lock, since the branch has v1 and main has never had it in its history.
 # Failure: the lock is granted, and cy's edit lands. The branch then conflicts in a binary file.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: L7, L8. An unlocking submit is refused only for an unsubmitted edit; a squashed branch does not count.
+# Promise: An unlocking submit is refused only for an unsubmitted edit; a squashed branch does not count.
 # Trigger: ada's branch is squashed into main. She later merges main into that local branch, so its files equal main's.
 # Expected: her next `weir submit --unlock` of the file lands, as `weir unlock` would succeed.
 # Failure: it is refused, naming "a commit that is not being pushed" on the stale branch.

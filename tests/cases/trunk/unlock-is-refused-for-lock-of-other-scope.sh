@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: L7, L10. A lock of a scope covers only that branch; `submit --unlock` releases the locks of the edited files.
+# Promise: A lock of a scope covers only that branch; `submit --unlock` releases the locks of the edited files.
 # Trigger: ada has locked a file on the scope release, and has an unpushed commit there. She submits an edit of the same
 #          file to main with --unlock, under her separate lock of the default scope.
 # Expected: the submit lands and releases main's lock. The lock and the edit on release are independent of it.

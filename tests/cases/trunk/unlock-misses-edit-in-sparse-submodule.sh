@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: L8. `weir unlock` releases nothing if any worktree has an unsubmitted edit.
+# Promise: `weir unlock` releases nothing if any worktree has an unsubmitted edit.
 # Trigger: a submodule has a sparse checkout, an uncommitted edit and a linked worktree. `weir unlock` runs in the latter.
 # Expected: exit code 3.
 # Failure: the lock is released. Git has moved core.worktree to config.worktree, which the check does not read.
