@@ -140,6 +140,7 @@ later one supersedes says so at its top.
 ## Testing
 
 - [Fault testing](fault-testing.md)
+- [A check of the fault tests that were changed after a failure](changed-fault-tests.md)
 - [Review of the cluster's promises](review-cluster.md)
 - [Reviews of the workspaces](review-workspaces.md)
 - [Review of the content layer and the transport](review-content.md)
