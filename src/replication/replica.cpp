@@ -372,8 +372,7 @@ ReplicaStatus Replica::get_status() const {
   return {.applied_sequence = state->get_position().sequence,
           .durable_sequence = parts.durable_sequence,
           .is_leader = parts.supervisor && parts.supervisor->is_leader(),
-          .has_quorum = parts.supervisor &&
-                        (parts.supervisor->is_leader() || parts.supervisor->is_follower()),
+          .quorum_unix_time = parts.etcd ? parts.etcd->get_last_read().start_unix_time : 0,
           .has_joined = self != nullptr && self->phase == MemberPhase::active &&
                         (!parts.supervisor || parts.supervisor->is_trusted()),
           .problem = parts.get_problem()};

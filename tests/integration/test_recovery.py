@@ -447,12 +447,15 @@ def test_an_original_with_a_store_outage_when_its_clone_first_starts_goes_on(sta
     wait_for_quorum_time(others, time.time() + 16)  # Above the longest tolerated interruption.
 
     store_writer_token(project, survivor, prefix)
+    push_change(others[0].get_repository_url(project.name), "refs/heads/outage", b"outage")
     proxy.is_down = False
 
     record_prefix = prefix.replace("writers", "clones")
     wait_until(lambda: proxy.store.list_keys(record_prefix), "a clone record")
     for node in others:
         push_change(node.get_repository_url(project.name), f"refs/heads/{node.name}", b"later")
+    survivor.stop()
+    push_change(others[0].get_repository_url(project.name), "refs/heads/last", b"last")
 
 
 @pytest.mark.skipif(is_sanitized(), reason="libfaketime hangs inside a sanitizer's runtime")

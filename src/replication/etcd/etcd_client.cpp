@@ -162,6 +162,7 @@ EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_to
       {"success", Json::array({{{"request_range", make_bounds_request()}}})},
       {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
   const Clock::time_point start = Clock::now();
+  const int64_t start_unix_time = get_unix_time();
   const Json result = call_gateway(http_, url_ + "kv/txn", transaction,
                                    read_latency_.extend_deadline(deadline), stop_token);
   const Json& responses = get_field(result, "responses");
@@ -169,7 +170,7 @@ EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_to
     throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
   }
   read_latency_.record_success(start);
-  record_read({start, get_raft_term(result)});
+  record_read({start, get_raft_term(result), start_unix_time});
   return Bounds::parse(get_field(responses.front(), "response_range"));
 }
 

@@ -34,6 +34,7 @@ struct EtcdStatus {
 struct EtcdRead {
   Clock::time_point start_time;
   uint64_t raft_term = 0;
+  int64_t start_unix_time = 0;  // `start_time` omits a suspension of the machine.
 };
 
 std::string get_etcd_client_url(const ReplicaOptions& options);

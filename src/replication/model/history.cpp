@@ -29,7 +29,8 @@ void add_previous_history(State& state, std::optional<uint64_t> presumed_version
     return;
   }
   std::vector<ReplacedHistory> histories = list_replaced_histories(state);
-  histories.push_back({tier.earlier_cluster_ids().rbegin()->cluster_id(), presumed_version});
+  histories.push_back(
+      {tier.earlier_cluster_ids().rbegin()->cluster_id(), presumed_version, !presumed_version});
   state.put(kReplacedHistories.make_key(), histories);
 }
 

@@ -54,8 +54,8 @@ void declare_replacement(State& state, const Membership& old_membership);
 void declare_clone(State& state);
 
 // After begin_history(), if the operator has declared neither: a clone, whose original is to stop
-// unless it has served since (server/tier/recovery_monitor.h). So are the clusters that the
-// original has replaced, since the new history deletes the original's tokens.
+// unless it has served since (server/tier/recovery_monitor.h). It keeps the original's claims
+// on earlier clusters, since the new history deletes the original's tokens.
 void presume_replacement(State& state, const Membership& old_membership);
 
 // An earlier history that used the object store, and that this one has replaced, directly or not.
@@ -63,8 +63,12 @@ struct ReplacedHistory {
   Bytes cluster_id;  // Of the object store.
   // Set by presume_replacement(), to the version of the membership then.
   std::optional<uint64_t> presumed_version;
+  // Set by declare_replacement(). Its voters stop even if they have served since.
+  bool is_declared = false;
 
-  static auto get_fields(auto& self) { return std::tie(self.cluster_id, self.presumed_version); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.cluster_id, self.presumed_version, self.is_declared);
+  }
 };
 
 // It has no history that release 0.3.0 or earlier has replaced: that may have made a clone.

@@ -114,10 +114,16 @@ void HistoryFence::inspect_membership(const Membership& membership, std::string_
   Membership without_replaced_voters = membership;
   std::erase_if(without_replaced_voters.members,
                 [](const Member& member) { return member.name.empty(); });
-  peers_.learn_membership(without_replaced_voters);
+  // A claim that a clone has inherited lists no member.
+  const bool has_members = !without_replaced_voters.members.empty();
+  if (has_members) {
+    peers_.learn_membership(without_replaced_voters);
+  }
   const Membership latest = peers_.get_membership();
   const Member* listed = latest.find_member(options_.self.name);
-  if (!is_trusted && listed != nullptr && has_same_addresses(*listed, options_.self)) {
+  const bool is_current = has_members || count_recoveries(latest) >= count_recoveries(membership);
+  if (!is_trusted && is_current && listed != nullptr &&
+      has_same_addresses(*listed, options_.self)) {
     return;
   }
   record_evidence(source);

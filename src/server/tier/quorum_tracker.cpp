@@ -31,9 +31,8 @@ QuorumTracker::QuorumTracker(replication::Replica& replica)
   sample_task_.emplace("quorum samples", kSampleInterval,
                        [this](const std::stop_token& /*stop_token*/) {
                          const std::scoped_lock lock(mutex_);
-                         if (sample_quorum()) {
-                           store_time(kStoreIntervalSeconds);
-                         }
+                         sample_quorum();
+                         store_time(kStoreIntervalSeconds);
                        });
 }
 
@@ -51,29 +50,36 @@ void QuorumTracker::record_listing(int64_t unix_time) {
 void QuorumTracker::record_replacement() {
   const std::scoped_lock lock(mutex_);
   listing_time_ = 0;
+  evidence_time_ = 0;
   std::error_code ignored;  // The next listing repeats the call.
   std::filesystem::remove(path_, ignored);
 }
 
 bool QuorumTracker::has_continuous_quorum(int64_t unix_time) {
   const std::scoped_lock lock(mutex_);
-  if (!sample_quorum() && get_unix_time() - last_quorum_time_ > kMaxInterruptionSeconds) {
+  sample_quorum();
+  if (get_unix_time() - last_quorum_time_ > kMaxInterruptionSeconds) {
     // A process that has just started has no sample yet.
     return get_unix_time() - listing_time_ <= kMaxInterruptionSeconds;
   }
   return has_quorum_since_listing() || first_quorum_time_ < unix_time;
 }
 
-bool QuorumTracker::sample_quorum() {
-  if (!replica_.get_status().has_quorum) {
-    return false;
+bool QuorumTracker::had_quorum_after(int64_t unix_time) {
+  const std::scoped_lock lock(mutex_);
+  return std::max(previous_process_time_, evidence_time_) > unix_time;
+}
+
+void QuorumTracker::sample_quorum() {
+  // Not the current time: the process may have been paused since the read.
+  const int64_t quorum_time = replica_.get_status().quorum_unix_time;
+  if (quorum_time - last_quorum_time_ > kMaxInterruptionSeconds) {
+    first_quorum_time_ = quorum_time;
   }
-  const int64_t now = get_unix_time();
-  if (now - last_quorum_time_ > kMaxInterruptionSeconds) {
-    first_quorum_time_ = now;
+  last_quorum_time_ = quorum_time;
+  if (has_quorum_since_listing()) {
+    evidence_time_ = quorum_time;
   }
-  last_quorum_time_ = now;
-  return true;
 }
 
 bool QuorumTracker::has_quorum_since_listing() const {
@@ -82,11 +88,10 @@ bool QuorumTracker::has_quorum_since_listing() const {
 }
 
 void QuorumTracker::store_time(int64_t min_interval_seconds) {
-  if (!has_quorum_since_listing() ||
-      std::abs(last_quorum_time_ - stored_time_) < min_interval_seconds) {
+  if (evidence_time_ == 0 || std::abs(evidence_time_ - stored_time_) < min_interval_seconds) {
     return;
   }
-  stored_time_ = last_quorum_time_;
+  stored_time_ = evidence_time_;
   try {
     write_file_atomically(path_, std::to_string(stored_time_));
   } catch (const std::exception& error) {

@@ -25,13 +25,13 @@ class QuorumTracker {
 
   // Whether the quorum has lasted since record_listing(), or since before `unix_time`.
   bool has_continuous_quorum(int64_t unix_time);
-  // Whether this voter's previous process had a quorum after `unix_time`, which had lasted since
+  // Whether this process or the previous one had a quorum after `unix_time`, which had lasted since
   // record_listing().
-  bool had_quorum_after(int64_t unix_time) const { return previous_process_time_ > unix_time; }
+  bool had_quorum_after(int64_t unix_time);
 
  private:
   // These need `mutex_`.
-  bool sample_quorum();
+  void sample_quorum();
   bool has_quorum_since_listing() const;
   void store_time(int64_t min_interval_seconds);
 
@@ -43,6 +43,7 @@ class QuorumTracker {
   int64_t first_quorum_time_ = 0;  // Since the latest interruption.
   int64_t last_quorum_time_ = 0;
   int64_t listing_time_ = 0;
+  int64_t evidence_time_ = 0;  // The latest sample with has_quorum_since_listing().
   int64_t stored_time_ = 0;
 
   std::optional<PeriodicTask> sample_task_;

@@ -54,7 +54,7 @@ Bytes make_token_content(const replication::State& state, const std::string& key
     membership.version = history->presumed_version.value_or(membership.version);
     membership.members.push_back(
         {.role = replication::Role::edge,
-         .url = std::string(history->presumed_version ? kPresumedClaimUrl : kDeclaredClaimUrl)});
+         .url = std::string(history->is_declared ? kDeclaredClaimUrl : kPresumedClaimUrl)});
   }
   return replication::wrap_in_envelope(replication::serialize(membership));
 }

@@ -1,0 +1,56 @@
+#!/bin/bash
+# Trigger: voter2 is paused, and the other two are killed. voter1 is recovered at a new URL with no option. voter2 resumes alone, without
+#   a quorum, and is shut down. The recovered voter starts and stores its token. voter2 and voter3 then boot.
+# Expected: they are suspended. Failure: voter2 records a clone, and both clusters acknowledge an update of main from one old value.
+# Control: voter2 is not paused. It runs alone for the same time.
+. "$(dirname "$0")/lib.sh"
+get_url() { echo "http://127.0.0.1:$((PORT + $1))"; }
+WEIR_URL=$(get_url 1)
+export WEIR_URL
+start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+echo secret >"$WORK/secret-key"
+STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
+list_tokens() { find "$WORK/store" -type f | grep writers | sort; }
+has_token() { list_tokens | grep -q .; }
+for index in 1 2 3; do
+  configure_voter "$index" '1 2 3' "$STORE"
+  start_node "voter$index"
+done
+{ wait_until 60 is_healthy && weir admin repo create game >/dev/null; } || fail_setup "no cluster"
+wait_until 30 weir admin object-store enable --redundant || fail_setup "no object store"
+git commit -q --allow-empty -m first
+{ git push -q "$WEIR_URL/game.git" main && wait_until 70 has_token; } || fail_setup "no push or no token"
+has_new_token() { list_tokens | grep -qvxFf "$WORK/old-tokens"; }
+recover_without_route() { # INDEX
+  unshare --net sh -c 'ip link set lo up && exec "$@"' sh weir-server recover --config "$WORK/voter$1.toml" --accept-data-loss >"$WORK/recover.log" 2>&1 ||
+    fail_setup "$(cat "$WORK/recover.log")"
+}
+push_main() { timeout 20 git push -q "$(get_url "$1")/game.git" "${2:-HEAD}:refs/heads/main"; } # INDEX [COMMIT]
+base=$(git rev-parse HEAD)
+sleep 6
+is_control || kill -STOP -- "-${PID[voter2]}"
+for index in 1 3; do
+  kill -9 -- "-${PID[voter$index]}"
+  unset "PID[voter$index]"
+done
+sleep 20
+list_tokens >"$WORK/old-tokens"
+mv "$WORK/voter1" "$WORK/voter7"
+configure_voter 7 7 "$STORE"
+recover_without_route 7
+echo "recover ended at $(date +%s); stored quorum time: $(cat "$WORK/voter2/etcd/quorum-time" 2>/dev/null)"
+sleep 3
+kill -CONT -- "-${PID[voter2]}"
+sleep 10
+stop_node voter2
+echo "stored quorum time after the shutdown: $(cat "$WORK/voter2/etcd/quorum-time" 2>/dev/null)"
+start_node voter7
+git commit -q --allow-empty -m recovered
+wait_until 50 push_main 7 || fail_setup "the recovered voter accepts no push"
+wait_until 70 has_new_token || fail_setup "no token"
+start_node voter2
+start_node voter3
+sleep 15
+other=$(git commit-tree -p "$base" -m old 'HEAD^{tree}')
+! wait_until 15 push_main 2 "$other" || report_wrong "both clusters acknowledged an update of main from $base; $(grep -h 'taken for' "$WORK/voter2.log")"
+echo "OK: the old voters refuse pushes: $(push_main 2 "$other" 2>&1 | head -1)"
