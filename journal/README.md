@@ -244,6 +244,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [After a killed flusher, a write error goes unnoticed (fixed in part)](bugs/killed-flusher-misses-write-error.md)
 - [A lagging voter served a rolled-back log, and the others then followed](bugs/lagging-voter-serves-rolled-back-log.md)
 - [Two lagging voters exchanged their old snapshots for ever](bugs/lagging-voters-exchange-snapshots.md)
+- [A late first token leaves two clusters (open)](bugs/late-first-token-leaves-two-clusters.md)
 - [`git pull` failed on Git 2.56 when many files merged](bugs/lazy-fetch-of-stored-blobs.md)
 - [Damage in the leader's database kept a healthy voter out](bugs/leader-damage-keeps-voter-out.md)
 - [A later `text` rule overrode the migration guide's repair](bugs/lfs-attribute-repair-loses-to-later-rule.md)
@@ -310,6 +311,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A push got no keepalive while its read barrier waited](bugs/push-waits-for-barrier-without-keepalive.md)
 - [A push failed after a merge from a second partial remote](bugs/push-with-second-promisor.md)
 - [A queued push could wait for memory without limit](bugs/queue-waits-for-memory-without-limit.md)
+- [A quorum gap during a store outage suspended production](bugs/quorum-gap-in-store-outage-suspends-production.md)
 - [A quoted configuration key with a dot was accepted and ignored](bugs/quoted-configuration-key.md)
 - [A reader's pin blocked the erasure of removed content](bugs/reader-pin-blocks-erasure.md)
 - [Programs that read one page of a mount each waited for the retry timeout](bugs/readers-of-one-page-wait-in-turn.md)
@@ -370,6 +372,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The sparse index that Weir turned on lost staged changes](bugs/sparse-index-default.md)
 - [A spooled push needed twice its size on disk](bugs/spooled-push-needs-twice-its-space.md)
 - [A staging clone with no option suspended a healthy production cluster](bugs/staging-clone-suspends-production.md)
+- [A stale quorum sample recorded a replacement as a clone](bugs/stale-quorum-sample-records-clone.md)
 - [A former leader served stale refs after a handover](bugs/stale-read-after-handover.md)
 - [Any status 404 counted as a voter's agreement](bugs/status-404-counts-as-agreement.md)
 - [`weir status` in a mount read every tree outside the profile](bugs/status-expands-sparse-index.md)
