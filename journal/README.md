@@ -295,6 +295,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
 - [A paused daemon or mount blocked commands for ever](bugs/paused-daemon-blocks-commands.md)
 - [A paused clone delayed another by 60 s for each download lock](bugs/paused-download-delays-clone.md)
+- [A change of voters waits for a paused leader (open)](bugs/paused-leader-delays-removal.md)
 - [A leader that was paused in a sweep stopped all pushes](bugs/paused-leader-holds-sweep.md)
 - [A paused process blocked every writer of a directory of the host store](bugs/paused-process-holds-store-directory.md)
 - [A renewal of pins shifted a test's fault point](bugs/pin-renewal-shifts-fault-point.md)

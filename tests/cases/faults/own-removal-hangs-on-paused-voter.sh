@@ -1,6 +1,6 @@
 #!/bin/bash
 # Promise: no `weir` command fails while a majority works, and removing members is online.
-# Trigger: voter1 of five is paused. `member remove voter5` is sent to voter5, which forwards it to the first other voter.
+# Trigger: voter1 of five, which is not the leader, is paused. `member remove voter5` is sent to voter5, which forwards it to the first other voter.
 # Expected: voter5 notices that voter1 is silent and tries the next voter. The command ends within seconds.
 # Failure: voter5 waits for voter1, with a timeout of 7 days. The script gives up after 60 s.
 # CONTROL=1: the command is sent to voter2. voter1 is still paused.
@@ -59,6 +59,14 @@ voter_pid=$(ss -Hltnp "sport = :${paused_url##*:}" | grep -oP 'pid=\K[0-9]+' | h
 contact_url=$(get_url voter5)
 [ "$CONTROL" = 0 ] || contact_url=$(get_url voter2)
 sleep 3
+# A paused leader is another bug: see paused-leader-delays-removal.sh.
+for attempt in $(seq 10); do
+  status_table=$(weir admin status)
+  ! grep -qE '^voter[2-5] +voter \(leader\)' <<<"$status_table" || break
+  [ "$attempt" != 10 ] || fail_setup "voter1 stays the leader: $status_table"
+  etcd_pid=$(pgrep -P "$voter_pid" -x etcd) || fail_setup "no etcd of voter1"
+  kill -STOP "$etcd_pid" && sleep 3 && kill -CONT "$etcd_pid" && sleep 3
+done
 kill -STOP "$voter_pid"
 sleep 5
 start_time=$SECONDS
