@@ -208,6 +208,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [One voter's failure during a removal stopped the cluster](bugs/failure-during-removal-stops-cluster.md)
 - [A fetch removed the private directory of a running fetch of 0.2.0](bugs/fetch-removes-directory-of-old-fetch.md)
 - [A filtered submodule does not fail over](bugs/filtered-submodule-does-not-fail-over.md)
+- [A kill during the backup of the configuration left a temporary file in a finished clone](bugs/finished-clone-keeps-temporary-file.md)
 - [A power loss after a successful sync lost work that Git had written](bugs/flush-omits-git-files.md)
 - [A forced clean failed on a nested repository with an unreadable `.git`](bugs/forced-clean-fails-on-unreadable-repository.md)
 - [A forced sync deletes a submodule's repository, or a submodule outside the profile](bugs/forced-sync-deletes-nested-repository.md)

@@ -86,6 +86,8 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
   const GitDirectory& directory = repository.get_directory();
   const std::optional<git::ObjectId> commit = repository.read_head().commit;
   const bool populates_submodules = commit && follows_submodules(repository, recurses_submodules);
+  // Before the mark, so that the repetition of a killed clone removes the temporary file.
+  back_up_config(directory);
   if (!populates_submodules) {
     mark_clone_finished(directory.git_dir);
   }
@@ -108,9 +110,9 @@ void finish_clone(const LocalRepository& repository, std::optional<bool> recurse
     update_submodules(LocalRepository(GitDirectory::open(directory.work_tree)),
                       {.initializes = true, .cone = sparse.cone}, progress);
     adapt_submodules_to_mount(repository);
+    back_up_config(directory);
     mark_clone_finished(directory.git_dir);
   }
-  back_up_config(directory);
 }
 
 }  // namespace weir::client
