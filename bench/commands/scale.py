@@ -14,8 +14,9 @@ from typing import Any, Iterator, Optional
 from harness.context import Context
 from harness.engine import run_engine
 from harness.programs import check_equal
-from harness.servers import REPOSITORY_NAME, WeirCluster, list_children, read_process_cpu_seconds
+from harness.servers import REPOSITORY_NAME, WeirCluster, read_process_cpu_seconds
 from support.cluster import Node
+from support.programs import list_children
 
 IDLE_SECONDS = 10
 START_TIMEOUT_SECONDS = 600

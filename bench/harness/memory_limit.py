@@ -8,8 +8,8 @@ import threading
 from pathlib import Path
 from typing import Iterator
 
-from harness.servers import list_children
 from support.cluster import Node
+from support.programs import list_children
 
 CACHESTAT_SYSCALL = 451
 SAMPLE_INTERVAL_SECONDS = 0.1

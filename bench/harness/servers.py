@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from support.cluster import Cluster
+from support.programs import list_children
 
 REPOSITORY_NAME = "bench"
 ACCOUNTING_DELAY_SECONDS = 0.02
@@ -30,15 +31,6 @@ def post_request(url: str, service: str, body: bytes) -> bytes:
 def read_process_cpu_seconds(pid: int) -> float:
     """Uses the clock that clock_getcpuclockid(3) returns on Linux."""
     return time.clock_gettime((~pid << 3) | 2)
-
-
-def list_children(pid: int) -> list[int]:
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    children = []
-    for file in files:
-        with contextlib.suppress(OSError):  # The thread has ended.
-            children += [int(child) for child in file.read_text().split()]
-    return children
 
 
 class Server(contextlib.ExitStack, abc.ABC):

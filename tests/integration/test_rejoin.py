@@ -4,11 +4,10 @@ import os
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_push, push_change
-from support.programs import find_program, run_command, run_weir
+from support.programs import find_program, list_children, run_command, run_weir
 from support.voters import (
     copy_data_directory,
     delete_markers,
@@ -147,10 +146,7 @@ def test_etcd_is_restarted_and_dies_with_its_node(start_cluster):
     cluster = start_cluster(voters=1)
     (node,) = cluster.voters
     topic = Topic(cluster)
-    tasks = Path(f"/proc/{node.pid}/task")
-    (etcd_pid,) = [
-        int(pid) for path in tasks.glob("*/children") for pid in path.read_text().split()
-    ]
+    (etcd_pid,) = list_children(node.pid)
     os.kill(etcd_pid, signal.SIGKILL)
     topic.check_on([node])
     os.kill(node.pid, signal.SIGKILL)

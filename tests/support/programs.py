@@ -1,5 +1,6 @@
 """Locates and runs the built programs in an environment that ignores the user's settings."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
@@ -69,6 +70,15 @@ def make_clock_environment(offset_file: Path) -> dict[str, str]:
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
         "NO_FAKE_STAT": "1",
     }
+
+
+def list_children(pid: int) -> list[int]:
+    files = Path(f"/proc/{pid}/task").glob("*/children")
+    children = []
+    for file in files:
+        with contextlib.suppress(OSError):  # The thread has ended.
+            children += [int(child) for child in file.read_text().split()]
+    return children
 
 
 def run_command(

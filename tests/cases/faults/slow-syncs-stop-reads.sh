@@ -15,7 +15,7 @@ start_cluster 3 0
 commit_random_file first 100
 { git push -q "$REMOTE" main && wait_until 20 is_healthy; } || fail_setup "the first push failed"
 for name in voter1 voter2 voter3; do
-  etcd_pid=$(cat /proc/"${PID[$name]}"/task/*/children)
+  etcd_pid=$(pgrep --parent "${PID[$name]}")
   start_process $name.strace strace -f -o /dev/null -p "${etcd_pid%% *}" -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_exit=$((delay_ms * 1000))
   wait_until 10 grep attached "$WORK/$name.strace.log" || fail_setup "strace did not attach"
 done

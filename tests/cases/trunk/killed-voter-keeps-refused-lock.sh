@@ -37,7 +37,7 @@ else
   wait_until 20 test -s "$WORK/paused" || fail_setup "no grant: $(cat "$WORK/lock.log")"
   sleep .5
   # Keeps the client's few retries from ending before the restart.
-  client_pid=$(cat /proc/$lock_pid/task/*/children | xargs)
+  client_pid=$(pgrep --parent $lock_pid)
   kill -STOP "$client_pid"
   kill_node voter1
   start_node voter1

@@ -12,7 +12,7 @@ from fault.injector.disk import Disk
 from fault.injector.network import Host
 from fault.injector.sandbox import SCRATCH_DIRECTORY
 from support.cluster import Node
-from support.programs import find_program, make_clock_environment, make_environment
+from support.programs import find_program, list_children, make_clock_environment, make_environment
 
 _PORT = 7443
 
@@ -84,8 +84,7 @@ class Machine(Node):
         return self._process.poll() if self._process else None
 
     def find_etcd_pids(self) -> list[int]:
-        files = Path(f"/proc/{self.pid}/task").glob("*/children")
-        return [int(pid) for file in files for pid in file.read_text().split()]
+        return list_children(self.pid)
 
     def read_peak_resident_kib(self) -> int:
         """Returns 0 if the server is down."""
