@@ -84,7 +84,7 @@ class Machine(Node):
         return self._process.poll() if self._process else None
 
     def find_etcd_pids(self) -> list[int]:
-        return list_children(self.pid)
+        return list_children(self.pid) if self.pid else []
 
     def read_peak_resident_kib(self) -> int:
         """Returns 0 if the server is down."""
