@@ -9,12 +9,11 @@ with `madvise`, and leaves them writable, so `RLIMIT_DATA` counts the largest si
 
 **Fix.** A process that starts under `RLIMIT_DATA` has one arena for each 512 MiB of it. The same 40 pushes then all passed with no failed allocation, at a `VmData` of 526 and 365 MiB.
 
-**What remains.** A limit that is set after the start keeps the earlier arenas. oneTBB can still start a worker late, and ends the process if that fails.
+**What remains.** A limit that is set after the start keeps the earlier arenas. oneTBB could still start a worker late, and ends the process if that fails: [that is fixed](late-worker-ends-node.md).
 
 **Why a worker starts late.** Each calling thread has its own task arena. oneTBB computes the change in its demand for workers under a lock, but passes it to the thread pool outside it, in order only within one arena
 (`market::adjust_demand`). If one arena's increase overtakes another's decrease, the pool briefly sees more demand than `max_allowed_parallelism`, and starts threads. A separate program with a limit of 3 workers, all started,
 and 16 threads that call `parallel_for` between pauses, ended with 6 workers in 2 of 5 runs on a busy machine. With one shared `task_arena` it kept 3 in 4 of 4 runs. Neither was traced in the server itself.
-The fix would be to run every parallel algorithm of the server in one arena. That changes which thread may run whose tasks, so it was not made without time to test it.
 
 **Cost.** More contention in `malloc` under a small data limit, not measured.
 

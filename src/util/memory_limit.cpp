@@ -49,12 +49,6 @@ void handle_allocation_failure() {
   std::this_thread::sleep_for(kAllocationRetryInterval);
 }
 
-uint64_t read_data_limit_bytes() {
-  rlimit data_limit{};
-  ::getrlimit(RLIMIT_DATA, &data_limit);
-  return data_limit.rlim_cur;
-}
-
 // A group is also bound by the limits of its ancestors.
 uint64_t read_hierarchy_limit_bytes(const Path& root, Path group, std::string_view file_name) {
   uint64_t limit_bytes = UINT64_MAX;
@@ -89,6 +83,12 @@ uint64_t read_control_group_limit_bytes() {
 }
 
 }  // namespace
+
+uint64_t read_data_limit_bytes() {
+  rlimit data_limit{};
+  ::getrlimit(RLIMIT_DATA, &data_limit);
+  return data_limit.rlim_cur;
+}
 
 void limit_allocator_retention() {
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedBlockBytes);

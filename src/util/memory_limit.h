@@ -9,6 +9,8 @@ namespace weir {
 // The memory that this process may use: the least of the machine's memory, the limits of its
 // control groups, and RLIMIT_DATA.
 uint64_t read_memory_limit_bytes();
+// RLIMIT_DATA alone, or RLIM_INFINITY. Only this limit makes an allocation fail.
+uint64_t read_data_limit_bytes();
 
 // Makes malloc return large blocks to the kernel. By default it keeps up to 64 MiB for each of
 // eight arenas a core, so the process would hold far more than its budgets. Call it before threads

@@ -8,8 +8,12 @@ namespace weir {
 void keep_tbb_workers_until_exit();
 
 // Starts every oneTBB worker now. oneTBB starts them on demand, from other workers, and ends the
-// process if it cannot. Their stacks count against RLIMIT_DATA, so this also limits their number to
-// what an eighth of the memory limit holds.
+// process if it cannot. It also limits the running ones to as many stacks as an eighth of the
+// memory limit holds.
+//
+// The pool exceeds that number when the demands of two arenas reach it out of order. So under
+// RLIMIT_DATA, which can fail a start, this starts the whole pool, about 256 threads, and makes the
+// kernel account their stacks as stacks.
 void start_tbb_workers();
 
 }  // namespace weir

@@ -11,7 +11,9 @@
 #include "support/data_limit.h"
 #include "util/append_only_array.h"
 #include "util/hash_table_growth.h"
+#include "util/retry.h"
 #include "util/tbb_lifetime.h"
+#include "util/threads.h"
 #include "util/worker_thread.h"
 
 namespace weir {
@@ -90,10 +92,36 @@ TEST_F(MemoryLimitTest, OtherWorkFailsAfterATimeout) {
   EXPECT_THROW(::operator delete(::operator new(kGibibyte)), std::bad_alloc);
 }
 
+ptrdiff_t count_threads() {
+  return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/task"));
+}
+
+// Runs parallel loops in many arenas at once. Returns whether oneTBB has added no thread, and has
+// none left to add: the race that would add one is rare.
+bool starts_all_workers_early() {
+  constexpr ptrdiff_t kMinPoolSize = 256;
+  const ScopedDataLimit limit(128 * kMebibyte);
+  start_tbb_workers();
+  const ptrdiff_t thread_count = count_threads();
+  constexpr size_t kCallerCount = 64;
+  run_on_threads(kCallerCount, kCallerCount, [](size_t caller_index) {
+    for (int round = 0; round < 1000; ++round) {
+      tbb::parallel_for(0, 16, [](int) {});
+      std::this_thread::sleep_for(std::chrono::microseconds(20 * caller_index));
+    }
+  });
+  // A joined thread may still be listed.
+  poll_until([&] { return count_threads() <= thread_count; }, std::chrono::seconds(5),
+             Milliseconds(10));
+  return thread_count >= kMinPoolSize && count_threads() <= thread_count;
+}
+
+TEST_F(MemoryLimitTest, ConcurrentArenasStartNoThreadUnderADataLimit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // The pool must be new.
+  EXPECT_EXIT(::_exit(starts_all_workers_early() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
 TEST_F(MemoryLimitTest, ParallelWorkStartsNoThreadAfterTheWorkersHaveStarted) {
-  const auto count_threads = [] {
-    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/task"));
-  };
   start_tbb_workers();
   const auto thread_count = count_threads();
   tbb::parallel_for(0, 1000, [](int) { std::this_thread::sleep_for(Milliseconds(1)); });
