@@ -1,11 +1,20 @@
-# A long outage of the object store ends a response (open)
+# A long outage of the object store ended a response (fixed in part)
 
-Known from the journal ([store-outages.md](../store-outages.md)), and shown by `test_only_a_long_outage_ends_a_response_and_the_error_says_so`.
+Known from the journal ([store-outages.md](../store-outages.md)). A pack that had begun ended with an error after 5 minutes of an outage, and stock Git cannot resume one.
 
-A response that has begun ends with an error that names the cause after `admission.outage_timeout`, or when the only copy of its bytes is wrong. This was examined and left as it is:
+**A wrong analysis.** An earlier reading kept the limit because waiting responses would hold `admission.request_memory`, and so stop pushes. They do not: that budget is for request bodies. A waiter holds a slot of its own class,
+and the queue parks as many waiters as it has slots.
 
+**Fix.** A pack that has begun gets `admission.pack_outage_timeout`, a day, for as many packs as can be parked. They take no slot from another request. An operator who has set `admission.outage_timeout` keeps that for packs too.
+`weir` repeats its own requests, so they keep the short timeout.
+
+**What stays.**
+
+- Further packs end after 5 minutes (`outage-cuts-packs-beyond-parking-limit`). Otherwise they would fill the slots, and stop ref listings and cached reads for as long as the outage lasts. A fix must refuse them before their first byte.
+  The node does that if the first object is evicted, but an edge cannot tell in advance which later blocks it will miss.
+- The wait has a bound, as the manual promises of every wait. A replaced segment is kept for a day too.
 - Wrong bytes have no other answer. A pack cannot omit an object, and the bytes must not be sent.
-- An outage has no known end, so the response either ends or waits without a limit. A waiting response gives up its slot, but keeps its reservation of `admission.request_memory`, 16 MiB for a bulk one.
-  The clones that were running when the store failed can thus hold the whole budget, and pushes and cached reads, which must go on during an outage, would wait for as long as it lasts.
 
-A fix must release that memory while the response waits, and so make the pack encoder restartable in the middle of a window. Until then, an operator who prefers the wait raises the setting.
+**Cost.** Parked packs keep their buffers, and the files of their snapshot, for up to a day.
+
+**Tests:** `test_a_begun_pack_outlasts_the_timeout_of_other_requests`, `test_only_a_long_outage_ends_a_response_and_the_error_says_so`.

@@ -7,7 +7,7 @@ import random
 import re
 import socket
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from urllib.parse import urlsplit
 
 import pytest
@@ -149,6 +149,25 @@ def test_only_a_long_outage_ends_a_response_and_the_error_says_so(start_project)
     assert 0 < len(reply.pack) < FILE_BYTES
     for text in ("admission.outage_timeout", "SlowDown", "retry after"):
         assert text in reply.error
+
+
+@pytest.mark.parametrize("node_index", [0, 1], ids=["voter", "edge"])
+def test_a_begun_pack_outlasts_the_timeout_of_other_requests(start_project, node_index):
+    settings = ["admission.outage_timeout=1s", "admission.pack_outage_timeout=1h"]
+    project = start_project(voters=1, edges=1, settings=settings)
+    blob = project.offload_file()[2]
+    node = project.cluster.nodes[node_index]
+    project.proxy.max_read_bytes = project.proxy.read_bytes + 3 * MEBIBYTE
+
+    with ThreadPoolExecutor() as pool:
+        url = node.get_repository_url(project.name)
+        fetch = pool.submit(post_upload_pack, url, encode_fetch(blob.id))
+        wait_until(lambda: node.get_metric(WAITING_METRIC) or fetch.done(), "the fetch waits")
+        assert not wait([fetch], timeout=4).done, "the pack ended during the outage"
+        project.proxy.max_read_bytes = sys.maxsize
+        reply = parse_reply(fetch.result().body)
+
+    assert not reply.error and len(reply.pack) > FILE_BYTES
 
 
 def test_a_fetch_that_cannot_wait_is_refused_with_a_retry_hint(start_project):

@@ -165,7 +165,8 @@ AdmissionController::AdmissionController(const AdmissionOptions& options)
     : max_request_count_(options.max_request_count),
       memory_(options.request_memory_bytes > 0 ? options.request_memory_bytes
                                                : compute_default_budget()),
-      outage_budget_{options.outage_timeout, compute_max_outage_waiter_count(options)} {
+      outage_budget_{options.outage_timeout, options.pack_outage_timeout,
+                     compute_max_outage_waiter_count(options)} {
   for (size_t index = 0; index < kCostClassCount; ++index) {
     const auto cost_class = static_cast<CostClass>(index);
     queues_[index] = std::make_unique<AdmissionQueue>(

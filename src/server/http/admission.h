@@ -37,6 +37,8 @@ struct AdmissionOptions {
   size_t max_request_count = 14'000;
   // How long a response waits for one read during an outage of the object store.
   Milliseconds outage_timeout = std::chrono::minutes(5);
+  // The same for a pack that stock Git has begun to read, and cannot resume.
+  Milliseconds pack_outage_timeout = std::chrono::days(1);
 
   static AdmissionOptions make_default(size_t core_count);
 };

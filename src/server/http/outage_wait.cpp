@@ -20,6 +20,11 @@ Error add_retry_text(const Error& outage, std::string_view prefix) {
 
 }  // namespace
 
+OutageWait::~OutageWait() {
+  budget_.waiting_count -= has_waited_ ? 1 : 0;
+  budget_.extended_count -= is_extended_ ? 1 : 0;
+}
+
 void OutageWait::wait_for_retry(const Error& outage) {
   if (!has_waited_) {
     if (!may_begin_waiting(outage)) {
@@ -28,14 +33,27 @@ void OutageWait::wait_for_retry(const Error& outage) {
     has_waited_ = true;
     ++budget_.waiting_count;
   }
-  if (get_read_duration() >= budget_.timeout) {
-    throw add_retry_text(outage,
-                         fmt::format("a read timed out after {} (admission.outage_timeout): ",
-                                     format_duration(budget_.timeout)));
+  const Clock::duration read_duration = get_read_duration();
+  if (read_duration >= budget_.timeout) {
+    try_extend_timeout();
+  }
+  if (const Milliseconds timeout = is_extended_ ? budget_.pack_timeout : budget_.timeout;
+      read_duration >= timeout) {
+    throw add_retry_text(
+        outage, fmt::format("a read timed out after {} (admission.{}): ", format_duration(timeout),
+                            is_extended_ ? "pack_outage_timeout" : "outage_timeout"));
   }
   const BlockingScope blocking;
   std::this_thread::sleep_for(Backoff(kRetryInterval, kRetryInterval).get_next_delay());
   response_.check_client_connected();
+}
+
+void OutageWait::try_extend_timeout() {
+  if (is_extended_ || !has_payload_ || budget_.pack_timeout <= budget_.timeout) {
+    return;
+  }
+  is_extended_ = ++budget_.extended_count <= budget_.max_waiting_count;
+  budget_.extended_count -= is_extended_ ? 0 : 1;
 }
 
 bool OutageWait::may_begin_waiting(const Error& outage) const {

@@ -261,6 +261,10 @@ void read_limits(ConfigTable& table, NodeConfig& config) {
   config.admission = AdmissionOptions::make_default(get_core_count());
   table.read_byte_count("admission.request_memory", config.admission.request_memory_bytes);
   table.read_duration("admission.outage_timeout", config.admission.outage_timeout);
+  if (table.has_key("admission.outage_timeout")) {
+    config.admission.pack_outage_timeout = config.admission.outage_timeout;
+  }
+  table.read_duration("admission.pack_outage_timeout", config.admission.pack_outage_timeout);
   for (size_t index = 0; index < kCostClassCount; ++index) {
     const std::string prefix = fmt::format("admission.{}.", to_string(CostClass(index)));
     AdmissionLimits& limits = config.admission.limits[index];
