@@ -12,6 +12,9 @@ The longest time from a push to its visibility was 0.6 to 2.8 s in five short fa
 
 Test: the case `cut-link-hides-push-on-one-voter`.
 
+**Open.** The case `several-cut-links-hide-push` cuts three links between five voters, so that no leader can reach all. A voter that the leader misses answers 503, never a stale value, and `weir` uses another.
+A fix needs the second path that was rejected above.
+
 **A later lead, not reproduced:** a model that read the code suspected that a leader whose node port alone is cut never hands over, since it can ask nobody how many voters they reach. With that port dropped in both directions,
 the leader handed over after 3 s (one run). The rule for a slow leader does it: the leader's latency is then the probe's timeout, and it keeps the others' last answers. It would stay if no voter had answered since its start,
 or if their last latencies were above 200 ms (only read). The others then still serve, but the leader's tasks wait.

@@ -19,5 +19,6 @@ With the header `Weir-Repair`, the advertisement lists no refs, and the same pus
 Omitting the refs of lost commits from every advertisement was rejected: ordinary pushes to them would be sent as creations, and fail.
 
 **Open.** `weir push` reads stored copies for only 5 s, so it may omit a file whose damage nobody has found yet. Without that limit, a push that reuses a large evicted file would wait for all of it.
+Asking for every unchecked file was rejected: a partial clone may not have it, and `weir push` must download nothing. The damage is silent and on every voter, which is outside the fault model, and the manual states the limit.
 
 **Tests.** The cases `lost-commit-repair-is-refused` and `lost-commit-of-ref-cannot-be-repaired`.

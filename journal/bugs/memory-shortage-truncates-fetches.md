@@ -21,7 +21,8 @@ A first version reduced the number of small slots, and kept their size. A model 
 The first version also refused a request after the queue had granted its slot. The slot then passed to the next, so one wait for memory failed every queued clone at once
 (`tests/cases/resources/memory-wait-refuses-queued-clones.sh`). The queue now grants no slot meanwhile.
 
-Not solved: a response is still cut if no memory is freed for 30 s, or if `malloc` fails inside a C library.
+Not solved: a response is still cut if no memory is freed for 30 s, or if `malloc` fails inside a C library. The case `lasting-memory-shortage-cuts-pack` shows the first.
+An import in one push can hold the memory for that long. A wait without a limit was rejected: if every admitted response waits, none frees anything, and the node would serve nothing until its clients leave.
 
 Cost: a node has a quarter of its former bulk slots below 16 GiB, and fewer than 1,024 below 64 GiB. The other requests queue.
 

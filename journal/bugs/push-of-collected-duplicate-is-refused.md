@@ -20,4 +20,6 @@ An object that the pack only names is restored too. The result is that of a push
 is what prevents the deletion of its own copies. Nothing is restored for a sweep that ends before the push's verification begins, or for a new ref value that the pack neither holds nor names.
 A push still fails after 8 interruptions.
 
+The refusal for an unreadable old copy is the documented outcome of a push that needs a just-deleted object: it names the object and changes nothing, and its repetition stores the bytes. It breaks no promise, so the README does not list it.
+
 **Tests:** the case `push-of-collected-duplicate-is-refused`, which failed 3 of 3 runs before the fix, and now also has a chunked file and a clone with `fsck`; `Ingest.RestoresTheClosureOfDeletedDependencies`.

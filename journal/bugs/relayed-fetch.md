@@ -17,7 +17,8 @@ serves edges whose disk has failed. Making Git wait until the edge has loaded: m
 
 **Cost.** The edge hashes what it relays and holds the request in memory. A repetition downloads the first part again.
 
-**Not covered.** The packs differ if a merge has come in between, or if the voters order the segments differently because one has restarted since a merge. The clone then fails as before.
+**Not covered.** The packs differ if a merge has come in between, or if the voters order the segments differently because one has restarted since a merge. The clone then fails as before; the case `starting-edge-cuts-clone-after-merge` shows it.
+The edge would have to continue by objects instead of bytes. That needs the id of each entry that it has relayed, and so a delta resolver and its memory on a node that has no data yet.
 
 **Test.** The case `starting-edge-cuts-clone-when-one-voter-dies`.
 

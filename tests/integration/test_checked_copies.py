@@ -262,6 +262,41 @@ def test_adding_a_voter_ends_although_an_object_is_lost(git, start_cluster, tmp_
     assert result.returncode != 0 and project.segment.stem in result.stderr
 
 
+def test_live_voters_are_removed_although_an_object_is_lost(git, start_cluster, tmp_path):
+    cluster = start_cluster()
+    project = DamagedProject(git, cluster, tmp_path, 6 * MEBIBYTE)
+    last, *others = cluster.voters
+    for node in cluster.voters:
+        url = node.get_repository_url(project.name)
+        assert git.run("clone", url, tmp_path / "failed", check=False).returncode != 0
+
+    for node in others:
+        run_weir("admin", "--url", last.url, "member", "remove", node.name)
+        node.kill()
+
+    url = last.get_repository_url(project.name)
+    project.workspace.run("push", url, f"{make_repair_commit(project.workspace)}:refs/heads/repair")
+    git.clone(url, tmp_path / "clone").run("fsck", "--full")
+
+
+def test_a_dead_voter_that_may_have_the_last_copy_is_not_removed(git, start_cluster, tmp_path):
+    cluster = start_cluster()
+    project = DamagedProject(git, cluster, tmp_path, 6 * MEBIBYTE)
+    *others, dead = cluster.voters
+    dead.kill()
+    flip_bit(project.segment, 3 * MEBIBYTE)  # Its copy is intact again.
+    for node in others:
+        url = node.get_repository_url(project.name)
+        assert git.run("clone", url, tmp_path / "failed", check=False).returncode != 0
+
+    result = run_weir("admin", "--url", others[0].url, "member", "remove", dead.name, check=False)
+
+    assert result.returncode != 0 and "may have the last intact copy" in result.stderr
+    dead.start()
+    wait_until(lambda: project.count_missing_bytes() == 0, "the others repair their copies")
+    project.check_every_node_serves_all_objects()
+
+
 def test_a_lost_commit_is_pushed_again_from_a_shallow_repository(git, start_cluster, tmp_path):
     cluster = start_cluster(voters=1)
     node, url = cluster.nodes[0], cluster.get_url(cluster.create_repository())
@@ -417,6 +452,24 @@ def test_lost_history_fails_only_its_own_collection_until_the_repair(
     run_weir(*admin, "gc", name)
     assert "garbage collection" not in run_weir(*admin, "status").stdout
     assert git.clone(url, tmp_path / "repaired").resolve_revision() == commit.id
+
+
+@pytest.mark.parametrize("kind", ["commit", "tree"])
+def test_lost_history_of_main_does_not_fail_a_push_of_unrelated_history(
+    git, start_cluster, tmp_path, kind
+):
+    cluster = start_cluster(voters=1)
+    name = cluster.create_repository()
+    url, source = cluster.get_url(name), git.init(tmp_path / "source")
+    lose_history_object(cluster, name, MAIN, kind)[1]()
+    cluster.nodes[0].restart()
+    assert git.run("clone", url, tmp_path / "failed", check=False).returncode != 0
+
+    source.commit_files({"unrelated": "content"})
+    source.run("push", url, "main:unrelated")
+    source.run("push", url, ":unrelated")
+
+    assert list(git.list_remote_refs(url)) == [MAIN]
 
 
 @pytest.mark.parametrize("kind", ["commit", "tree"])

@@ -12,7 +12,9 @@
 #include "replication/model/retention.h"
 #include "replication/peer/messages.h"
 #include "server/http/json_body.h"
+#include "server/peer/voter_range_reader.h"
 #include "server/tier/routes.h"
+#include "util/outage.h"
 #include "util/retry.h"
 #include "util/text.h"
 
@@ -25,6 +27,8 @@ using replication::Role;
 
 constexpr std::string_view kSelfPath = "/peer/v1/member";
 constexpr std::string_view kHoldingsPath = "/peer/v1/holdings";
+// Of kHoldingsPath. A release before 0.5.0 ignores it.
+constexpr const char* kLeavingParameter = "leaving";
 constexpr std::string_view kHistoryPath = "/peer/v1/member-history";
 constexpr Milliseconds kPollInterval{200};
 constexpr std::chrono::seconds kPeerTimeout{5};
@@ -80,22 +84,75 @@ CatalogPrefixes read_catalog_prefixes(const MemberRouteParts& parts) {
   return prefixes;
 }
 
-// A later segment needs no check: it was stored on a majority when it was committed.
-bool holds_prefix(Repository& repository, RefSnapshot refs, uint64_t last_segment_index) {
+// Whether this voter has a synced file of all of `segment`, and each entry that is damaged in it is
+// damaged on voter `leaving_name` too. That voter's removal then loses nothing. Throws if either
+// copy cannot be read.
+bool holds_entries_of_voter(const MemberRouteParts& parts, const Repository& repository,
+                            const storage::Segment& segment, const std::string& leaving_name) {
+  if (segment.get_local_part() != storage::SegmentPart::whole || !segment.is_synced()) {
+    return false;
+  }
+  const replication::Membership membership = parts.replica.get_membership();
+  const Member* const leaving = membership.find_member(leaving_name);
+  if (leaving == nullptr) {
+    return true;  // The copies were compared before the removal.
+  }
+  VoterRangeReader reader(parts.peers, repository.get_id());
+  const storage::EntryTable& table = segment.get_table();
+  Bytes bytes;
+  const auto read_local = [&](storage::EntryRange range) {
+    bytes.resize(table.get_stored_size(range));
+    segment.read_local_range(table.get_offset(range.begin), bytes);
+    return table.is_intact(range, bytes);
+  };
+  for (storage::EntryRange rest{0, segment.get_info().history.end}; rest.get_count() > 0;) {
+    const storage::EntryRange block = table.take_block(rest);
+    rest.begin = block.end;
+    if (read_local(block)) {
+      continue;
+    }
+    for (storage::EntryIndex index = block.begin; index < block.end; ++index) {
+      if (!read_local({index, index + 1})) {
+        reader.read_voter_copy(*leaving, {.silent = kPeerTimeout / 2, .busy = kPeerTimeout},
+                               segment.get_id(), table.get_offset(index), bytes);
+        if (table.is_intact({index, index + 1}, bytes)) {
+          return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
+// A later segment needs no check: it was stored on a majority when it was committed. With a
+// `leaving_name`, an entry is not required if that voter has lost it too.
+bool holds_prefix(const MemberRouteParts& parts, Repository& repository, RefSnapshot refs,
+                  uint64_t last_segment_index, const std::optional<std::string>& leaving_name) {
   const Snapshot snapshot = repository.catch_up(std::move(refs));
   MissingSegments& missing = repository.get_missing_segments();
-  const bool is_complete =
-      std::ranges::none_of(missing.list_segments(), [&](const MissingSegments::Segment& segment) {
-        const auto record =
-            find_segment(*snapshot.state, repository.get_id(), segment.id.get_bytes());
-        // One that the state lacks may have replaced segments of the prefix, but is on a majority.
-        return record && record->index <= last_segment_index &&
-               missing.is_still_missing(segment.id);
-      });
-  if (const auto failure = missing.find_persistent_failure(); failure && !is_complete) {
+  const std::optional<std::string> failure = missing.find_persistent_failure();
+  for (const MissingSegments::Segment& segment : missing.list_segments()) {
+    const auto record = find_segment(*snapshot.state, repository.get_id(), segment.id.get_bytes());
+    // One that the state lacks may have replaced segments of the prefix, but is on a majority.
+    if (!record || record->index > last_segment_index || !missing.is_still_missing(segment.id)) {
+      continue;
+    }
+    if (!failure) {
+      return false;
+    }
+    try {
+      if (leaving_name &&
+          holds_entries_of_voter(parts, repository, *repository.load_segment(segment.id),
+                                 *leaving_name)) {
+        continue;
+      }
+    } catch (const Error& error) {
+      throw Error(ErrorCode::conflict, "{}; voter {} may have the last intact copy: {}", *failure,
+                  quote_text(*leaving_name), error.what());
+    }
     throw Error(ErrorCode::conflict, "{}", *failure);
   }
-  return is_complete;
+  return true;
 }
 
 // Answers whether this voter is current and has every segment of the prefixes in the request.
@@ -104,10 +161,14 @@ void send_holdings(const MemberRouteParts& parts, net::Request& request, net::Re
   const auto prefixes =
       replication::deserialize<CatalogPrefixes>(replication::unwrap_envelope(body, "peer request"));
   const replication::StatePtr state = parts.replica.read_current_state(kPeerTimeout / 2);
+  const auto leaving_name = request.parameters.contains(kLeavingParameter)
+                                ? std::optional(request.get_parameter(kLeavingParameter))
+                                : std::nullopt;
   send_value(response, std::ranges::all_of(prefixes, [&](const CatalogPrefix& prefix) {
                const auto record = find_repository(*state, prefix.repository_id);
-               return !record || holds_prefix(*parts.repositories.get_repository(record->id),
-                                              {state, *record}, prefix.last_segment_index);
+               return !record ||
+                      holds_prefix(parts, *parts.repositories.get_repository(record->id),
+                                   {state, *record}, prefix.last_segment_index, leaving_name);
              }));
 }
 
@@ -245,7 +306,7 @@ class MemberChange {
     parts_.replica.submit(replication::AddMember{member});
     if (member.role == Role::voter) {
       wait_until([&] { return find_phase(member.name) != MemberPhase::joining; });
-      wait_for_data({member}, 1);
+      wait_for_data({member}, 1, kHoldingsPath);
     }
   }
 
@@ -257,11 +318,13 @@ class MemberChange {
         std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0 &&
         !remaining.empty();
     const bool is_repeated = find_phase(name) == MemberPhase::leaving;
+    const std::string holdings_target =
+        fmt::format("{}?{}={}", kHoldingsPath, kLeavingParameter, net::encode_url_component(name));
     if (waits_for_data && removes_active_voter) {
-      wait_for_data(remaining, replication::get_majority(remaining.size()));
+      wait_for_data(remaining, replication::get_majority(remaining.size()), holdings_target);
       check_bucket_access(parts_, remaining, replication::get_majority(remaining.size()));
       if (remaining.size() == 1) {
-        check_last_copies(remaining.front());
+        check_last_copies(remaining.front(), name);
       }
     }
     if (removes_active_voter) {
@@ -281,7 +344,7 @@ class MemberChange {
       throw Error(ErrorCode::conflict, "voter {} has been added again", quote_text(name));
     }
     if (waits_for_data) {
-      wait_for_data(remaining, replication::get_majority(remaining.size()));
+      wait_for_data(remaining, replication::get_majority(remaining.size()), holdings_target);
     }
   }
 
@@ -293,7 +356,7 @@ class MemberChange {
   }
 
   // Reads every local byte of `last_voter`, while the leaving voter can still repair it.
-  void check_last_copies(const Member& last_voter) const {
+  void check_last_copies(const Member& last_voter, const std::string& leaving_name) const {
     if (last_voter.name != parts_.peers.get_self().name) {
       throw Error(ErrorCode::conflict, "send this command to {}, the voter that would remain",
                   last_voter.url);
@@ -306,8 +369,16 @@ class MemberChange {
       for (const auto& segment : list_segments(*state, record.id)) {
         if (const auto id = storage::SegmentId::from_bytes(segment.id);
             snapshot.objects.has_segment(id)) {
-          repository->load_segment(id)->scrub(
-              [&](uint64_t /*size_bytes*/) { response_.check_client_connected(); });
+          const storage::SegmentPointer file = repository->load_segment(id);
+          try {
+            file->scrub([&](uint64_t /*size_bytes*/) { response_.check_client_connected(); });
+          } catch (const Error& error) {
+            response_.check_client_connected();
+            if (!is_unreadable(error) ||
+                !holds_entries_of_voter(parts_, *repository, *file, leaving_name)) {
+              throw;
+            }
+          }
         }
       }
     }
@@ -322,7 +393,8 @@ class MemberChange {
 
   // Waits until `required_count` of `voters` hold every segment that is committed now. Throws
   // unavailable if too few have answered for replication::kDefaultTimeout.
-  void wait_for_data(const std::vector<Member>& voters, size_t required_count) const {
+  void wait_for_data(const std::vector<Member>& voters, size_t required_count,
+                     std::string_view holdings_target) const {
     const Bytes body =
         replication::wrap_in_envelope(replication::serialize(read_catalog_prefixes(parts_)));
     Deadline deadline = get_deadline_after(replication::kDefaultTimeout);
@@ -331,7 +403,7 @@ class MemberChange {
       std::vector<std::string> failures(voters.size());
       run_on_threads(voters.size(), voters.size(), [&](size_t index) {
         try {
-          holder_count += call_peer<bool>(parts_, voters[index], kHoldingsPath, body) ? 1 : 0;
+          holder_count += call_peer<bool>(parts_, voters[index], holdings_target, body) ? 1 : 0;
         } catch (const Error& error) {
           failures[index] = fmt::format("{}: {}", voters[index].name, error.what());
         }

@@ -53,6 +53,9 @@ void NewCommits::erase_published() {
 }
 
 void NewCommits::add_stored_commits() {
+  if (stored_tips_.empty()) {
+    return;  // The query would index the published tips, whose history may have a lost object.
+  }
   const auto commits = context_.stored.list_commits(stored_tips_, published_tips_);
   if (!is_exact_ && commits.size() > kMaxInexactCommitCount) {
     erase_published();

@@ -7,10 +7,7 @@ namespace weir::server {
 void VoterRangeReader::read_range(const storage::SegmentId& id, uint64_t offset,
                                   MutableByteView buffer, absl::FunctionRef<bool()> is_intact) {
   const auto read_from = [&](const Peer& voter, const PeerTimeouts& timeouts) {
-    for (size_t done = 0; done < buffer.size(); done += kMaxRangeBytes) {
-      const size_t length = std::min(buffer.size() - done, kMaxRangeBytes);
-      download_range(voter, timeouts, id, offset + done, buffer.subspan(done, length));
-    }
+    read_voter_copy(voter, timeouts, id, offset, buffer);
     if (!is_intact()) {
       throw Error(ErrorCode::corruption, "its copy does not match the checksum");
     }
@@ -18,6 +15,15 @@ void VoterRangeReader::read_range(const storage::SegmentId& id, uint64_t offset,
   peers_.try_peers(peers_.list_voters(compute_checksum(id.get_bytes())),
                    fmt::format("{} bytes at offset {} of segment {}", buffer.size(), offset, id),
                    read_from);
+}
+
+void VoterRangeReader::read_voter_copy(const Peer& voter, const PeerTimeouts& timeouts,
+                                       const storage::SegmentId& id, uint64_t offset,
+                                       MutableByteView buffer) {
+  for (size_t done = 0; done < buffer.size(); done += kMaxRangeBytes) {
+    const size_t length = std::min(buffer.size() - done, kMaxRangeBytes);
+    download_range(voter, timeouts, id, offset + done, buffer.subspan(done, length));
+  }
 }
 
 void VoterRangeReader::download_range(const Peer& voter, const PeerTimeouts& timeouts,

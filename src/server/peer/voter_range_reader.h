@@ -15,6 +15,10 @@ class VoterRangeReader final : public storage::RemoteRangeReader {
   void read_range(const storage::SegmentId& id, uint64_t offset, MutableByteView buffer,
                   absl::FunctionRef<bool()> is_intact) override;
 
+  // Reads the unchecked copy of one voter.
+  void read_voter_copy(const Peer& voter, const PeerTimeouts& timeouts,
+                       const storage::SegmentId& id, uint64_t offset, MutableByteView buffer);
+
  private:
   void download_range(const Peer& voter, const PeerTimeouts& timeouts, const storage::SegmentId& id,
                       uint64_t offset, MutableByteView buffer);
