@@ -30,3 +30,5 @@ The push is then the first request of its connection, and a lost response reache
 One more connection and TLS handshake for each push by stock Git, and two above `http.postBuffer`.
 
 Tests: `test_write_outcomes.py`; `tests/cases/connectors/resent-push-of-stock-git-*.sh`.
+
+`resent-push-behind-keepalive-proxy.sh` shows what remains, and is expected to fail. The second request equals a deliberate one byte for byte, and Git returns no value that a server chooses, so no fix is known.

@@ -18,7 +18,7 @@ An object that the pack only names is restored too. The result is that of a push
 
 **What remains.** The push is still refused if the old copy is unreadable by then, or if the same push has already replaced damaged entries: there an empty list of segments
 is what prevents the deletion of its own copies. Nothing is restored for a sweep that ends before the push's verification begins, or for a new ref value that the pack neither holds nor names.
-A push still fails after 8 interruptions.
+A push still fails after [8 interruptions](new-locks-starve-large-push.md).
 
 The refusal for an unreadable old copy is the documented outcome of a push that needs a just-deleted object: it names the object and changes nothing, and its repetition stores the bytes. It breaks no promise, so the README does not list it.
 

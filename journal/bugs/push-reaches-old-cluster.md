@@ -23,3 +23,5 @@ that would send every client of a fleet to one node, and a far site's across the
 One request, and often a connection, for each write. While the node in the URL is silent, each write waits 2 s.
 
 Test: `tests/cases/known/kc1-push-reaches-old-cluster-after-name-moves.sh`.
+
+`push-reaches-old-cluster-while-moved-name-is-down.sh` shows what remains, and is expected to fail.

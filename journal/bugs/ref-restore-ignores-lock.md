@@ -1,4 +1,4 @@
-# `weir admin ref restore` reverts a locked file (fixed in part)
+# `weir admin ref restore` reverts a locked file
 
 **Known from the journal**, and reproduced by a model that had not written the code. A restoration undid the owner's push, with no word of the lock.
 
@@ -10,6 +10,7 @@ the owner's deleted branch. If the trees are lost it passes, since it is the rem
 **Failed attempt.** The first version refused any change of a locked file, which broke the set-up of `unlock-ignores-removed-edit.sh`. An administrator who removes an earlier push with a secret would have had to break the lock of
 each later edit, just when that edit exists only in its owner's workspace.
 
-**Still open,** for that reason: `--change` of an earlier push drops later edits of locked files without a warning. The locks stay, and `weir unlock` sees the dropped edit.
+**`--change` of an earlier push** therefore still drops later edits of locked files, as it drops every later push: the operator has named the value. It did so without a word. It now names each such file and its owner,
+also in `changed_locked_files` of the JSON result. The locks stay, so nobody else can edit those files, and `weir unlock` sees the dropped edit. Replaying the later pushes would make the command a different one.
 
-**Tests:** `ks16-ref-restore-ignores-lock.sh`, `test_lock_routes.py`. `restore-of-earlier-change-drops-locked-edit.sh` is expected to fail.
+**Tests:** `ks16-ref-restore-ignores-lock.sh`, `restore-of-earlier-change-drops-locked-edit.sh`, `test_lock_routes.py`.

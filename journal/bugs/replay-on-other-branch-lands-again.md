@@ -10,8 +10,13 @@ commits and the landing query use the same list.
 **Wrong guess.** This was first left open as needing an index by submitted id and a new format level. Alternating seeks in the sorted records and the sorted ids cost, for each branch with records, the smaller of the two counts.
 That works at every level, and on the records that exist, which an index would have missed.
 
-**Still open.** Two replays of one commit on two branches are not recognised as copies of each other. That needs a lookup by landed id.
+**Two replays of one commit** on two branches were at first not recognised as copies of each other. Format level 5 adds an index by landed id, which gives each new commit its *siblings*: its originals and their other copies.
+A sibling that was removed from the branch counts like a removed commit. One that the branch reaches causes a refusal if the branch has changed the commit's files since, and the submit changes them too. Replays from below level 5 have no index entry.
+
+- Treating a sibling as a copy would be wrong. A landed commit stands for its ancestors, and a sibling has other ancestors, so the rest of the team's branch would be acknowledged and not land.
+- Refusing every sibling would stop the ordinary merge of a release branch that shares a fix with main.
+- A commit that has its sibling as an ancestor was reapplied on purpose, and lands.
 
 **Cost.** A few seeks for each branch that has had a submit within the retention period. Not measured.
 
-**Tests:** `commit-replayed-on-team-branch-undoes-revert.sh`, `test_submit.py`. `second-replay-of-commit-undoes-revert.sh` is expected to fail.
+**Tests:** `commit-replayed-on-team-branch-undoes-revert.sh`, `second-replay-of-commit-undoes-revert.sh`, `test_submit.py`.

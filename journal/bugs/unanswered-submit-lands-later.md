@@ -13,3 +13,5 @@ An unanswered `weir lock` or `weir unlock` can take effect until the next one is
 **Cost.** An unsynced file for each submit, and a log entry for each cancelled one.
 
 **Test:** `test_lock_release.py`.
+
+`unanswered-submit-of-stock-git-lands-later.sh` shows the case of stock Git, and is expected to fail. The late request equals a third, deliberate submit, which must land.

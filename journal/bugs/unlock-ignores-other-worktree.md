@@ -13,3 +13,5 @@ submit after a squash, so a branch does not count if the pushed commits have mad
 **Cost.** A few Git processes and a scan for each other worktree.
 
 **Tests:** the two `kc5-*-edit-*-other-*` scripts, `test_lock_release.py`.
+
+`unlock-ignores-edit-in-other-workspace.sh` shows what is open, and is expected to fail.

@@ -15,3 +15,5 @@ client's list of paths would release files that only the trunk has edited.
 **Cost.** A second check for each push that may release locks, and two more requests if its pack is large.
 
 **Tests:** the two `kc5-*-during-upload-*` scripts, `test_lock_release.py`.
+
+`save-during-last-request-is-unlocked.sh` shows what is open, and is expected to fail.

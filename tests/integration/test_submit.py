@@ -413,3 +413,55 @@ def test_refusal_names_its_cause_after_lost_responses(cluster, alice, bob):
         error = alice.get_weir_error("submit")
     assert statuses == [200, 200, 200]
     assert "src/other.c" in error and "an earlier copy" not in error
+
+
+def submit_to_both_branches(alice, bob, is_replayed_on_main=True):
+    """Replays one edit on the branch team, and lands it on main."""
+    bob.clone.commit_files({"team": "1"}, "Team")
+    bob.push("HEAD:refs/heads/team")
+    if is_replayed_on_main:
+        land(bob, {"other": "1"}, "Other")
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.push("HEAD:refs/submit/team")
+    alice.push(SUBMIT)
+
+
+def merge_team_branch(user):
+    user.switch("main")
+    user.clone.run("merge", "-q", "--no-ff", "-m", "Merge", "origin/team")
+
+
+@pytest.mark.parametrize("is_replayed_on_main", [True, False])
+def test_copy_from_another_branch_does_not_undo_a_revert(alice, bob, is_replayed_on_main):
+    submit_to_both_branches(alice, bob, is_replayed_on_main)
+    land(bob, {HERO: "v1"}, "Revert")
+    assert "a second time" in bob.get_push_error("origin/team:refs/submit/main")
+    merge_team_branch(bob)
+    assert "a second time" in bob.get_push_error(SUBMIT)
+    bob.push("-o", "reapply", SUBMIT)
+
+
+def test_copy_from_another_branch_does_not_bring_back_a_removed_commit(alice, bob, run_admin):
+    submit_to_both_branches(alice, bob)
+    run_admin("ref", "restore", "main")
+    bob.clone.run("fetch", "-q")
+    assert "was removed from main" in bob.get_push_error("origin/team:refs/submit/main")
+
+
+def test_branches_that_have_copies_of_one_commit_can_be_merged(alice, bob):
+    submit_to_both_branches(alice, bob)
+    merge_team_branch(bob)
+    bob.push(SUBMIT)
+    assert "Team" in list_subjects(bob)
+
+
+def test_copy_that_was_reapplied_after_a_revert_lands(alice, bob):
+    land(bob, {"other": "1"}, "Other")
+    alice.clone.commit_files({HERO: "v2"}, "Edit")
+    alice.push(SUBMIT)
+    land(bob, {HERO: "v1"}, "Revert")
+    bob.push("HEAD:refs/heads/team")
+    alice.push("-o", "reapply", "HEAD:refs/submit/team")
+    bob.switch("team", "origin/team")
+    bob.push(SUBMIT)
+    assert list_subjects(bob)[:2] == ["Edit", "Revert"]

@@ -27,6 +27,13 @@ def test_lost_commit_of_a_protected_branch_leaves_a_way_to_submit(git, start_clu
     lose_object(voter, segment, lost_commit)
 
     clone = git.clone(url, tmp_path / "clone", "--single-branch")
+    clone.commit_files({"new": "1"})
+    clone.commit_files({"new": "2"})
+    clone.run("push", "origin", "HEAD:refs/submit/main")
+
+    # The damaged branch may reach a commit that was stored before its submit.
+    clone.commit_files({"stored": "content"})
+    clone.run("push", "origin", "HEAD:refs/heads/topic")
     clone.commit_files({"submitted": "content"})
     result = clone.run("push", "origin", "HEAD:refs/submit/main", check=False)
     assert "'refs/heads/release' has an unreadable commit" in result.stderr

@@ -87,6 +87,8 @@ class LockModel:
     last_tips: dict[str, Commit] = field(default_factory=dict)  # Also of deleted refs.
     owners: dict[str, str] = field(default_factory=dict)
     edit_branches: dict[str, set[str]] = field(default_factory=dict)
+    # By path: the edit branches that a merge has ended, each with its version at that time.
+    merged_branches: dict[str, set[tuple[str, Optional[str]]]] = field(default_factory=dict)
     pushers: dict[str, set[str]] = field(default_factory=dict)  # By ref.
     deleters: dict[str, str] = field(default_factory=dict)  # By ref: who deleted it last.
 
@@ -236,13 +238,36 @@ class LockModel:
         old = update.submit_base or self.refs.get(TRUNK)
         if update.ref != TRUNK or not (old and update.tip):
             return set()
+        kept_trunk = self.get_tips(TRUNK) if old in update.tip.ancestors else [update.tip]
         return {
             ref
             for ref in self.edit_branches.get(path, ())
-            for tips in ([update.tip], self.get_tips(TRUNK))
+            for tips in ([update.tip], kept_trunk)
             if old.files[path] != update.tip.files[path]
             and includes_version(tips, [self.last_tips[ref]], path)
         }
+
+    def list_revived_branches(self, update: Update, path: str) -> set[str]:
+        """Returns the former edit branches of `path` whose merge `update` undoes."""
+        old = self.last_tips.get(TRUNK)
+        if update.ref != TRUNK or update.submit_base or not (old and update.tip):
+            return set()
+        return {
+            ref
+            for ref, version in self.merged_branches.get(path, ())
+            if old not in update.tip.ancestors
+            and ref in self.refs
+            and self.refs[ref].files[path] == version
+            and includes_version([old], [self.refs[ref]], path)
+            and includes_version([self.refs[ref]], [update.tip], path)
+            and not includes_version([update.tip], [self.refs[ref]], path)
+        }
+
+    def is_name_reused(self, update: Update, path: str) -> bool:
+        """Returns whether `update` creates a branch without the last version of that name."""
+        if update.ref in self.refs or update.ref not in self.last_tips or not update.tip:
+            return False
+        return not includes_version([update.tip], [self.last_tips[update.ref]], path)
 
     def check_update(self, user: str, update: Update) -> Optional[str]:
         """Returns the broken rule, or None."""
@@ -259,9 +284,14 @@ class LockModel:
                 if self.owners.get(path) == user
             ]
             branches = self.edit_branches.setdefault(path, set())
-            branches.difference_update(*(self.list_merged_branches(item, path) for item in updates))
+            merged = {ref for item in updates for ref in self.list_merged_branches(item, path)}
+            revived = {ref for item in updates for ref in self.list_revived_branches(item, path)}
+            self.merged_branches.setdefault(path, set()).update(
+                (ref, self.refs[ref].files[path]) for ref in merged if ref in self.refs
+            )
+            branches -= merged | {item.ref for item in updates if self.is_name_reused(item, path)}
             branches.difference_update(*(removed for _, removed, _ in changes))
-            branches.update(*(added for _, _, added in changes))
+            branches.update(revived, *(added for _, _, added in changes))
             if unlocks and any(is_edited for is_edited, _, _ in changes):
                 del self.owners[path]
         for update in updates:

@@ -1,7 +1,9 @@
 #include "replication/model/commit_push.h"
 
 #include <algorithm>
+#include <map>
 
+#include "replication/model/merged_branches.h"
 #include "replication/model/refs.h"
 #include "replication/model/rules.h"
 
@@ -35,6 +37,12 @@ void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last
     if (!edit.is_scope_branch()) {
       branches.push_back(edit.branch());
     }
+    if (get_format_level(state) >= kMergedBranchListFormatLevel) {
+      for (const std::string& branch : edit.unmerged_branches()) {
+        std::erase(branches, branch);
+        branches.push_back(branch);
+      }
+    }
   });
 }
 
@@ -58,6 +66,28 @@ google::protobuf::RepeatedPtrField<proto::LockedEdit> list_merged_edits(const St
   return edits;
 }
 
+// Remembers the branches of those of `edits` that have taken effect since `old_state`.
+void record_merged_branches(State& state, const State& old_state, RepositoryId repository_id,
+                            const google::protobuf::RepeatedPtrField<proto::LockedEdit>& edits) {
+  std::map<std::pair<uint64_t, std::string>, proto::MergedBranch> branches;
+  for (const proto::LockedEdit& edit : edits) {
+    const auto change = find_latest_ref_change(state, repository_id, edit.branch());
+    for (const std::string& name : edit.obsolete_branches()) {
+      const auto ref = find_ref(old_state, repository_id, name);
+      if (ref && change && change->id > old_state.get_last_id()) {
+        proto::MergedBranch& branch = branches[{change->id, name}];
+        branch.set_scope(edit.scope());
+        branch.set_name(name);
+        branch.set_tip(Bytes(ref->value.get_bytes()));
+        branch.add_paths(edit.path());
+      }
+    }
+  }
+  for (const auto& [key, branch] : branches) {
+    add_merged_branch(state, repository_id, key.first, branch);
+  }
+}
+
 }  // namespace
 
 UpdateRefsResult CommitPush::apply(State& state) const {
@@ -68,7 +98,11 @@ UpdateRefsResult CommitPush::apply(State& state) const {
   }
   const uint64_t last_id = state.get_last_id();
   const auto merged_edits = list_merged_edits(state, *this);
+  const State old_state = merged_edits.empty() ? State() : state;
   UpdateRefsResult result = push.apply(state);
+  if (get_format_level(state) >= kMergedBranchListFormatLevel) {
+    record_merged_branches(state, old_state, repository.id, merged_edits);
+  }
   record_locked_edits(state, repository.id, last_id, merged_edits);
   record_locked_edits(state, repository.id, last_id, details.locked_edits());
   return result;

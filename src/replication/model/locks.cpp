@@ -168,6 +168,20 @@ bool may_have_edit_branches(const State& state, RepositoryId repository_id, std:
                              kEditBranches.make_key(repository_id, qualify_path(scope, prefix)));
 }
 
+void visit_edit_branches(
+    const State& state, RepositoryId repository_id, std::string_view scope,
+    absl::FunctionRef<void(std::string_view path, std::string_view branch)> visitor) {
+  state.scan(kEditBranches.make_key(repository_id, qualify_path(scope, "")),
+             [&](ByteView path, const std::string& names) {
+               // Only the keys of the other scopes have a NUL here.
+               if (!path.starts_with('\0')) {
+                 for (const auto name : absl::StrSplit(names, ' ', absl::SkipEmpty())) {
+                   visitor(path, std::string_view(name.data(), name.size()));
+                 }
+               }
+             });
+}
+
 void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
                        std::string_view path, std::span<const std::string> branches) {
   const Key<std::string> key = kEditBranches.make_key(repository_id, qualify_path(scope, path));

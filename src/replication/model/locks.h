@@ -62,6 +62,10 @@ std::vector<std::string> list_edit_branches(const State& state, RepositoryId rep
 // False if no path of `scope` that starts with `prefix` has an edit branch.
 bool may_have_edit_branches(const State& state, RepositoryId repository_id, std::string_view scope,
                             std::string_view prefix);
+// Visits each record of `scope`.
+void visit_edit_branches(
+    const State& state, RepositoryId repository_id, std::string_view scope,
+    absl::FunctionRef<void(std::string_view path, std::string_view branch)> visitor);
 // For commands. Below format level 3, `branches` has at most one name.
 void set_edit_branches(State& state, RepositoryId repository_id, std::string_view scope,
                        std::string_view path, std::span<const std::string> branches);

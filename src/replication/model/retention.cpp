@@ -5,6 +5,7 @@
 #include "replication/model/deleted_repositories.h"
 #include "replication/model/lock_changes.h"
 #include "replication/model/members.h"
+#include "replication/model/merged_branches.h"
 #include "replication/model/pins.h"
 #include "replication/model/refs.h"
 #include "replication/model/repository_image.h"
@@ -105,6 +106,7 @@ Empty AdvanceRetentionClock::apply(State& state) const {
     remaining_count -=
         erase_expired_ref_changes(state, repository.id, cutoff_clock_ms, remaining_count);
     erase_expired_landed_commits(state, repository.id);
+    erase_expired_merged_branches(state, repository.id);
     erase_expired_lock_requests(state, repository.id, cutoff_clock_ms);
     erase_expired_pins(state, repository.id, cutoff_clock_ms);
     erase_expired_finalizations(state, repository.id, cutoff_clock_ms);

@@ -13,14 +13,34 @@ namespace {
 constexpr Milliseconds kMinRecordLifetime = std::chrono::hours(1);
 
 constexpr FormatLevel kForeignClockFormatLevel = 4;
+constexpr FormatLevel kOriginalCommitFormatLevel = 5;
 
 // By the result of make_commit_key().
 constexpr RepositoryTable<proto::LandedCommit> kCommits{TableId::landed_commits};
 // The keys of kCommits that a batch wrote, by the id of its last ref change.
 constexpr RepositoryTable<std::vector<Bytes>> kKeysByChangeId{TableId::landed_commit_order};
+// The submitted id of each replay in kCommits, by the landed id and then the key of that record.
+constexpr RepositoryTable<Bytes> kOriginalIds{TableId::commit_originals};
 
 Bytes make_commit_key(const std::string& branch, ByteView submitted_id) {
   return serialize(branch).append(submitted_id);
+}
+
+void erase_landed_commit(State& state, RepositoryId repository_id, const Bytes& key) {
+  if (const auto commit = state.find(kCommits.make_key(repository_id, key))) {
+    state.erase(kCommits.make_key(repository_id, key));
+    state.erase(kOriginalIds.make_key(repository_id, commit->landed_id(), key));
+  }
+}
+
+void put_landed_commit(State& state, RepositoryId repository_id, const Bytes& key,
+                       const proto::LandedCommit& commit) {
+  erase_landed_commit(state, repository_id, key);
+  state.put(kCommits.make_key(repository_id, key), commit);
+  if (get_format_level(state) >= kOriginalCommitFormatLevel &&
+      commit.landed_id() != commit.submitted_id()) {
+    state.put(kOriginalIds.make_key(repository_id, commit.landed_id(), key), commit.submitted_id());
+  }
 }
 
 // A time in the future is that of the cluster whose backup was restored.
@@ -65,6 +85,15 @@ std::vector<proto::LandedCommit> list_landed_commits(const State& state, Reposit
   return commits;
 }
 
+std::vector<git::ObjectId> list_original_commits(const State& state, RepositoryId repository_id,
+                                                 const git::ObjectId& landed_id) {
+  std::vector<git::ObjectId> ids;
+  for (const Bytes& id : state.list(kOriginalIds.make_key(repository_id, landed_id.get_bytes()))) {
+    ids.push_back(git::ObjectId::from_bytes(id));
+  }
+  return ids;
+}
+
 uint64_t get_latest_change_id(const State& state, RepositoryId repository_id,
                               std::string_view branch) {
   const std::optional<RefChangeRecord> change =
@@ -95,7 +124,7 @@ void erase_expired_landed_commits(State& state, RepositoryId repository_id) {
   for (const Bytes& key : keys) {
     const auto commit = state.find(kCommits.make_key(repository_id, key));
     if (commit && commit->change_id() <= last_expired_id) {
-      state.erase(kCommits.make_key(repository_id, key));
+      erase_landed_commit(state, repository_id, key);
     }
   }
   state.erase_range(kKeysByChangeId.make_key(repository_id).bytes,
@@ -120,7 +149,7 @@ bool CommitSubmits::apply(State& state) const {
     commit.set_change_id(change_id);
     commit.set_clock_ms(get_retention_clock_ms(state));
     keys.push_back(make_commit_key(batch.branch(), commit.submitted_id()));
-    state.put(kCommits.make_key(repository_id, keys.back()), commit);
+    put_landed_commit(state, repository_id, keys.back(), commit);
   }
   state.put(kKeysByChangeId.make_key(repository_id, change_id), keys);
   return true;

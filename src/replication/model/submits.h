@@ -22,6 +22,11 @@ std::optional<proto::LandedCommit> find_landed_commit(const State& state,
 std::vector<proto::LandedCommit> list_landed_commits(const State& state, RepositoryId repository_id,
                                                      std::span<const git::ObjectId> submitted_ids);
 
+// The submitted commits of which `landed_id` is a replayed copy, on any branch. It misses the
+// replays from below format level 5.
+std::vector<git::ObjectId> list_original_commits(const State& state, RepositoryId repository_id,
+                                                 const git::ObjectId& landed_id);
+
 // The value for SubmitBatch::base_change_id.
 uint64_t get_latest_change_id(const State& state, RepositoryId repository_id,
                               std::string_view branch);

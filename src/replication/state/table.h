@@ -54,6 +54,8 @@ enum class TableId : uint8_t {
   scheduled_deletions = 48,
   open_uploads = 49,
   landed_commit_order = 33,
+  commit_originals = 85,
+  merged_branches = 86,
   groups_by_identity = 34,
   members_by_group = 35,
   ref_history_start_id = 36,

@@ -8,7 +8,10 @@
 #include "replication/model/refs.h"
 #include "server/admin/pin_routes.h"
 #include "server/admin/rule_routes.h"
+#include "server/checks/file_edits.h"
 #include "server/http/json_body.h"
+#include "server/locks/lock_service.h"
+#include "util/outage.h"
 #include "util/text.h"
 
 namespace weir::server {
@@ -102,12 +105,48 @@ replication::RefUpdate make_restoring_update(const RefSnapshot& refs,
           .new_value = change.old_value};
 }
 
+// The locks whose files `update` changes. The checks refuse it only if the undone change has
+// changed one, so these are the edits that it drops with the later changes.
+nlohmann::json describe_affected_locks(Repository& repository,
+                                       const replication::RefUpdate& update) {
+  nlohmann::json locks = nlohmann::json::array();
+  if (!update.name.starts_with("refs/heads/") || update.old_value.is_zero()) {
+    return locks;
+  }
+  const Snapshot snapshot = repository.read_snapshot();
+  const replication::State& state = *snapshot.state;
+  const replication::RepositoryId id = snapshot.record.id;
+  const std::string scope = get_lock_scope(snapshot, update.name);
+  const StoredHistory history(snapshot.objects, repository.get_history());
+  // A restoration is also the remedy for a branch whose objects are lost.
+  skip_if_unreadable([&] {
+    if (!has_lock_with_prefix(state, id, scope, "") || !history.has_commit(update.old_value) ||
+        !history.has_commit(update.new_value)) {
+      return;
+    }
+    visit_edits(
+        history, git::peel_to_tree(history, update.new_value),
+        {{git::peel_to_tree(history, update.old_value)}},
+        [&](std::string_view path, bool is_directory) {
+          return !is_directory || has_lock_with_prefix(state, id, scope, std::string(path) + '/');
+        },
+        [&](std::string_view path, const FileVersion& /*version*/) {
+          if (const auto lock = find_lock(state, id, path, scope)) {
+            locks.push_back({{"path", lock->path}, {"owner", lock->owner}});
+          }
+        });
+  });
+  return locks;
+}
+
 // A restoration is a new update like any other, so it is in the audit log and can be undone.
 void execute_restoration(const RefRouteParts& parts, Repository& repository, PushRequest push,
                          const net::Request& request, net::Response& response) {
   push.author = request.identity;
   push.overrides_protection = true;
   const replication::RefUpdate& update = push.updates.front();
+  const nlohmann::json locks =
+      run_unfinalized_step(push, [&] { return describe_affected_locks(repository, update); });
   const auto rejections = parts.pushes.execute_push(repository, push);
   if (!rejections.empty()) {
     throw Error(ErrorCode::conflict, "cannot restore {}: {}", quote_text(update.name),
@@ -115,7 +154,8 @@ void execute_restoration(const RefRouteParts& parts, Repository& repository, Pus
   }
   send_json(response, {{"ref", update.name},
                        {"old_value", update.old_value.to_hex()},
-                       {"new_value", update.new_value.to_hex()}});
+                       {"new_value", update.new_value.to_hex()},
+                       {"changed_locked_files", locks}});
 }
 
 // Each copy of this request undoes the change that is the newest by then.

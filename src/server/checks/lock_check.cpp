@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "replication/model/merged_branches.h"
 #include "replication/model/refs.h"
 #include "server/checks/portable_names.h"
 #include "util/outage.h"
@@ -18,6 +19,7 @@ using replication::LockRecord;
 
 // Past this the fence covers the whole tree, which keeps the log entry small.
 constexpr size_t kMaxFenceHashCount = 50'000;
+constexpr size_t kMaxExactFenceHashCount = 2'000'000;
 
 // Deleting a scope's branch and creating it again is an update like any other. Any other new branch
 // counts as an update from the nearest published commit that it reaches.
@@ -41,9 +43,34 @@ git::ObjectId find_previous_value(const PushContext& context, const CheckedUpdat
   return boundary.empty() ? update.old_value : boundary.front();
 }
 
+// The old value, or that before a retained deletion.
+git::ObjectId find_last_value(const PushContext& context, const replication::RefUpdate& update) {
+  const auto deletion =
+      update.old_value.is_zero()
+          ? find_latest_ref_change(context.state, context.repository.id, update.name)
+          : std::nullopt;
+  return deletion ? deletion->old_value : update.old_value;
+}
+
+bool drops_commits(const PushContext& context, const git::ObjectId& old_tip,
+                   const MergeSide& result) {
+  return !context.stored.list_commits({{old_tip}}, result.stored_tips).empty();
+}
+
 CommitIds concatenate(CommitIds commits, const CommitIds& other_commits) {
   commits.insert(commits.end(), other_commits.begin(), other_commits.end());
   return commits;
+}
+
+// An entry that takes effect with the update of `updated_branch`, and does not record that branch.
+proto::LockedEdit make_record_change(const std::string& scope, const std::string& path,
+                                     const std::string& updated_branch) {
+  proto::LockedEdit edit;
+  edit.set_scope(scope);
+  edit.set_path(path);
+  edit.set_branch(updated_branch);
+  edit.set_is_scope_branch(true);
+  return edit;
 }
 
 }  // namespace
@@ -63,9 +90,11 @@ void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
       if (branch->refusal.empty()) {
         // An unreadable edit branch stays recorded.
         skip_if_unreadable([&] { record_merged_edits(*branch); });
+        skip_if_unreadable([&] { record_unmerged_edits(*branch); });
         accepted_tips.insert(branch->get_tip());
       }
     }
+    skip_if_unreadable([&] { record_reused_names(branches); });
   }
   // Such as the tag of a release whose branch has a scope of its own.
   std::erase_if(other_refs, [&](const CheckedUpdate* checked) {
@@ -80,13 +109,10 @@ void LockCheck::check_restorations(std::span<CheckedUpdate> updates,
                                    const git::ObjectId& undone_value) {
   for (CheckedUpdate* checked : list_open_updates(updates)) {
     const replication::RefUpdate& update = checked->update;
-    git::ObjectId old_tip = update.old_value;
-    if (old_tip.is_zero()) {
-      const auto deletion =
-          find_latest_ref_change(context_.state, context_.repository.id, update.name);
-      old_tip = deletion ? deletion->old_value : old_tip;
-    }
+    const git::ObjectId old_tip = find_last_value(context_, update);
     scope_ = replication::get_lock_scope(context_.rules, context_.repository, update.name);
+    skip_if_unreadable([&] { record_merged_edits(*checked); });
+    skip_if_unreadable([&] { record_unmerged_edits(*checked); });
     if (!checked->is_branch() || old_tip.is_zero() || !select_path("", /*is_directory=*/true)) {
       continue;
     }
@@ -353,7 +379,8 @@ std::string LockCheck::check_added_spellings(const BranchChange& change) {
   const auto select_folded_path = [&](std::string_view path, bool is_directory) {
     const std::string folded_path = fold_name(path);
     if (is_directory &&
-        has_lock_with_folded_prefix(context_.state, repository_id, scope_, folded_path + '/')) {
+        (context_.needs_exact_lock_fence ||
+         has_lock_with_folded_prefix(context_.state, repository_id, scope_, folded_path + '/'))) {
       return true;
     }
     path_hashes_.insert(LockFence::hash_path(folded_path));
@@ -504,33 +531,109 @@ void LockCheck::record_merged_edits(CheckedUpdate& checked) {
   if (branches.empty()) {
     return;
   }
-  NewCommits new_commits(context_, {&checked}, "refs/heads/");
-  const MergeSide result{
-      {tip}, new_commits.list_stored_tips(tip), new_commits.list_unstored_members(tip)};
+  const MergeSide result = read_result(checked);
   const MergeSide trunk = MergeSide::from_stored({context_.find_tip(update.name)});
+  const bool keeps_trunk =
+      !trunk.tips.front().is_zero() && !drops_commits(context_, update.old_value, result);
   for (const EditBranch& branch : branches) {
     std::vector<EditBranch> unmerged = {branch};
     erase_merged_paths(comparison_, result, unmerged);
-    if (!trunk.tips.front().is_zero()) {
+    if (keeps_trunk) {
       erase_merged_paths(comparison_, trunk, unmerged);
     }
     for (const std::string& path : branch.paths) {
       if (unmerged.empty() || !unmerged.front().paths.contains(path)) {
-        proto::LockedEdit& edit = merged_edits_.emplace_back();
-        edit.set_scope(scope_);
-        edit.set_path(path);
-        edit.set_branch(update.name);
-        edit.set_is_scope_branch(true);
-        edit.add_obsolete_branches(branch.name);
+        merged_edits_.push_back(make_record_change(scope_, path, update.name));
+        merged_edits_.back().add_obsolete_branches(branch.name);
       }
     }
   }
 }
 
+// A branch that has another version by now holds other work, or has been recorded again. One that
+// lacks the trunk's new version has been superseded.
+void LockCheck::record_unmerged_edits(CheckedUpdate& checked) {
+  const replication::State& state = context_.state;
+  const replication::RefUpdate& update = checked.update;
+  if (get_format_level(state) < replication::kMergedBranchListFormatLevel || context_.submit_base ||
+      lacks_trunk() || update.name != get_scope_branch(state, context_.repository, scope_)) {
+    return;
+  }
+  const git::ObjectId old_tip = find_last_value(context_, update);
+  if (!context_.stored.has_commit(old_tip)) {
+    return;
+  }
+  const MergeSide result = read_result(checked);
+  if (!drops_commits(context_, old_tip, result)) {
+    return;
+  }
+  for (const proto::MergedBranch& branch :
+       list_merged_branches(state, context_.repository.id, scope_)) {
+    const git::ObjectId tip = context_.find_tip(branch.name());
+    if (tip.is_zero() || branch.name() == update.name) {
+      continue;
+    }
+    skip_if_unreadable([&] {
+      const MergeSide side = MergeSide::from_stored({tip});
+      PathSet paths = comparison_.list_equal_paths({tip}, {git::ObjectId::from_bytes(branch.tip())},
+                                                   {branch.paths().begin(), branch.paths().end()});
+      paths = comparison_.list_missing_paths(result, side, paths);
+      erase_paths(paths,
+                  comparison_.list_missing_paths(MergeSide::from_stored({old_tip}), side, paths));
+      erase_paths(paths, comparison_.list_missing_paths(side, result, paths));
+      for (const std::string& path : paths) {
+        locked_edits_.push_back(make_record_change(scope_, path, update.name));
+        locked_edits_.back().add_unmerged_branches(branch.name());
+      }
+    });
+  }
+}
+
+// A new branch that includes the deleted one's version brings that work back.
+void LockCheck::record_reused_names(const UpdateList& updates) {
+  std::map<std::string_view, CheckedUpdate*> creations;
+  for (CheckedUpdate* checked : updates) {
+    if (checked->refusal.empty() && checked->update.old_value.is_zero()) {
+      creations.emplace(checked->update.name, checked);
+    }
+  }
+  if (creations.empty() ||
+      get_format_level(context_.state) < replication::kMergedEditBranchFormatLevel) {
+    return;
+  }
+  PathSet paths;
+  visit_edit_branches(context_.state, context_.repository.id, scope_,
+                      [&](std::string_view path, std::string_view branch) {
+                        if (creations.contains(branch)) {
+                          paths.emplace(path);
+                        }
+                      });
+  for (const EditBranch& branch :
+       read_edit_branches(context_.state, context_.repository, scope_, paths)) {
+    const auto creation = creations.find(branch.name);
+    if (creation == creations.end() || !branch.is_deleted) {
+      continue;
+    }
+    for (const std::string& path :
+         branch.tip.is_zero() ? branch.paths
+                              : comparison_.list_missing_paths(read_result(*creation->second),
+                                                               branch.get_side(), branch.paths)) {
+      merged_edits_.push_back(make_record_change(scope_, path, branch.name));
+    }
+  }
+}
+
+MergeSide LockCheck::read_result(CheckedUpdate& checked) const {
+  const git::ObjectId& tip = checked.get_tip();
+  const NewCommits new_commits(context_, {&checked}, "refs/heads/");
+  return {{tip}, new_commits.list_stored_tips(tip), new_commits.list_unstored_members(tip)};
+}
+
 bool LockCheck::select_path(std::string_view path, bool is_directory) {
   const replication::RepositoryId repository_id = context_.repository.id;
-  if (is_directory && has_lock_with_prefix(context_.state, repository_id, scope_,
-                                           path.empty() ? "" : std::string(path) + '/')) {
+  if (is_directory && (context_.needs_exact_lock_fence ||
+                       has_lock_with_prefix(context_.state, repository_id, scope_,
+                                            path.empty() ? "" : std::string(path) + '/'))) {
     return true;
   }
   const std::string folded_path = fold_name(path);
@@ -562,7 +665,8 @@ void LockCheck::add_to_command(replication::CommitPush& command) const {
   LockFence& fence = command.push.lock_fence;
   fence.last_checked_id = context_.state.get_last_id();
   fence.path_hashes.assign(path_hashes_.begin(), path_hashes_.end());
-  if (fence.path_hashes.size() > kMaxFenceHashCount) {
+  if (fence.path_hashes.size() >
+      (context_.needs_exact_lock_fence ? kMaxExactFenceHashCount : kMaxFenceHashCount)) {
     fence.path_hashes = {LockFence::hash_path("")};
   }
   std::ranges::sort(fence.path_hashes);

@@ -101,6 +101,13 @@ class LockCheck {
   // If `checked` updates the trunk: ends the edit branches that it includes, of the files that it
   // changes. They would otherwise count again after a revert, or if their names are used again.
   void record_merged_edits(CheckedUpdate& checked);
+  // If `checked` takes commits from the trunk: records the edit branches whose merge that undoes.
+  void record_unmerged_edits(CheckedUpdate& checked);
+  // Ends the records of deleted edit branches whose names `updates` give to other work.
+  void record_reused_names(const UpdateList& updates);
+
+  // The new value of a branch.
+  MergeSide read_result(CheckedUpdate& checked) const;
 
   // A PathSelector that also records `path` for the fence.
   bool select_path(std::string_view path, bool is_directory);

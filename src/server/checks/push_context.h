@@ -8,6 +8,9 @@
 
 namespace weir::server {
 
+// After so many outdated attempts, a push or a submit needs an exact lock fence.
+inline constexpr int kMaxInexactFenceCount = 2;
+
 // What the checks of one push read. All that it refers to must outlive it.
 struct PushContext {
   const replication::State& state;
@@ -22,6 +25,9 @@ struct PushContext {
   // For a submit, the commit on which the submitted ones are based. It has been checked before.
   std::optional<git::ObjectId> submit_base;
   bool is_administrator = false;
+  // Fence each changed file and no directory, so that the lock of another file cannot outdate the
+  // checks. They then read every changed directory.
+  bool needs_exact_lock_fence = false;
 
   // The commit of the ref `name`, or zero.
   git::ObjectId find_tip(std::string_view name) const;

@@ -128,6 +128,7 @@ class Push {
         continue;
       }
       const replication::UpdateRefsResult result = commit_updates(std::move(command));
+      outdated_check_count_ += result.is_check_outdated ? 1 : 0;
       if (!result.is_epoch_stale && !result.is_check_outdated) {
         return list_rejections(updates, result.rejections);
       }
@@ -231,7 +232,8 @@ class Push {
                               are_on_branches,
                               request_.author,
                               /*submit_base=*/{},
-                              request_.is_administrator};
+                              request_.is_administrator,
+                              outdated_check_count_ >= kMaxInexactFenceCount};
     PushChecks checks(context, request_.options);
     if (request_.overrides_protection) {
       checks.check_restorations(updates, request_.undone_value);
@@ -265,6 +267,7 @@ class Push {
   storage::IngestOptions options_;
   std::optional<storage::IngestedPack> pack_;
   std::optional<SegmentProposal> proposal_;
+  int outdated_check_count_ = 0;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "server/push/submit_push.h"
 
+#include "git/commit.h"
 #include "git/ref_name.h"
 #include "replication/model/resent_pushes.h"
 #include "replication/model/submits.h"
@@ -34,6 +35,39 @@ bool may_submit(const RefSnapshot& refs, const proto::SubmitRequest& submit) {
   return check_access(*refs.state, refs.record, get_rules(*refs.state, refs.record.id),
                       proto::Rule::SUBMIT, submit.author(), submit.branch())
       .empty();
+}
+
+// The value for SubmitRequest::uploaded_commit_count.
+uint64_t count_uploaded_commits(const storage::IngestedPack& pack,
+                                const storage::ObjectReader& reader, const git::ObjectId& tip) {
+  uint64_t count = 0;
+  for (git::ObjectId id = tip; !reader.find(id) && pack.find_type(id) == git::ObjectType::commit;) {
+    ++count;
+    const storage::ContentPointer content = pack.read_content(id);
+    const auto parents = git::parse_commit(id.get_algorithm(), *content).parents;
+    if (parents.empty()) {
+      break;
+    }
+    id = parents.front();
+  }
+  return count;
+}
+
+// Stores the objects of `request`, and notes in `submit` which commits are new.
+void store_objects(PushService& pushes, Repository& repository, const PushRequest& request,
+                   proto::SubmitRequest& submit) {
+  PushRequest upload{.author = request.author, .spool_pack = request.spool_pack};
+  if (request.ingest) {
+    submit.set_last_id_before_upload(repository.get_replica().get_state()->get_last_id());
+    upload.ingest = [&](storage::SegmentStore& store, const storage::ObjectReader& reader,
+                        const storage::IngestOptions& options) {
+      storage::IngestedPack pack = request.ingest(store, reader, options);
+      submit.set_uploaded_commit_count(
+          count_uploaded_commits(pack, reader, request.updates.front().new_value));
+      return pack;
+    };
+  }
+  pushes.execute_push(repository, upload);
 }
 
 // For a submit that had nothing left to land. Once a repetition has been answered the submit is
@@ -82,13 +116,11 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
   if (request.updates.size() > 1) {
     throw Error(ErrorCode::invalid_input, "a submit must be the only ref of its push");
   }
-  const proto::SubmitRequest submit = make_submit_request(repository, request);
+  proto::SubmitRequest submit = make_submit_request(repository, request);
   const bool is_upload = request.updates.front().name == wire::kUploadRef;
   run_unfinalized_step(request, [&] {
     if (is_upload || may_submit(read_refs_for_push(repository, request), submit)) {
-      pushes.execute_push(
-          repository,
-          {.author = request.author, .ingest = request.ingest, .spool_pack = request.spool_pack});
+      store_objects(pushes, repository, request, submit);
     }
   });
   if (is_upload) {

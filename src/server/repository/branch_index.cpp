@@ -22,14 +22,17 @@ void BranchIndex::read_ref_changes(const Snapshot& snapshot) {
 }
 
 std::optional<BranchIndex::Match> BranchIndex::find_protected_commit(
-    const Snapshot& snapshot, const std::string& target, std::span<const git::ObjectId> commits) {
+    const Snapshot& snapshot, const std::string& target, std::span<const git::ObjectId> commits,
+    std::optional<uint64_t> last_excluded_id) {
   const graph::CommitList positions = get_positions(snapshot, commits);
   const std::scoped_lock lock(mutex_);
   update_index(snapshot);
   auto match =
       find_reached_commit(snapshot, protected_tips_.list_tips(positions.back(), target), positions);
   for (const std::string& branch : unreadable_protected_branches_) {
-    if (!match && branch != target) {
+    if (!match && branch != target &&
+        (!last_excluded_id ||
+         get_max_change_id(*snapshot.state, snapshot.record.id, branch) > *last_excluded_id)) {
       throw Error(ErrorCode::invalid_input,
                   "the protected branch {} has an unreadable commit, so the server cannot tell "
                   "whether the submit would land commits of it. If all are your own, use 'weir "

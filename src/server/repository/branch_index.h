@@ -29,9 +29,11 @@ class BranchIndex {
   };
 
   // Matches a commit that the default branch or a protected branch other than `target` reaches.
-  // Throws invalid_input if there is no match and one of those branches is unreadable.
+  // Throws invalid_input if there is no match and one of those branches is unreadable, unless
+  // its last change has an id up to `last_excluded_id`, when none of `commits` was stored.
   std::optional<Match> find_protected_commit(const Snapshot& snapshot, const std::string& target,
-                                             std::span<const git::ObjectId> commits);
+                                             std::span<const git::ObjectId> commits,
+                                             std::optional<uint64_t> last_excluded_id);
 
   // Matches a commit that `target` reached before a retained change that was no fast-forward.
   std::optional<Match> find_dropped_commit(const Snapshot& snapshot, const std::string& target,

@@ -52,11 +52,12 @@ std::string describe_conflicts(const ReplayConflicts& conflicts) {
 }  // namespace
 
 BatchBuilder::BatchBuilder(Repository& repository, const Snapshot& snapshot,
-                           const std::string& branch)
+                           const std::string& branch, bool needs_exact_lock_fence)
     : repository_(repository),
       snapshot_(snapshot),
       stored_(snapshot.objects, repository.get_history()),
       branch_(branch),
+      needs_exact_lock_fence_(needs_exact_lock_fence),
       rules_(get_rules(*snapshot.state, snapshot.record.id)),
       objects_(stored_),
       command_{snapshot.record.id} {
@@ -86,6 +87,7 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   const ObjectId submitted_tip = ObjectId::from_bytes(request.tip());
   proto::SubmitResult result;
   copies_.clear();
+  siblings_.clear();
   if (const std::optional<ObjectId> landed_id = find_landed_id(submitted_tip, request.nonce())) {
     add_commit(result, submitted_tip, *landed_id);
     result.set_has_landed_before(true);
@@ -116,10 +118,13 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
   const bool is_fast_forward = tip_ == stored_tip_ && list_commits(tip_, {submitted_tip}).empty();
   const IdList merged_commits = list_merged_commits(commits);
   if (!request.reapplies_commits()) {
-    check_origins(commits);
+    siblings_ = list_commit_siblings(*snapshot_.state, snapshot_.record.id, new_commits);
+    check_origins(commits, request);
     check_not_landed(is_fast_forward ? new_commits : merged_commits, request.nonce());
     check_merged_commits(commits, merged_commits);
   }
+  IdList landing_commits = commits;
+  std::ranges::copy(merged_commits, std::back_inserter(landing_commits));
   if (is_fast_forward) {
     commits = {submitted_tip};
   } else {
@@ -134,8 +139,9 @@ proto::SubmitResult BatchBuilder::land_submit(const proto::SubmitRequest& reques
     }
     std::ranges::reverse(commits);
   }
-  replication::CommitPush step =
-      make_step(request, is_fast_forward ? tip_ : list_parents(commits.front()).front());
+  const ObjectId base = is_fast_forward ? tip_ : list_parents(commits.front()).front();
+  check_siblings(landing_commits, base, submitted_tip);
+  replication::CommitPush step = make_step(request, base);
   ObjectOverlay objects(static_cast<const git::ObjectSource&>(objects_));
   const IdList landed_ids = is_fast_forward ? commits : replay_commits(commits, objects);
   if (find_rule(rules_, proto::Rule::PORTABLE_PATHS) != nullptr && !request.is_import()) {
@@ -173,12 +179,16 @@ BatchBuilder::IdList BatchBuilder::list_unlanded_commits(const ObjectId& tip,
 }
 
 // A submit lands every commit that the branch lacks, not only those that its sender wrote.
-void BatchBuilder::check_origins(const IdList& commits) const {
+void BatchBuilder::check_origins(const IdList& commits, const proto::SubmitRequest& request) const {
   const auto throw_refusal = [&](const ObjectId& commit, std::string_view cause) {
     throw Error(ErrorCode::invalid_input, "it would land commit {:.12}, which {}. {}", commit,
                 cause, describe_remedy(commits, commit));
   };
-  const auto match = repository_.get_branches().find_protected_commit(snapshot_, branch_, commits);
+  const auto match = repository_.get_branches().find_protected_commit(
+      snapshot_, branch_, commits,
+      commits.size() <= request.uploaded_commit_count()
+          ? std::optional(request.last_id_before_upload())
+          : std::nullopt);
   const std::optional<ObjectId> removed = find_removed_commit(commits);
   // The remedy keeps the commits above the one that it names, so that must be the newer.
   if (match && (!removed || std::ranges::find(commits, match->commit) <=
@@ -200,6 +210,44 @@ void BatchBuilder::check_not_landed(const IdList& commits, uint64_t nonce) const
                   "Fetch, run 'git rebase -i origin/{1}', and drop each commit that has landed. "
                   "To land it too, use 'weir submit --{3}' or 'git push -o {3}'",
                   id, format_branch(branch_), *landed_id, wire::kReapplyOption);
+    }
+  }
+}
+
+// One fix on two branches is common, and their merge does no harm while the branch has left its
+// files alone, or keeps its own versions of them. A commit on top of its sibling was reapplied.
+void BatchBuilder::check_siblings(const IdList& commits, const ObjectId& base,
+                                  const ObjectId& tip) const {
+  IdList all_siblings;
+  for (const auto& [id, siblings] : siblings_) {
+    std::ranges::copy(siblings, std::back_inserter(all_siblings));
+  }
+  if (all_siblings.empty()) {
+    return;
+  }
+  const IdList unreached = stored_.list_commits(all_siblings, {{stored_tip_}});
+  const absl::flat_hash_set<ObjectId> unreached_ids(unreached.begin(), unreached.end());
+  const auto can_undo_changes = [&](const ObjectId& id, const ObjectId& sibling) {
+    PathSet paths;
+    visit_commit_edits(
+        stored_, id, [](std::string_view /*path*/, bool /*is_directory*/) { return true; },
+        [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
+    paths = list_differing_paths(objects_, paths, sibling, tip_);
+    return !list_differing_paths(objects_, paths, tip, base).empty();
+  };
+  for (const ObjectId& id : commits) {
+    const auto entry = siblings_.find(id);
+    for (const ObjectId& sibling : entry == siblings_.end() ? IdList() : entry->second) {
+      if (!unreached_ids.contains(sibling) && stored_.has_commit(sibling) &&
+          !list_commits(sibling, {id}).empty() && can_undo_changes(id, sibling)) {
+        throw Error(
+            ErrorCode::invalid_input,
+            "it would land commit {0:.12} a second time; it is on {1} as {2:.12}, and its "
+            "files have changed there since. Fetch, run 'git rebase -i origin/{1}', and drop "
+            "each commit that has landed. To land it too, use 'weir submit --{3}' or 'git "
+            "push -o {3}'",
+            id, format_branch(branch_), sibling, wire::kReapplyOption);
+      }
     }
   }
 }
@@ -248,8 +296,10 @@ std::optional<ObjectId> BatchBuilder::find_removed_commit(const IdList& commits)
   IdList originals;  // Of each of `former_ids`.
   for (const ObjectId& id : commits) {
     former_ids.push_back(id);
-    if (const auto entry = copies_.find(id); entry != copies_.end()) {
-      std::ranges::copy(entry->second, std::back_inserter(former_ids));
+    for (const CommitCopies* relatives : {&copies_, &siblings_}) {
+      if (const auto entry = relatives->find(id); entry != relatives->end()) {
+        std::ranges::copy(entry->second, std::back_inserter(former_ids));
+      }
     }
     originals.resize(former_ids.size(), id);
   }
@@ -372,8 +422,17 @@ replication::CommitPush BatchBuilder::make_step(const proto::SubmitRequest& requ
   const auto are_on_branches = [&](std::span<const ObjectId> commits) {
     return repository_.get_branches().are_on_branches(snapshot_, commits);
   };
-  const PushContext context{*snapshot_.state, snapshot_.record, rules_,           stored_, stored_,
-                            get_blob_size,    are_on_branches,  request.author(), base};
+  const PushContext context{*snapshot_.state,
+                            snapshot_.record,
+                            rules_,
+                            stored_,
+                            stored_,
+                            get_blob_size,
+                            are_on_branches,
+                            request.author(),
+                            base,
+                            /*is_administrator=*/false,
+                            needs_exact_lock_fence_};
   const ParsedPushOptions options{
       .unlocks_edited_files = request.unlocks_edited_files(),
       .unlocked_paths = {request.unlocked_paths().begin(), request.unlocked_paths().end()},

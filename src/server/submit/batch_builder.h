@@ -15,7 +15,8 @@ namespace weir::server {
 class BatchBuilder {
  public:
   // `snapshot` has the objects of every submit. The references must outlive the builder.
-  BatchBuilder(Repository& repository, const Snapshot& snapshot, const std::string& branch);
+  BatchBuilder(Repository& repository, const Snapshot& snapshot, const std::string& branch,
+               bool needs_exact_lock_fence);
 
   // The result holds once get_command() has taken effect, or if that has no steps. After an
   // exception, the command is as it was.
@@ -39,7 +40,7 @@ class BatchBuilder {
                                uint64_t nonce) const;
   // These take the result of list_unlanded_commits().
   IdList list_merged_commits(const IdList& commits) const;  // Those that the branch lacks.
-  void check_origins(const IdList& commits) const;
+  void check_origins(const IdList& commits, const proto::SubmitRequest& request) const;
   void check_merged_commits(const IdList& commits, IdList merged) const;
   std::string describe_remedy(const IdList& commits, const git::ObjectId& refused) const;
   void check_replayable(const IdList& commits) const;
@@ -47,6 +48,10 @@ class BatchBuilder {
                    const IdList& replayed_commits) const;
   // Takes commits that would land under their own ids.
   void check_not_landed(const IdList& commits, uint64_t nonce) const;
+  // Refuses a commit whose sibling the branch has, if the change from `base` to `tip` could undo
+  // what followed that.
+  void check_siblings(const IdList& commits, const git::ObjectId& base,
+                      const git::ObjectId& tip) const;
   // The first of `commits` that the branch has dropped, under its own id or a replayed one.
   std::optional<git::ObjectId> find_removed_commit(const IdList& commits) const;
   // Returns the new id of each of `commits`.
@@ -69,13 +74,16 @@ class BatchBuilder {
   const Snapshot& snapshot_;
   const StoredHistory stored_;
   const std::string branch_;
+  const bool needs_exact_lock_fence_;
   const proto::RuleSet rules_;
   ObjectOverlay objects_;
   replication::CommitSubmits command_;
   git::ObjectId tip_;         // After the submits so far. Zero if the branch does not exist.
   git::ObjectId stored_tip_;  // The last value of `tip_` that is not a replayed commit.
   absl::flat_hash_map<git::ObjectId, git::ObjectId> landed_ids_;  // Of this batch.
-  CommitCopies copies_;  // Of the new commits of the current submit.
+  // Of the new commits of the current submit.
+  CommitCopies copies_;
+  CommitCopies siblings_;
   bool has_replayed_merge_ = false;
 };
 

@@ -39,6 +39,39 @@ CommitCopies list_commit_copies(const replication::State& state,
   return copies;
 }
 
+CommitCopies list_commit_siblings(const replication::State& state,
+                                  replication::RepositoryId repository_id,
+                                  const CommitIds& commits) {
+  const auto add_ids = [](CommitIds& ids, const CommitIds& new_ids) {
+    for (const git::ObjectId& id : new_ids) {
+      if (std::ranges::count(ids, id) == 0) {
+        ids.push_back(id);
+      }
+    }
+  };
+  CommitCopies siblings;
+  absl::flat_hash_set<git::ObjectId> originals;
+  for (const git::ObjectId& commit : commits) {
+    CommitIds ids = list_original_commits(state, repository_id, commit);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      add_ids(ids, list_original_commits(state, repository_id, ids[index]));
+    }
+    if (!ids.empty()) {
+      originals.insert(ids.begin(), ids.end());
+      siblings[commit] = std::move(ids);
+    }
+  }
+  CommitCopies copies =
+      list_commit_copies(state, repository_id, {originals.begin(), originals.end()});
+  for (auto& [commit, ids] : siblings) {
+    for (const git::ObjectId& original : CommitIds(ids)) {
+      add_ids(ids, copies[original]);
+    }
+    std::erase(ids, commit);
+  }
+  return siblings;
+}
+
 std::optional<git::ObjectId> find_reached_copy(const StoredHistory& history,
                                                const CommitCopies& copies,
                                                const git::ObjectId& commit,

@@ -16,6 +16,12 @@ using CommitCopies = absl::flat_hash_map<git::ObjectId, CommitIds>;
 CommitCopies list_commit_copies(const replication::State& state,
                                 replication::RepositoryId repository_id, const CommitIds& commits);
 
+// For each of `commits` that is a copy itself: its originals, and their other copies. A sibling
+// makes the same change, but on other ancestors.
+CommitCopies list_commit_siblings(const replication::State& state,
+                                  replication::RepositoryId repository_id,
+                                  const CommitIds& commits);
+
 // The first copy of `commit` that is stored and that `tip` reaches.
 std::optional<git::ObjectId> find_reached_copy(const StoredHistory& history,
                                                const CommitCopies& copies,

@@ -72,8 +72,10 @@ proto::SubmitResult SubmitQueue::land_submit(Repository& repository,
 
 size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
   try {
-    for (const Deadline deadline = get_deadline_after(kMaxRaceDuration); Clock::now() < deadline;) {
-      if (const size_t count = try_land_batch(repository, batch)) {
+    const Deadline deadline = get_deadline_after(kMaxRaceDuration);
+    for (int failure_count = 0; Clock::now() < deadline; ++failure_count) {
+      if (const size_t count =
+              try_land_batch(repository, batch, failure_count >= kMaxInexactFenceCount)) {
         return count;
       }
       repeated_batch_count_.Increment();
@@ -88,9 +90,11 @@ size_t SubmitQueue::land_batch(Repository& repository, const Batch& batch) {
   }
 }
 
-size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch) {
+size_t SubmitQueue::try_land_batch(Repository& repository, const Batch& batch,
+                                   bool needs_exact_lock_fence) {
   const Snapshot snapshot = read_snapshot_outside_sweep(repository);
-  BatchBuilder builder(repository, snapshot, batch.front()->request.branch());
+  BatchBuilder builder(repository, snapshot, batch.front()->request.branch(),
+                       needs_exact_lock_fence);
   size_t count = 0;
   for (; count < batch.size() && builder.can_add_submit() &&
          builder.get_objects().get_size_bytes() < kMaxBatchBytes;

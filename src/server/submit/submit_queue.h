@@ -28,7 +28,7 @@ class SubmitQueue {
   // Sets the results of the first entries of `batch`, and returns their number.
   size_t land_batch(Repository& repository, const Batch& batch);
   // Returns 0 if the branch, a lock or a rule changed meanwhile.
-  size_t try_land_batch(Repository& repository, const Batch& batch);
+  size_t try_land_batch(Repository& repository, const Batch& batch, bool needs_exact_lock_fence);
 
   const SegmentReplicator& replicator_;
   prometheus::Counter& batch_count_;

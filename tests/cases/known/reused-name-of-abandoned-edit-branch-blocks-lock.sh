@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: "An unlocked edit elsewhere blocks nobody".
 # Trigger: ada deletes her unmerged edit branch `repaint`. bob later pushes an unlocked edit of the file to a new branch of that name.
 # Expected: ada, whose HEAD is the trunk, is granted the lock.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: ada holds a lock and submits an edit. An administrator undoes bob's earlier commit with `ref restore --change`.
 # Expected: the edit stays, or the command names the lock.
 # Failure: the locked file goes back to its old version with no warning. The lock stays.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: A lock is granted only with the latest edit; work under a lock stays protected until it is merged.
 # Trigger: bob merges ada's edit branch into main, and an administrator undoes that push with `ref restore`.
 # Expected: cy, who has v0, is refused the lock, since the branch has v1 and main has never had it in its history.

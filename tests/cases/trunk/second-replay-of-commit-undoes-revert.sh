@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: one commit is replayed on both team and main. Its copy on main is reverted, and then team is submitted to main.
 # Expected: the revert stays.
 # Failure: the copy from team lands, and undoes the revert.

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "cli/weir/admin/ref_patterns.h"
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
@@ -134,6 +136,14 @@ nlohmann::json send_restoration(AdminClient& client, const RefOptions& options) 
 
 void restore_ref(AdminClient& client, Console& console, const RefOptions& options) {
   const nlohmann::json result = send_restoration(client, options);
+  // Nodes before release 0.5.0 send no list.
+  for (const nlohmann::json& lock : result.value("changed_locked_files", nlohmann::json::array())) {
+    spdlog::warn(
+        "the restoration has changed {}, which is locked by {}. The lock stays; tell its owner, "
+        "who may have to submit an edit again",
+        quote_text(lock.at("path").get<std::string>()),
+        escape_text(lock.at("owner").get<std::string>()));
+  }
   console.print_result(result, escape_text(fmt::format("Restored {} to {}", options.get_full_name(),
                                                        result.at("new_value").get<std::string>())));
 }
