@@ -252,9 +252,19 @@ def test_node_cannot_make_a_file_empty(origin, cluster, daemon, tmp_path):
     assert failure.value.errno == errno.EIO
 
 
+def append_text(path):
+    with path.open("a") as file:
+        file.write("appended")
+
+
 @pytest.mark.parametrize("wrong_size", [1, 40])
+@pytest.mark.parametrize(
+    "access",
+    [lambda path: path.read_text(), append_text, lambda path: os.truncate(path, 17)],
+    ids=["read", "append", "truncate"],
+)
 def test_wrong_size_without_a_checksum_gives_no_wrong_content(
-    origin, cluster, daemon, tmp_path, wrong_size
+    origin, cluster, daemon, tmp_path, wrong_size, access
 ):
     origin.commit({"file": "x" * 17})
 
@@ -267,12 +277,49 @@ def test_wrong_size_without_a_checksum_gives_no_wrong_content(
         workspace = origin.clone("--virtual", env=env)
         path = workspace.path / "file"
         with pytest.raises(OSError):
-            path.read_text()
-        with pytest.raises(OSError), path.open("a") as file:
-            file.write("appended")
-        with pytest.raises(OSError):
-            os.truncate(path, 17)
+            access(path)
         assert workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("encoded_size", [b"\x05", b"\x80\x80\x80\x08"], ids=["small", "large"])
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_failed_read_corrects_a_wrong_size(
+    origin, cluster, daemon, tmp_path, encoded_size, is_renamed
+):
+    origin.commit({"file": "x" * 17})
+    is_repaired = threading.Event()
+
+    def answer(request, forward):
+        if is_repaired.is_set() or not request.path.endswith("/sizes"):
+            return forward()
+        length = len(encoded_size)
+        return 200, b"\x0a%c\x08\x01\x12%c%s" % (length + 4, length, encoded_size)
+
+    with ScriptedProxy(cluster, answer) as proxy:
+        env = write_settings(tmp_path, {"http.proxy": proxy.url})
+        workspace = origin.clone("--virtual", env=env)
+        path = workspace.path / "file"
+        assert workspace.get_git_status() == []
+        if is_renamed:
+            path = path.rename(workspace.path / "renamed")
+            os.link(path, workspace.path / "link")
+        assert path.stat().st_size != 17
+        is_repaired.set()
+        with path.open("ab", buffering=0) as old_descriptor:
+            with pytest.raises(OSError):
+                path.read_text()
+            assert path.stat().st_size == 17
+            with pytest.raises(OSError):
+                old_descriptor.write(b"at the wrong offset")
+        for _ in range(2):
+            assert path.read_text() == "x" * 17
+            if not is_renamed:
+                assert workspace.get_git_status() == []
+            run_weir("unmount", workspace.path)
+            run_weir("mount", workspace.path)
+        append_text(path)
+        other_path = workspace.path / "link" if is_renamed else path
+        assert other_path.read_text() == "x" * 17 + "appended"
 
 
 @pytest.mark.parametrize("encoded_size", [b"\x05", b"\x80\x80\x80\x08"], ids=["small", "large"])

@@ -196,9 +196,8 @@ void OpenLargeBlobs::close_blobs_if(absl::FunctionRef<bool(const Blob&)> should_
 
 void check_mounted_blob(const git::ObjectId& expected_id, uint64_t expected_size,
                         const git::ObjectId& actual_id, uint64_t actual_size) {
-  if (actual_size != expected_size) {
-    throw Error(ErrorCode::corruption, "blob {} has {} bytes, but the server stated {}",
-                expected_id, actual_size, expected_size);
+  if (actual_size != expected_size && actual_id == expected_id) {
+    throw WrongSizeError(expected_id, expected_size, actual_size);
   }
   if (actual_id != expected_id) {
     throw Error(ErrorCode::corruption, "the local copy of blob {} is damaged", expected_id);

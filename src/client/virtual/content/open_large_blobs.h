@@ -45,6 +45,20 @@ class OpenLargeBlobs {
   BlobList blobs_;    // The most recently read is first.
 };
 
+// The content of a blob has another size than the mount shows for it.
+class WrongSizeError final : public Error {
+ public:
+  WrongSizeError(const git::ObjectId& id, uint64_t stated_size, uint64_t actual_size)
+      : Error(ErrorCode::corruption, "blob {} has {} bytes, but the server stated {}", id,
+              actual_size, stated_size),
+        actual_size_(actual_size) {}
+
+  uint64_t get_actual_size() const { return actual_size_; }
+
+ private:
+  uint64_t actual_size_;
+};
+
 // Throws corruption unless a blob that was read locally has the expected id and size.
 void check_mounted_blob(const git::ObjectId& expected_id, uint64_t expected_size,
                         const git::ObjectId& actual_id, uint64_t actual_size);

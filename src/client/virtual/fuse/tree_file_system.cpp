@@ -367,6 +367,9 @@ TreeFileSystem::TreeFileSystem(FileTree& tree, const std::function<Path()>& loca
   if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
     throw_mount_error(mount_point);
   }
+  tree.set_replacement_callback([session = session_](NodeId id) {
+    fuse_lowlevel_notify_inval_inode(session, id, /*off=*/-1, 0);  // It takes no lock of a request.
+  });
   serve_in_background(session_);
 }
 

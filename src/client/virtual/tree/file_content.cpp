@@ -61,14 +61,14 @@ std::string FileTree::read_link(NodeId id) {
     if (blob->size >= PATH_MAX) {
       throw_error_number(ENAMETOOLONG);
     }
-    return source_.read_range(*blob, 0, blob->size);
+    return read_blob_range(id, *blob, 0, blob->size);
   }
   return nodes_.run_locked([&] { return nodes_.get_node(id).link_target; });
 }
 
 Bytes FileTree::read_file(NodeId id, uint64_t offset, size_t size) {
   if (const std::optional<MountedBlob> blob = find_blob(id)) {
-    return source_.read_range(*blob, offset, size);
+    return read_blob_range(id, *blob, offset, size);
   }
   return nodes_.get_files().open_file(id)->read_at(offset, size);
 }
@@ -105,6 +105,60 @@ std::optional<MountedBlob> FileTree::find_blob(NodeId id) {
   });
 }
 
+Bytes FileTree::read_blob_range(NodeId id, const MountedBlob& blob, uint64_t offset, size_t size) {
+  try {
+    return source_.read_range(blob, offset, size);
+  } catch (const Error& error) {
+    if (const std::optional<uint64_t> actual_size = find_actual_size(blob, error);
+        actual_size && actual_size != blob.size) {
+      replace_node(id, *actual_size);
+    }
+    throw;
+  }
+}
+
+std::optional<uint64_t> FileTree::find_actual_size(const MountedBlob& blob,
+                                                   const Error& read_error) {
+  if (const auto* wrong_size = dynamic_cast<const WrongSizeError*>(&read_error)) {
+    return wrong_size->get_actual_size();
+  }
+  try {
+    return may_have_wrong_size(blob, read_error.get_code()) ? source_.fetch_blob_size(blob.id)
+                                                            : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;  // The next read asks again.
+  }
+}
+
+// The kernel takes the offset of an append, and the end of a read, from the size that it has
+// cached. So the size of a node never changes: the old node goes on failing, and its names get a
+// new one. ESTALE for the old one's attributes makes the kernel look the path up again.
+void FileTree::replace_node(NodeId id, uint64_t actual_size) {
+  const bool is_replaced = nodes_.run_locked([&] {
+    VirtualNode& node = nodes_.get_node(id);
+    const std::optional<std::string> path = node.get_path();
+    if (!path || node.object_id.is_zero()) {
+      return false;
+    }
+    TransactionBuilder changes;
+    proto::NodeRecord& record = changes.set_node(node);
+    record.set_id(nodes_.allocate_id());
+    record.set_size(actual_size);
+    for (const auto& [directory, name] : node.links) {
+      changes.link_node(directory->id, name, record.id());
+    }
+    nodes_.commit(changes);
+    if (VirtualNode* old_node = nodes_.find_node(id)) {
+      old_node->superseded_path = path;
+      replaced_files_.insert(id);
+    }
+    return true;
+  });
+  if (is_replaced && replacement_callback_) {
+    replacement_callback_(id);
+  }
+}
+
 std::unique_ptr<StateFile> FileTree::open_for_writing(NodeId id, uint64_t max_size) {
   const LocalFiles& files = nodes_.get_files();
   const auto copy_blob = [&] {
@@ -117,7 +171,7 @@ std::unique_ptr<StateFile> FileTree::open_for_writing(NodeId id, uint64_t max_si
     const uint64_t size = std::min(blob->size, max_size);
     for (uint64_t offset = 0; offset < size; offset += kCopyBlockBytes) {
       file->write_at(offset,
-                     source_.read_range(*blob, offset, std::min(kCopyBlockBytes, size - offset)));
+                     read_blob_range(id, *blob, offset, std::min(kCopyBlockBytes, size - offset)));
     }
     // A power loss may undo the edit that follows, but must not take the old content with it.
     if (size > 0) {

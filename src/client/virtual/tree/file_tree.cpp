@@ -84,6 +84,7 @@ void FileTree::forget_node(NodeId id, uint64_t reference_count) {
     if (node.kernel_reference_count == 0) {
       read_files_.erase(id);
       cached_files_.erase(id);
+      replaced_files_.erase(id);
     }
     nodes_.release_if_unused(node);
   });
@@ -101,6 +102,9 @@ struct stat FileTree::get_status(NodeId id) {
 
 bool FileTree::resolve_size(NodeId id) {
   const git::ObjectId blob = nodes_.run_locked([&] {
+    if (replaced_files_.contains(id)) {
+      throw_error_number(ESTALE);
+    }
     const VirtualNode& node = nodes_.get_node(id);
     return has_placeholder_size(node) ? node.object_id : git::ObjectId();
   });

@@ -46,7 +46,13 @@ class FileTree {
   void forget_node(NodeId id, uint64_t reference_count);
   struct stat get_status(NodeId id);
   // Replaces a placeholder size by the true one. Returns false if the cluster still lacks the blob.
+  // Throws ESTALE for a node that was replaced because of its size.
   bool resolve_size(NodeId id);
+  // `callback` gets each node that is replaced because of its size, before the read fails. It must
+  // make the kernel drop that node's attributes. Call this before the first request.
+  void set_replacement_callback(std::function<void(NodeId)> callback) {
+    replacement_callback_ = std::move(callback);
+  }
   bool has_name(NodeId id, std::string_view name);
   struct statvfs get_space() const { return nodes_.get_files().get_space(); }
   struct stat change_status(NodeId id, const StatusChange& change);
@@ -94,6 +100,10 @@ class FileTree {
 
   // Starts a read. Returns nullopt for a node with local content.
   std::optional<MountedBlob> find_blob(NodeId id);
+  // Reads from the source, and replaces node `id` if `blob` turns out to have another size.
+  Bytes read_blob_range(NodeId id, const MountedBlob& blob, uint64_t offset, size_t size);
+  std::optional<uint64_t> find_actual_size(const MountedBlob& blob, const Error& read_error);
+  void replace_node(NodeId id, uint64_t actual_size);
   // Gives the file a local copy of at most `max_size` bytes unless it has one, and opens that.
   std::unique_ptr<StateFile> open_for_writing(NodeId id, uint64_t max_size);
   // Calls `modify` for the result of open_for_writing(), as the safety argument describes.
@@ -127,6 +137,8 @@ class FileTree {
   // before. Under the table's mutex.
   absl::flat_hash_set<NodeId> read_files_;
   absl::flat_hash_set<NodeId> cached_files_;
+  absl::flat_hash_set<NodeId> replaced_files_;  // By replace_node(). Under the table's mutex.
+  std::function<void(NodeId)> replacement_callback_;
   SingleFlight<NodeId, bool> copies_;
   LruCache<NodeId, NameOrder> name_orders_;
 };

@@ -4,6 +4,13 @@
 
 namespace weir::client {
 
+// A wrong size gives corruption, or a refused manifest if a small blob is stated to be large.
+inline bool may_have_wrong_size(const MountedBlob& blob, ErrorCode code) {
+  return code == ErrorCode::corruption ||
+         (blob.size >= wire::kLargeBlobBytes &&
+          (code == ErrorCode::not_found || code == ErrorCode::invalid_input));
+}
+
 // The Git objects that a mount shows. It is the tree's only way to the repository and the network.
 // A zero id stands for the empty tree. Thread-safe.
 class TreeSource {
@@ -19,8 +26,8 @@ class TreeSource {
   // Returns verified bytes, fewer than `size` only at the end of the blob.
   virtual Bytes read_range(const MountedBlob& blob, uint64_t offset, size_t size) = 0;
 
-  // For a blob with a placeholder size. Returns nullopt while the cluster lacks it. It may wait for
-  // the network.
+  // For a blob with a placeholder or a wrong size. Returns nullopt while the cluster lacks it. It
+  // may wait for the network.
   virtual std::optional<uint64_t> fetch_blob_size(const git::ObjectId& /*blob*/) {
     return std::nullopt;
   }
@@ -56,13 +63,6 @@ class RepositoryTreeSource final : public TreeSource {
   void record_cached_read(const MountedBlob& blob) override { blobs_.record_cached_read(blob); }
 
  private:
-  // A wrong size gives corruption, or a refused manifest if a small blob is stated to be large.
-  static bool may_have_wrong_size(const MountedBlob& blob, ErrorCode code) {
-    return code == ErrorCode::corruption ||
-           (blob.size >= wire::kLargeBlobBytes &&
-            (code == ErrorCode::not_found || code == ErrorCode::invalid_input));
-  }
-
   TreeCatalog& catalog_;
   MountedBlobReader& blobs_;
 };
