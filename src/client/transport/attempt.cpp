@@ -13,6 +13,8 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kMaxErrorBodyBytes = 4 * kKibibyte;
+// Twice a node's keepalive interval.
+constexpr Milliseconds kMinSilenceDuration{1500};
 
 // As in Git, a redirect must keep the part of the URL that follows the repository.
 std::optional<std::string> find_redirect_url(const net::ResponseStream& response,
@@ -100,6 +102,7 @@ void Remote::Attempt::open(const RemoteRequest& request, Milliseconds stall_time
   may_have_effect_ = !net::is_refusal_status(response_->get_status());
   last_progress_time_ = Clock::now();
   remote_.last_response_time = Clock::now();
+  remote_.set_silent(node_, false);
   if (const std::optional<Clock::duration> time = response_->find_round_trip_time()) {
     remote_.record_round_trip_time(*time);
   }
@@ -136,6 +139,13 @@ void Remote::Attempt::check_history(const RemoteRequest& request) {
   if (history && get_response_kind(request) != ResponseKind::other &&
       node_ == remote_.directory.get_entry_node()) {
     remote_.has_entry_history = true;
+  }
+}
+
+void Remote::Attempt::record_failure(const Error& error) {
+  if (!is_refused_ && error.get_code() == ErrorCode::unavailable &&
+      Clock::now() - get_last_activity_time() >= kMinSilenceDuration) {
+    remote_.set_silent(node_, true);
   }
 }
 

@@ -22,7 +22,7 @@ class Remote::Attempt final : public Source {
   // `callback` runs once, inside open() or a read, soon after the attempt has lasted `delay`.
   void set_delay_callback(Milliseconds delay, std::function<void()> callback);
 
-  // What was left of the request's retry timeout when the attempt began.
+  // What was left of the request's retry timeout when the attempt began, or a minimum.
   void set_remaining_retry_time(Milliseconds time) { remaining_retry_time_ = time; }
   Milliseconds get_remaining_retry_time() const { return remaining_retry_time_; }
 
@@ -35,6 +35,9 @@ class Remote::Attempt final : public Source {
   // Replaces `buffer` with the body, reusing its capacity, and frees the connection for another
   // request.
   void read_body(Bytes& buffer);
+
+  // Call it after `error` has ended the attempt. It records whether the node was silent.
+  void record_failure(const Error& error);
 
   // Makes open() and read() throw unavailable.
   void cancel() { stop_source_.request_stop(); }

@@ -85,6 +85,7 @@ void Remote::Hedge::ask_other_nodes(const std::stop_token& stop_token) {
       nodes.move_to_front(*node);
       return;
     } catch (const Error& error) {
+      attempt.record_failure(error);
       // Only a current node gives these answers, so the primary would give the same.
       if (error.get_code() == ErrorCode::not_found || error.get_code() == ErrorCode::expired) {
         answer_ = error;

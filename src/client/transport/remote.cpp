@@ -19,6 +19,8 @@ constexpr Milliseconds kDownloadStallTimeout = std::chrono::seconds(30);
 // What a download gets once the retry timeout is used up. It is far above a node's keepalive
 // interval.
 constexpr Milliseconds kMinDownloadStallTimeout = std::chrono::seconds(5);
+// The same for a node that has been silent during the request.
+constexpr Milliseconds kMinSilentNodeTimeout = std::chrono::seconds(1);
 constexpr Milliseconds kStreamStallTimeout = std::chrono::seconds(10);
 
 constexpr Milliseconds kOverloadedPenalty = std::chrono::seconds(1);
@@ -62,6 +64,26 @@ void Remote::State::record_round_trip_time(Clock::duration time) {
   if (round_trip_times.size() > kRoundTripSampleCount) {
     round_trip_times.pop_front();
   }
+}
+
+void Remote::State::set_silent(NodeIndex node, bool is_silent) {
+  const std::scoped_lock lock(silence_mutex);
+  if (is_silent) {
+    silence_times[node] = Clock::now();
+  } else {
+    silence_times.erase(node);
+  }
+}
+
+std::vector<NodeIndex> Remote::State::list_silent_nodes(Clock::time_point start_time) {
+  const std::scoped_lock lock(silence_mutex);
+  std::vector<NodeIndex> silent_nodes;
+  for (const auto& [node, time] : silence_times) {
+    if (time >= start_time) {
+      silent_nodes.push_back(node);
+    }
+  }
+  return silent_nodes;
 }
 
 std::stop_token Remote::State::get_redirect_token() {
@@ -294,6 +316,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
   RetryPolicy policy = create_retry_policy();
   int redirect_count = 0;
   std::optional<Clock::time_point> refusal_time;
+  const Clock::time_point start_time = Clock::now() - spent_retry_time_;
   bool has_other_choice = state_->nodes.get_count() > 1 && !request.is_for_tracker;
   while (true) {
     if (turn.acquire_if_serial()) {
@@ -309,9 +332,26 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
     }
     const bool is_entry_node = *node == state_->directory.get_entry_node();
     const bool is_first_choice = std::exchange(has_other_choice, false);
+    const Milliseconds remaining_time = policy.get_remaining_time();
+    // A node that has been silent to this request, or to its hedge, gets no time past the timeout.
+    const bool was_silent =
+        !request.is_write && std::ranges::count(state_->list_silent_nodes(start_time), *node) > 0;
+    if (was_silent && remaining_time <= Milliseconds(0)) {
+      state_->nodes.release(*node);
+      policy.record_failure(
+          *node,
+          Error(ErrorCode::unavailable, "{} has not answered within weir.retryTimeout",
+                state_->nodes.get_url(*node)),
+          FailureKind::silent);
+      continue;
+    }
+    const Milliseconds max_timeout =
+        std::max(remaining_time, was_silent ? kMinSilentNodeTimeout : kMinDownloadStallTimeout);
+    const Milliseconds connect_timeout =
+        is_first_choice ? kFirstChoiceConnectTimeout : policy.get_connect_timeout();
     Attempt attempt(*state_, *node, redirect_token,
-                    is_first_choice ? kFirstChoiceConnectTimeout : policy.get_connect_timeout());
-    attempt.set_remaining_retry_time(policy.get_remaining_time());
+                    was_silent ? std::min(connect_timeout, max_timeout) : connect_timeout);
+    attempt.set_remaining_retry_time(max_timeout);
     attempt.set_refusal_time(refusal_time);
     const std::stop_callback cancellation(stop_token_, [&] { attempt.cancel(); });
     try {
@@ -319,6 +359,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
       return;
     } catch (const Error& error) {
       check_not_cancelled();
+      attempt.record_failure(error);
       if (attempt.get_redirect_url() && state_->options.follows_redirects &&
           ++redirect_count <= kMaxRedirectCount) {
         state_->follow_redirect(attempt);
@@ -378,8 +419,7 @@ void Remote::receive_hedged(const RemoteRequest& request, Attempt& primary, bool
                             Bytes& buffer) {
   Hedge hedge(*state_, request, primary, is_spread);
   try {
-    primary.open(request, std::clamp(primary.get_remaining_retry_time(), kMinDownloadStallTimeout,
-                                     kDownloadStallTimeout));
+    primary.open(request, std::min(primary.get_remaining_retry_time(), kDownloadStallTimeout));
     primary.read_body(buffer);
   } catch (const Error&) {
     std::optional<Hedge::Answer> answer = hedge.take_answer();

@@ -88,7 +88,7 @@ class Remote {
   const std::stop_token& get_stop_token() const { return stop_token_; }
 
   // Returns a copy for the fallback of a request that began at `start_time`. It has only the rest
-  // of the retry timeout, but at least one attempt for each node.
+  // of the retry timeout, but at least one attempt for each node that has not been silent since.
   Remote for_fallback(Clock::time_point start_time) const;
 
   // Returns a copy for the downloads of one transfer. If `is_small` and the nodes are near, they

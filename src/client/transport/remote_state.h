@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 
 #include "client/transport/hedge_policy.h"
 #include "client/transport/remote.h"
@@ -19,6 +20,10 @@ struct Remote::State {
   // Routes requests away from `node` for a while.
   void mark_failed(NodeIndex node, ErrorCode code);
   void record_round_trip_time(Clock::duration time);
+  // A node counts as silent from an attempt that it has left unanswered until its next response.
+  void set_silent(NodeIndex node, bool is_silent);
+  // Returns the silent nodes whose last unanswered attempt has ended after `start_time`.
+  std::vector<NodeIndex> list_silent_nodes(Clock::time_point start_time);
 
   // A redirect replaces both the nodes and the credentials. It first cancels every attempt, so that
   // none sends the credentials of one origin to a node of the other. Get the token before the node.
@@ -35,6 +40,8 @@ struct Remote::State {
   std::atomic<bool> has_entry_history = false;  // The entry node has shown which history it serves.
   std::mutex redirect_mutex;
   std::stop_source redirect_source;
+  std::mutex silence_mutex;
+  std::map<NodeIndex, Clock::time_point> silence_times;
   std::mutex round_trip_mutex;
   std::deque<Clock::duration> round_trip_times;  // The newest is last.
 
