@@ -85,6 +85,21 @@ auto plan_with_optional_base(wire::CheckoutRequest query, CreatePlan create_plan
   return create_plan(query);
 }
 
+// Returns the result of `read`. A plan may come from a cache, or from another node, so a slice can
+// name a base that is unreadable. `fallback_code` then makes the client go on without bases.
+template <typename Read>
+auto read_slice_trees(std::span<const SlicePart> parts, ErrorCode fallback_code, Read read) {
+  try {
+    return read();
+  } catch (const Error& error) {
+    const auto has_base = [](const SlicePart& part) { return !part.trees.base.is_zero(); };
+    if (!is_unreadable(error) || std::ranges::none_of(parts, has_base)) {
+      throw;
+    }
+    throw Error(fallback_code, "the slice needs a tree that is unreadable: {}", error.what());
+  }
+}
+
 class NativeService {
  public:
   NativeService(const replication::ReplicatedLog& log, AdmissionController& admission,
@@ -191,7 +206,9 @@ class NativeService {
     const auto key = TreeSliceKey::decode(repository.get_algorithm(), read_slice_key(request));
     const storage::ObjectReader reader = open_tree_reader(repository, key.list_trees());
     const auto ticket = admission_.admit(CostClass::bulk);
-    response.send(wire::kContentType, key.build_body(caches_.trees, repository.get_id(), reader));
+    response.send(wire::kContentType, read_slice_trees(key.parts, ErrorCode::invalid_input, [&] {
+                    return key.build_body(caches_.trees, repository.get_id(), reader);
+                  }));
     response.wait_until_delivered();
   }
 
@@ -233,7 +250,8 @@ class NativeService {
     const storage::ObjectReader reader = open_tree_reader(repository, key.list_trees());
     const auto ticket = admission_.admit(CostClass::bulk);
     TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
-    const std::vector<ChangedBlob> blobs = key.list_blobs(differ);
+    const std::vector<ChangedBlob> blobs =
+        read_slice_trees(key.parts, ErrorCode::not_found, [&] { return key.list_blobs(differ); });
     caches_.filler.fill_records(repository, reader, blobs, read_affinity(request));
     Sink& body = response.start_stream(wire::kContentType);
     body.write(wire::encode_records_header(repository.get_algorithm()));
