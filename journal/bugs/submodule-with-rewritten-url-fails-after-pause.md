@@ -6,6 +6,8 @@
 
 **Fix.** That attempt follows every stall, whatever the URL.
 
-**Still open** (from reading). Such a URL does not fail over: the sync waits for a paused node, and fails if the node is down. Git rewrites a URL only once, so failover would have to resolve the user's rules and keep the user name.
+**Failover.** Such a URL still failed if its node was down, since Git rewrites a URL only once. `weir` now asks Git for the effective URL (`ls-remote --get-url`), and adds a rule from the whole configured URL to the same URL on another node, with its user name. Origins are compared after parsing, so a URL that omits the default port counts too.
+The longest rule wins, but of two equal ones the first, and the command line comes last. So the rule is in a file in memory that Git reads as the system's configuration, and that includes the real one. It also keeps a password off the command line.
+Setting `submodule.NAME.url` was rejected: a clone would store the other node's URL. `test_submodule_failover.py` has the three forms.
 
 **Test:** the case `submodule-with-rewritten-url-fails-after-pause`. `URL_FORM=user` selects the second form.

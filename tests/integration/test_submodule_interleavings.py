@@ -1,9 +1,11 @@
 """Events between two steps of an update of the submodules, and damage that a crash leaves."""
 
+import random
 import shutil
 import sys
 
 import pytest
+from support.damage import find_largest_file, flip_bit
 from support.disks import mount, needs_mounts
 from support.mounts import get_git_directory
 from support.programs import PROJECT_ROOT, make_environment, run_command, run_weir
@@ -206,6 +208,21 @@ def test_a_forced_sync_replaces_a_damaged_repository(origin, library, workspace,
     advance_library(origin, library, {"file": "2"})
     assert "weir-replaced-submodules" in workspace.run_weir("sync", "--force").stderr
     assert (submodule.path / "file").read_text() == "2"
+
+
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_a_forced_sync_replaces_a_repository_with_a_damaged_blob(
+    origin, library, workspace, submodule, is_packed
+):
+    advance_library(origin, library, {"large": random.Random(1).randbytes(100_000)})
+    workspace.run_weir("sync")
+    if is_packed:
+        submodule.run("repack", "-adq")
+    paths = (workspace.path / ".git/modules/lib/objects").rglob("*")
+    flip_bit(find_largest_file(paths), 50_000)
+    (submodule.path / "large").unlink()
+    assert "weir-replaced-submodules" in workspace.run_weir("sync", "--force").stderr
+    assert (submodule.path / "large").read_bytes() == random.Random(1).randbytes(100_000)
 
 
 def test_a_failed_fetch_replaces_no_intact_repository(origin, workspace, submodule):

@@ -237,6 +237,13 @@ def test_a_sync_follows_a_new_url(origin, workspace, submodule, successor, optio
     assert submodule.get_output("show", "mine:file") == "1"
 
 
+def test_a_sync_follows_a_new_name_with_a_new_url(origin, workspace, submodule, successor):
+    gitlink = make_submodule(successor.commit({"file": "successor"}))
+    origin.commit({".gitmodules": format_module("renamed", "lib", successor.url), "lib": gitlink})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (submodule.path / "file").read_text() == "successor"
+
+
 def test_a_failed_sync_keeps_the_users_url(origin, workspace, submodule, successor):
     workspace.run("config", "submodule.lib.url", successor.url)
     submodule.run("remote", "set-url", "origin", successor.url)
