@@ -20,3 +20,5 @@ Cost: two requests for each `open` of a file, which needed none. It was not meas
 Still open: `SIGKILL` or a crash of the mount's own process loses stores without `msync`, and so does a writeback whose download fails. A reader that runs no hook, such as a library or Git in a submodule, sees the old stat data until the writeback.
 
 Tests: `test_virtual_mappings.py`, and the four cases `*-mapped-store`.
+
+The case `kc19-killed-mount-loses-mapped-store` shows the `SIGKILL`. The dirty page is only in the kernel, which fails its writeback once the connection has ended. It needs [a process that keeps the connection](git-skips-files-when-mount-dies.md). Periodic writeback would only shorten the window.

@@ -14,3 +14,5 @@ The identity with the fewest slots still goes first, so a false age wins only ti
 **Not covered.** Older clients send no age. If the load exceeds the capacity for ever, waits still grow, for all clients alike. The mass clones were not measured again.
 
 **Tests.** `refused_requests_test.cpp` and `test_refusal_age.py`.
+
+**Overload that never ends** is a stated limit and no bug. The guarantee is that no command fails for overload alone while the queues advance, and `weir.retryTimeout` is documented to start again then. A total limit would fail the mass clones that this guarantee is for. A queue that stops advancing ends the wait, and so does Ctrl-C.

@@ -1,6 +1,6 @@
 # Limits of a workspace that were examined and stay (open)
 
-All are known from the journal. The cases `kc9-*`, `kc18-*`, `kc20-*` and `kc21-*` show four of them, and are expected to fail.
+All are known from the journal. The cases `kc9-*`, `kc18-*` and `kc21-*` show some of them, and are expected to fail.
 
 | Limit | Finding |
 |---|---|
@@ -10,5 +10,4 @@ All are known from the journal. The cases `kc9-*`, `kc18-*`, `kc20-*` and `kc21-
 | A cleaning sync keeps the configuration, `info/` and the root's mode | A job's change cannot be told from the operator's, whom the manual tells to set keys after the clone. A reset would delete those, so it needs a recorded baseline and a command to set it |
 | `chmod -R` reaches shared packs | Hard links share the mode. It exposes only bytes that the first workspace has too, but can take the group's access from the second. Copies would end the host store's saving of space |
 | Pins after a move to another disk, or without a stored credential | Nothing records where the workspace went, and renewing the last pins without it would keep those of deleted workspaces for ever. Its next fetch registers it. Not run |
-| `!*/` makes Git list an output directory | Only a `.gitignore` inside the directory outranks it. That would put a file among the outputs, which a build may delete, package or track |
-| An unforced sync refuses a moved or renamed submodule | It cannot tell the old directory's files or the remote's URL from the user's work, and names the remedy. Not changed |
+| An unforced sync refuses a moved submodule | The old directory may hold the user's work, and the manual promises exit code 3 and names the remedy. [A new name with a new URL](renamed-submodule-and-damaged-blob.md) is fixed |
