@@ -517,7 +517,9 @@ def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
         check_push_is_refused(node, name)
 
 
-@pytest.mark.parametrize("scope", ["data disk", "machine's files", "machine's blocks"])
+@pytest.mark.parametrize(
+    "scope", ["data disk", "machine's files", "machine's blocks", "all but the position file"]
+)
 def test_an_image_of_an_earlier_recovery_stops_no_other_voter(start_cluster, tmp_path, scope):
     """The image lists no other voter. With its membership file's inode, it starts alone."""
     starts_alone = scope == "machine's blocks"
@@ -540,6 +542,8 @@ def test_an_image_of_an_earlier_recovery_stops_no_other_voter(start_cluster, tmp
     if starts_alone:
         old_record.replace(get_membership_file(survivor))
         delete_position_file(survivor)
+    elif scope == "all but the position file":
+        old_record.replace(get_membership_file(survivor))
     elif scope == "machine's files":
         shutil.move(shutil.copy2(old_record, tmp_path / "copy"), get_membership_file(survivor))
     delete_markers(cluster)
@@ -547,14 +551,18 @@ def test_an_image_of_an_earlier_recovery_stops_no_other_voter(start_cluster, tmp
     for node in others:
         node.pause()
     survivor.start(wait=starts_alone)
-    if not starts_alone:
+    if scope == "all but the position file":
+        wait_for_log_line(survivor, "rolled back", offset)
+        body = encode_push([(ZERO_ID, tip, "refs/heads/copy")], encode_pack([]))
+        assert "rolled back" in post_push(survivor.get_repository_url(name), body).text
+    elif not starts_alone:
         cause = "the disk may be empty or old" if scope == "data disk" else "is a copy"
         wait_for_log_line(survivor, cause, offset)
 
     for node in others:
         node.resume()
 
-    if starts_alone:
+    if starts_alone or scope == "all but the position file":
         wait_for_log_line(survivor, "has replaced the cluster", offset)
         check_push_is_refused(survivor, name)
     else:

@@ -3,7 +3,7 @@
 # Trigger: one follower's weir-server is paused, but not its etcd, and the other follower is cut off. A copy of the paused voter's
 #   files is taken, and 2 s later a push creates a tag. The voter is killed, its files are overwritten in place by the copy,
 #   and it starts again while the leader is down.
-# Expected: the push is not acknowledged, or the two followers wait for the leader.
+# Expected: the push is not acknowledged, or the two followers wait for the leader. All voters then list the same refs.
 # Failure: they form a quorum, and the acknowledged tag is gone, also after the leader returns.
 # CONTROL=1: weir-server is not paused after the copy.
 source "$(dirname "$0")/lib.sh"
@@ -21,10 +21,11 @@ sleep .5
 cp -a $data $WORK/image
 is_control && kill -CONT ${PID[$restored]}
 sleep 2
+is_acknowledged=1
 timeout 30 git push -q ${URL[$leader]}/game.git main:refs/tags/release || {
   is_control && fail_setup "the push of the tag failed"
   echo "the push was not acknowledged"
-  exit 0
+  is_acknowledged=0
 }
 sleep 1
 stop_process $restored $leader
@@ -44,6 +45,10 @@ for name in voter1 voter2 voter3; do
     echo "$name refuses ref reads"
     continue
   }
+  grep -q "^$(git rev-parse main).refs/heads/main" <<<"$listing" || report_wrong "the acknowledged branch is absent on $name"
+  listing=$(grep -v refs/tags/later <<<"$listing") # A failed push of that tag may still take effect.
+  [ "$listing" = "${first_listing:=$listing}" ] || report_wrong "$name lists other refs than an earlier voter: $listing"
   grep -q refs/tags/release <<<"$listing" || lacking+=" $name"
 done
-[ -z "${lacking:-}" ] || report_wrong "the acknowledged tag is absent on$lacking"
+[ -n "${first_listing:-}" ] || report_wrong "every voter refuses ref reads"
+((!is_acknowledged)) || [ -z "${lacking:-}" ] || report_wrong "the acknowledged tag is absent on$lacking"
