@@ -8,6 +8,7 @@
 #include "replication/model/retention.h"
 #include "server/maintenance/entry_deletion.h"
 #include "server/maintenance/live_set.h"
+#include "server/maintenance/replacement_bases.h"
 
 namespace weir::server {
 namespace {
@@ -270,6 +271,31 @@ class Collector {
     return copies;
   }
 
+  // A kept tree keeps its closure, which may have further deltas.
+  void mark_replacement_bases(const Snapshot& snapshot) {
+    ObjectSet chunk_ordinals;
+    chunk_ordinals.addRange(storage::kFirstChunkOrdinal, uint64_t{UINT32_MAX} + 1);
+    while (true) {
+      std::map<SegmentId, ObjectSet> objects_by_segment;
+      for (const auto& [segment_id, garbage] : unreached_) {
+        ObjectSet objects = garbage.ordinals - live_.get_objects();
+        objects -= chunk_ordinals;
+        if (!objects.isEmpty()) {
+          objects_by_segment.emplace(SegmentId::from_bytes(segment_id), std::move(objects));
+        }
+      }
+      if (objects_by_segment.empty()) {
+        return;
+      }
+      const ObjectSet bases =
+          list_replacement_bases(repository_, snapshot, live_.get_objects(), objects_by_segment);
+      if (bases.isEmpty()) {
+        return;
+      }
+      live_.add_roots(snapshot.objects, bases);
+    }
+  }
+
   // Keeps what has come into use since the last snapshot, and prepares the deletion of the rest.
   void extend_mark() {
     const Snapshot snapshot = repository_.read_snapshot();
@@ -280,8 +306,9 @@ class Collector {
     const std::vector<replication::SegmentRecord> segments = take_new_segments(snapshot);
     checkpoint_.roots = list_roots(snapshot);
     live_.add_roots(snapshot.objects, checkpoint_.roots);
-    checkpoint_.live_objects = live_.get_objects();
     find_unreached_objects(snapshot, segments);
+    mark_replacement_bases(snapshot);
+    checkpoint_.live_objects = live_.get_objects();
     for (auto entry = unreached_.begin(); entry != unreached_.end();) {
       const bool has_garbage = update_garbage(snapshot, entry->first, entry->second);
       entry = has_garbage ? std::next(entry) : unreached_.erase(entry);
