@@ -10,7 +10,7 @@
 
 **Rejected.** Looking for an open descriptor: Git closes a lock file while it runs a hook. A marker of a killed run: the user can start Git after the kill too.
 
-**The other caller** is `sync --force`. It must succeed after a job that hangs, and is documented to remove the locks of a running Git. It is unchanged.
+**The other caller** is `sync --force`. It must succeed after a job that hangs, so it [kills the holder](forced-sync-removes-lock-of-running-git.md).
 
 **Limits.** A library, or a Git in another PID namespace, is not seen. Beside an idle Git process, such as a pager's, an abandoned lock stays, and the clone exits with 3 and names it.
 

@@ -17,7 +17,43 @@ std::vector<std::string> split_words(const std::string& text) {
   return absl::StrSplit(text, ' ', absl::SkipEmpty());
 }
 
+// Returns those that it could read.
+std::vector<Path> list_entries(const Path& directory) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
 }  // namespace
+
+std::vector<pid_t> list_process_ids() {
+  std::vector<pid_t> pids;
+  for (const Path& path : list_entries("/proc")) {
+    if (const std::optional<uint64_t> pid = parse_unsigned(path.filename().native())) {
+      pids.push_back(static_cast<pid_t>(*pid));
+    }
+  }
+  return pids;
+}
+
+// The permissions of the link show the access mode of the descriptor.
+std::vector<WritableDescriptor> list_writable_descriptors(pid_t pid) {
+  std::vector<WritableDescriptor> descriptors;
+  for (const Path& path : list_entries(fmt::format("/proc/{}/fd", pid))) {
+    if (struct stat status{};
+        ::lstat(path.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0) {
+      std::error_code error;
+      if (const Path target = read_symlink(path, error); target.is_absolute()) {
+        descriptors.push_back({path, target.filename()});
+      }
+    }
+  }
+  return descriptors;
+}
 
 Bytes read_process_file(std::string_view pid, std::string_view name) {
   try {

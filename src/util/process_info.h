@@ -8,6 +8,17 @@
 
 namespace weir {
 
+// The processes that /proc lists.
+std::vector<pid_t> list_process_ids();
+
+struct WritableDescriptor {
+  Path link_path;  // In /proc. Resolving it accesses the file system of the file.
+  std::string file_name;
+};
+
+// Empty if the process has ended or belongs to another user.
+std::vector<WritableDescriptor> list_writable_descriptors(pid_t pid);
+
 // The content of /proc/`pid`/`name`. Empty if the process has ended or belongs to another user.
 Bytes read_process_file(std::string_view pid, std::string_view name);
 

@@ -1,6 +1,5 @@
 #include "client/store/lock_file.h"
 
-#include <absl/functional/function_ref.h>
 #include <absl/strings/str_split.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -11,6 +10,7 @@
 
 #include "client/store/git_workarounds.h"
 #include "client/store/local_repository.h"
+#include "client/store/lock_holders.h"
 #include "util/clock.h"
 #include "util/error.h"
 #include "util/process_info.h"
@@ -87,10 +87,15 @@ void collect_git_locks(const Path& directory, std::vector<Path>& paths) {
 
 std::vector<Path> list_git_locks(const GitDirectory& directory) {
   std::vector<Path> paths;
-  collect_git_locks(directory.git_dir, paths);
   if (directory.common_dir != directory.git_dir) {
     collect_git_locks(directory.common_dir, paths);
+    // The main worktree has its own index, HEAD and submodules.
+    std::erase_if(paths, [&](const Path& path) {
+      const Path name = *path.lexically_relative(directory.common_dir).begin();
+      return is_index_lock(name) || name == "modules" || name.native().ends_with("HEAD.lock");
+    });
   }
+  collect_git_locks(directory.git_dir, paths);
   return paths;
 }
 
@@ -105,7 +110,8 @@ void remove_unchanged_locks(const std::vector<Path>& paths,
     const auto write_time = last_write_time(path, error);
     if (!error) {
       std::this_thread::sleep_until(std::min(write_time + kMinAbandonedLockAge, latest_end));
-      if (is_removable(path) && last_write_time(path, error) == write_time) {
+      const auto is_unchanged = [&] { return last_write_time(path, error) == write_time; };
+      if (is_unchanged() && is_removable(path) && is_unchanged()) {
         remove_file(path);
       }
     }
@@ -219,8 +225,29 @@ void remove_abandoned_git_locks(const GitDirectory& directory) {
   });
 }
 
-void force_remove_git_locks(const GitDirectory& directory) {
-  remove_unchanged_locks(list_git_locks(directory), [](const Path& /*path*/) { return true; });
+void force_remove_git_locks(const GitDirectory& directory,
+                            absl::FunctionRef<void(std::string_view)> warn) {
+  const std::vector<Path> paths = list_git_locks(directory);
+  const Deadline deadline = get_deadline_after(kLockTimeout);
+  remove_unchanged_locks(paths, [&](const Path& path) {
+    if (!is_index_lock(path)) {
+      return true;  // Its holder fails, and changes nothing.
+    }
+    // `git commit PATH` holds two, and names only one to its hooks.
+    std::vector<Path> lock_paths = {path};
+    std::ranges::copy_if(paths, std::back_inserter(lock_paths), [&](const Path& other_path) {
+      return is_index_lock(other_path) && other_path.parent_path() == path.parent_path();
+    });
+    // A holder cannot be identified between two of its hooks, so any running Git gets time to end.
+    poll_until(
+        [&] {
+          return !exists(path) ||
+                 (!is_git_running(directory) && list_lock_holders(lock_paths).empty());
+        },
+        deadline - Clock::now(), kProcessPollInterval);
+    kill_lock_holders(lock_paths, warn);
+    return true;
+  });
 }
 
 void remove_stale_locks(const GitDirectory& directory) {

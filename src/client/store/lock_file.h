@@ -8,6 +8,8 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "client/store/git_directory.h"
@@ -42,11 +44,13 @@ class LockSet {
 void remove_stale_locks(const GitDirectory& directory);
 
 // Removes the lock files that Git has made in the repository and its submodules, and that do not
-// change within a second. Nothing proves that their process is dead: the caller must know.
-void force_remove_git_locks(const GitDirectory& directory);
+// change within a second. If a Git process still holds that of an index after a few more seconds,
+// it is killed first (lock_holders.h). The locks that belong to another worktree stay.
+void force_remove_git_locks(const GitDirectory& directory,
+                            absl::FunctionRef<void(std::string_view)> warn);
 
 // The same, but only this user's locks, and only while no Git process runs in the repository. It
-// never removes the lock of the index of `directory` itself.
+// kills none, and never removes the lock of the index of `directory` itself.
 void remove_abandoned_git_locks(const GitDirectory& directory);
 
 }  // namespace weir::client

@@ -424,7 +424,13 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   const GitDirectory& directory = repository_.get_directory();
   directory.check_not_moved();
   if (options.is_forced) {
-    remove_file(Path(repository_.get_index_path()).concat(".lock"));
+    if (const Path lock_path = Path(repository_.get_index_path()).concat(".lock");
+        is_regular_file(symlink_status(lock_path))) {
+      force_remove_git_locks(
+          directory, [this](std::string_view message) { fetcher_.get_progress().warn(message); });
+    } else {
+      remove_file(lock_path);
+    }
     complete_head_move(repository_, fetcher_.get_progress(),
                        get_mount_status(repository_).checkout());
     warn_of_recovered_files(repository_, fetcher_.get_progress());

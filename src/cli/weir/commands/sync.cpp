@@ -50,16 +50,29 @@ void run_sync(Arguments& arguments, Console& console) {
     client::check_case_not_ignored(repository.get_directory(), repository.get_config());
   }
   client::ObjectFetcher fetcher(repository, console.get_progress());
+  // It needs the workspace's lock, since another weir command may be running Git.
+  const auto remove_git_locks = [&] {
+    client::force_remove_git_locks(repository.get_directory(), [&](std::string_view message) {
+      console.get_progress().warn(message);
+    });
+    repository.get_refs().remove_empty_refs();
+  };
+  bool has_removed_locks = false;
   if (arguments.sync.is_forced) {
     repository.disable_hooks();
-    client::force_remove_git_locks(repository.get_directory());
-    repository.get_refs().remove_empty_refs();
+    if (const auto lock = client::try_lock_workspace(repository.get_directory())) {
+      remove_git_locks();  // A WorkspaceLock may write the configuration.
+      has_removed_locks = true;
+    }
   }
   std::optional<client::FlushMarker> marker;  // A deferred flush starts after all other writes.
   const client::SyncResult result = [&] {
     const client::WorkspaceLock lock(repository, fetcher,
                                      arguments.sync.is_forced ? client::LockPurpose::force_checkout
                                                               : client::LockPurpose::change);
+    if (arguments.sync.is_forced && !has_removed_locks) {
+      remove_git_locks();
+    }
     if (!arguments.sync.revision || !arguments.sync.selection) {
       client::check_clone_checked_out(repository);
     }
