@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -18,6 +19,7 @@ namespace weir::client {
 namespace {
 
 constexpr size_t kBlockBytes = 4 * kKibibyte;
+constexpr std::string_view kOmissionComment = "# weir omitted a credential here.\n";
 
 std::array<Path, 2> list_config_paths(const GitDirectory& directory) {
   return {directory.common_dir / "config", directory.git_dir / "config.worktree"};
@@ -63,16 +65,64 @@ bool may_hold_credential(const Bytes& content) {
   });
 }
 
+// Removes the user and the password of each URL in `line`.
+Bytes remove_url_users(Bytes line) {
+  constexpr std::string_view kSeparator = "://";
+  for (size_t start = line.find(kSeparator); start != line.npos;
+       start = line.find(kSeparator, start)) {
+    start += kSeparator.size();
+    const size_t end = line.rfind('@', line.find_first_of("/ \t\"\n", start));
+    if (end != line.npos && end >= start) {
+      line.erase(start, end + 1 - start);
+    }
+  }
+  return line;
+}
+
+// Returns the substitute of a `line` that may hold a credential, which is valid in its place.
+Bytes redact_line(const Bytes& line) {
+  Bytes redacted = remove_url_users(line);
+  if (!may_hold_credential(redacted)) {
+    return redacted;
+  }
+  // The later keys of a section must not join the previous one.
+  if (const size_t start = redacted.find_first_not_of(" \t"); redacted[start] == '[') {
+    const size_t last_quote = redacted.find('"') < redacted.find(']') ? redacted.find("\"]") : 0;
+    const Bytes header = redacted.substr(0, redacted.find(']', last_quote)) + "]\n";
+    return may_hold_credential(header) ? "[weir-omitted]\n" : header;
+  }
+  return "";
+}
+
+Bytes redact_credentials(const Bytes& content) {
+  if (!may_hold_credential(content)) {
+    return content;
+  }
+  Bytes result;
+  const std::vector<Bytes> lines = absl::StrSplit(content, '\n');
+  for (size_t index = 0; index < lines.size(); ++index) {
+    Bytes line = lines[index];
+    // An odd number of backslashes continues the line.
+    while (index + 1 < lines.size() && (line.size() - line.find_last_not_of('\\')) % 2 == 0) {
+      line.pop_back();
+      line += lines[++index];
+    }
+    line += index + 1 < lines.size() ? "\n" : "";
+    result += may_hold_credential(line) ? Bytes(kOmissionComment) + redact_line(line) : line;
+  }
+  return result;
+}
+
 void back_up_file(const GitDirectory& directory, const Path& path) {
   const Path backup_path = get_backup_path(path);
   const std::optional<Bytes> content = read_file_if_exists(path);
-  if (!content || may_hold_credential(*content)) {
+  if (!content) {
     if (std::error_code absent; exists(backup_path, absent)) {
       remove_file(backup_path);
     }
     return;
   }
-  const Bytes backup = read_boot_line() + *content;
+  const Bytes backup = read_boot_line() + redact_credentials(*content);
   if (!is_certainly_damaged(path, *content) && read_file_if_exists(backup_path) != backup) {
     directory.check_not_moved();
     StagedFile staged(directory.get_weir_directory() / "locks", S_IRUSR | S_IWUSR);
@@ -98,7 +148,8 @@ std::optional<Bytes> find_replacement(const Path& path) {
     return std::nullopt;
   }
   Bytes saved = backup->substr(backup->find('\n') + 1);
-  const bool is_truncated = content.size() < saved.size() && !backup->starts_with(read_boot_line());
+  const bool is_truncated = !is_damaged && redact_credentials(content).size() < saved.size() &&
+                            !backup->starts_with(read_boot_line());
   return is_damaged || is_truncated ? std::optional(std::move(saved)) : std::nullopt;
 }
 
@@ -114,10 +165,13 @@ void restore_file(const GitDirectory& directory, const Path& path) {
     write_file(damaged_path, read_file(path), S_IRUSR | S_IWUSR);
     locks.replace_file(path, *content);
     back_up_file(directory, path);
-    fmt::print(stderr,
-               "weir: warning: {} was damaged, as by a power loss, and was restored as the last "
-               "weir command saw it; repeat any later change. The damaged file is {}\n",
-               quote_text(path.native()), quote_text(damaged_path.native()));
+    fmt::print(
+        stderr,
+        "weir: warning: {} was damaged, as by a power loss, and was restored as the last "
+        "weir command saw it; repeat any later change{}. The damaged file is {}\n",
+        quote_text(path.native()),
+        content->find(kOmissionComment) == Bytes::npos ? "" : ", and add its credentials again",
+        quote_text(damaged_path.native()));
   }
 }
 

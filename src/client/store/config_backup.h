@@ -11,8 +11,8 @@
 
 namespace weir::client {
 
-// Updates the durable backups of `config` and of the worktree's `config.worktree`. A file that may
-// hold a credential has none, since the backup would outlive its removal. It ignores I/O errors.
+// Updates the durable backups of `config` and of the worktree's `config.worktree`. They omit what
+// may be a credential, since they would outlive its removal. It ignores I/O errors.
 void back_up_config(const GitDirectory& directory);
 
 // Restores each damaged file of the worktree at `git_dir` that has a backup and belongs to this
