@@ -19,6 +19,8 @@ An identity has 1,000 pins. A refused request is halved until its parts fit or h
 Tags get at most 800 pins, newest commit first, so that they leave room for branches that are made later. Whatever stays unpinned is named in a warning, and blobs are downloaded instead.
 
 Git keeps no record of whether a tag was fetched or made here, and the ledger forgets a deleted one. So a user's tag on an old commit can lose against 800 newer ones.
+A test showed that with 900 build tags along one deleted branch, which one pin covers. Beyond 800, the commits that no other tag reaches now come first, and the others are not reported once all of those are pinned. Finding them reads the whole history at each such renewal.
+More than 800 unrelated commits still pass the documented quota, and the command names them.
 
 ## Looked at and left
 Membership in a promisor pack also lets `weir sync --force ID` skip the server, and silences the warning about an abandoned detached HEAD. Both ask only whether the commit came from the server. A forced sync to an expired commit fails on its first absent blob.

@@ -347,6 +347,22 @@ def test_deleted_server_tags_leave_room_for_the_pins_of_branches(origin, topic):
     assert read_ledger_pins(workspace) == pins
 
 
+def test_a_chain_of_deleted_server_tags_leaves_room_for_an_older_tag(origin, topic):
+    workspace, tip = topic
+    workspace.run("tag", "mine", tip)
+    names = [f"refs/tags/build-{index}" for index in range(900)]
+    stream = "".join(
+        f"commit {name}\ncommitter T <t@example.com> {2 * 10**9 + index} +0000\ndata 0\n"
+        f"from {names[index - 1] if index else tip + '~2'}\n"
+        for index, name in enumerate(names)
+    )
+    origin.source.run("fast-import", "--quiet", stdin=stream)
+    origin.push("refs/tags/*")
+    workspace.run_weir("fetch")
+    origin.push(":topic", *(f":{name}" for name in names))
+    assert {tip, workspace.resolve_revision(names[-1])} <= get_pinned_ids(workspace)
+
+
 def test_evict_waits_for_a_command_in_another_worktree(origin, tmp_path):
     origin.commit({"file": "1"})
     workspace = origin.clone()

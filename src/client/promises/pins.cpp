@@ -262,6 +262,38 @@ void remove_reachable_bases(git::HashAlgorithm algorithm, Remote& remote, LocalW
   work.tag_bases = find_unreachable_objects(algorithm, remote, work.tag_bases);
 }
 
+// Moves those of `commits` to the end that another of them reaches, and returns the number of the
+// others. The order within each part stays.
+size_t move_ancestors_last(const ObjectStore& objects, IdList& commits) {
+  absl::flat_hash_set<git::ObjectId> ancestors;
+  for (IdList pending = commits; !pending.empty();) {
+    const std::optional<git::Object> commit = objects.try_read(pending.back());
+    pending.pop_back();
+    if (commit) {
+      std::ranges::copy_if(git::parse_commit(objects.get_algorithm(), commit->data).parents,
+                           std::back_inserter(pending),
+                           [&](const git::ObjectId& id) { return ancestors.insert(id).second; });
+    }
+  }
+  const auto is_tip = [&](const git::ObjectId& id) { return !ancestors.contains(id); };
+  return std::ranges::stable_partition(commits, is_tip).begin() - commits.begin();
+}
+
+// A pin also keeps the ancestors of its commit, so those come last if not all `commits` fit.
+PinOutcome pin_tagged_commits(const ObjectStore& objects, Remote& remote, IdList commits) {
+  const size_t tip_count = commits.size() > kMaxPinnedTagCommits
+                               ? move_ancestors_last(objects, commits)
+                               : commits.size();
+  const auto end = commits.begin() + std::ssize(commits | std::views::take(kMaxPinnedTagCommits));
+  PinOutcome outcome = pin_within_quota(objects.get_algorithm(), remote, {commits.begin(), end});
+  outcome.refused_ids.insert(outcome.refused_ids.end(), end, commits.end());
+  if (std::ranges::equal(outcome.pinned.ids | std::views::take(tip_count),
+                         commits | std::views::take(tip_count))) {
+    outcome.refused_ids.clear();
+  }
+  return outcome;
+}
+
 // Leaves the ledger to the caller. The requests are in the order of priority, and no refusal keeps
 // a later one from being sent.
 PinOutcome request_pins_for_work(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -305,10 +337,8 @@ PinOutcome request_pins_for_work(LocalRepository& repository, ObjectFetcher& fet
     outcome.add(blob_outcome);
   }
 
-  const auto tags_end =
-      work.tag_bases.begin() + std::ssize(work.tag_bases | std::views::take(kMaxPinnedTagCommits));
-  outcome.add(pin_within_quota(algorithm, remote, {work.tag_bases.begin(), tags_end}));
-  outcome.refused_ids.insert(outcome.refused_ids.end(), tags_end, work.tag_bases.end());
+  run_step(
+      [&] { outcome.add(pin_tagged_commits(repository.get_objects(), remote, work.tag_bases)); });
 
   IdList logged = find_unreachable_objects(algorithm, remote, work.reflog_bases);
   logged.resize(std::min(logged.size(), kMaxPinnedReflogCommits));
