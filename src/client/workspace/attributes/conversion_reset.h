@@ -1,0 +1,17 @@
+#pragma once
+
+#include "client/store/git_directory.h"
+#include "client/transport/progress.h"
+
+namespace weir::client {
+
+// Gives info/attributes, and the repository's own keys that decide the bytes of its files, the
+// values that a new clone has. It keeps the old ones in the Git directory, and warns.
+//
+// A filter driver that no other scope defines stays, since its files would be left as stored. A
+// linked worktree changes nothing, since it shares these settings with the main one.
+//
+// Returns whether anything has changed.
+bool reset_conversion_settings(const GitDirectory& directory, Progress& progress);
+
+}  // namespace weir::client

@@ -1,0 +1,156 @@
+"""A forced sync meets a running Git, or the settings of an earlier job."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+from support.mounts import get_git_directory
+from support.programs import get_binary_directory, make_environment
+from support.waiting import wait_until
+from support.workspaces import Workspace, make_link, make_submodule
+
+pytestmark = pytest.mark.usefixtures("daemon")
+
+CLEANING_SYNC = ("sync", "--force", "--clean", "--clean-ignored")
+
+
+@pytest.fixture(params=[(), ("--virtual",)], ids=["real", "virtual"])
+def kind(request):
+    return request.param
+
+
+def write_hook(workspace, command):
+    hook = get_git_directory(workspace) / "hooks/pre-commit"
+    hook.parent.mkdir(exist_ok=True)
+    hook.write_text(f"#!/bin/sh\n{command}\n")
+    hook.chmod(0o755)
+
+
+@contextlib.contextmanager
+def start_blocked_git(workspace, tmp_path, *arguments):
+    """Git waits in its hook or its filter driver until the end of the block, and then ends."""
+    command = f"touch {tmp_path}/started; until [ -e {tmp_path}/released ]; do sleep .05; done"
+    write_hook(workspace, command)
+    settings = ["user.name=T", "user.email=t@example.com", f"filter.wait.clean={command}; cat"]
+    options = [word for setting in settings for word in ("-c", setting)]
+    process = subprocess.Popen(
+        [workspace.git.program, *options, *arguments], cwd=workspace.path, env=make_environment()
+    )
+    try:
+        wait_until((tmp_path / "started").exists, "Git waits")
+        yield process
+    finally:
+        (tmp_path / "released").touch()
+        process.wait()
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [("commit", "-am", "Edit"), ("commit", "-m", "Edit", "file"), ("add", "new.wait")],
+    ids=["all", "partial", "add"],
+)
+def test_a_forced_sync_ends_the_git_that_holds_the_index(origin, kind, tmp_path, arguments):
+    commit = origin.commit({"file": "1", "other": "1", ".gitattributes": "*.wait filter=wait\n"})
+    workspace = origin.clone(*kind)
+    for name in ("file", "new.wait"):
+        (workspace.path / name).write_text("edit")
+    with start_blocked_git(workspace, tmp_path, *arguments) as process:
+        result = workspace.run_weir("sync", "--force", "--clean")
+    assert workspace.resolve_revision() == commit
+    assert workspace.get_git_status() == []
+    assert process.returncode == -signal.SIGKILL
+    assert f"killed Git process {process.pid}" in result.stderr
+
+
+def test_a_forced_sync_ends_the_git_of_a_submodule(git, origin, library, tmp_path):
+    workspace = origin.clone("--recurse-submodules")
+    submodule = Workspace(git, workspace.path / "lib")
+    (submodule.path / "file").write_text("edit")
+    with start_blocked_git(submodule, tmp_path, "commit", "-am", "Edit"):
+        workspace.run_weir("sync", "--force")
+    assert workspace.get_git_status() == []
+
+
+def test_a_forced_sync_spares_the_git_of_the_main_worktree(git, origin, tmp_path):
+    commit = origin.commit({"file": "1", "other": "1"})
+    workspace = origin.clone()
+    workspace.run("worktree", "add", "--detach", tmp_path / "linked")
+    (workspace.path / "file").write_text("edit")
+    with start_blocked_git(workspace, tmp_path, "commit", "-am", "Edit") as process:
+        Workspace(git, tmp_path / "linked").run_weir("sync", "--force", commit)
+    assert process.returncode == 0
+    assert workspace.get_output("diff", "--name-status", commit, "HEAD") == "M\tfile"
+
+
+def test_a_forced_sync_spares_a_git_that_holds_no_lock(origin, tmp_path):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    (workspace.path / "file").write_text("edit")
+    with start_blocked_git(workspace, tmp_path, "hook", "run", "pre-commit") as process:
+        (workspace.path / ".git/index.lock").touch()
+        workspace.run_weir("sync", "--force")
+    assert process.returncode == 0 and workspace.get_git_status() == []
+
+
+def test_a_forced_sync_in_the_hook_of_a_commit_is_refused(origin, tmp_path):
+    commit = origin.commit({"file": "1", "other": "1"})
+    workspace = origin.clone()
+    write_hook(workspace, f"{get_binary_directory()}/weir sync --force; echo $? >{tmp_path}/code")
+    (workspace.path / "file").write_text("edit")
+    workspace.run("commit", "-am", "Edit")
+    assert (tmp_path / "code").read_text() == "3\n"
+    assert workspace.get_output("diff", "--name-status", commit, "HEAD") == "M\tfile"
+
+
+@pytest.mark.parametrize("setting", ["attributes", "keys", "worktree-keys"])
+def test_a_cleaning_sync_resets_the_conversions_of_an_earlier_job(
+    git, origin, library, kind, setting
+):
+    gitlink = make_submodule(library.commit({"file": "text\n"}))
+    origin.commit({"file": "text\n", "link": make_link("file"), "lib": gitlink})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    repositories = [workspace, Workspace(git, workspace.path / "lib")]
+    for repository in repositories:
+        if setting == "attributes":
+            (get_git_directory(repository) / "info").mkdir(exist_ok=True)
+            (get_git_directory(repository) / "info/attributes").write_text("file eol=crlf\n")
+        else:
+            repository.run("config", "extensions.worktreeConfig", str(setting != "keys"))
+            scope = "--local" if setting == "keys" else "--worktree"
+            repository.run("config", scope, "core.autocrlf", "true")
+            repository.run("config", scope, "core.symlinks", str(bool(kind)))  # A mount needs it.
+        (repository.path / "file").unlink()
+        repository.run("restore", "file")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert [(each.path / "file").read_bytes() for each in repositories] == [b"text\r\n"] * 2
+
+    assert "as in a new clone" in workspace.run_weir(*CLEANING_SYNC).stderr
+    for repository in repositories:
+        assert (repository.path / "file").read_bytes() == b"text\n"
+        assert "crlf" in next(get_git_directory(repository).glob("weir-replaced-*")).read_text()
+    assert os.readlink(workspace.path / "link") == "file"
+    assert "as in a new clone" not in workspace.run_weir(*CLEANING_SYNC).stderr
+    assert workspace.get_git_status() == []
+
+
+def test_a_cleaning_sync_keeps_the_template_and_a_driver_without_substitute(origin, tmp_path):
+    (tmp_path / "template/info").mkdir(parents=True)
+    (tmp_path / "template/info/attributes").write_text("a filter=shared\nb filter=own\n")
+    (tmp_path / "config").write_text('[filter "shared"]\nsmudge = tr a-z A-Z\nclean = tr A-Z a-z\n')
+    env = {
+        "GIT_CONFIG_GLOBAL": str(tmp_path / "config"),
+        "GIT_TEMPLATE_DIR": str(tmp_path / "template"),
+    }
+    origin.commit({"README": ""})
+    workspace = origin.clone(env=env)
+    workspace.run("config", "filter.shared.smudge", "cat")
+    workspace.run("config", "filter.own.smudge", "tr a-z A-Z")
+    workspace.run("config", "filter.own.clean", "tr A-Z a-z")
+    origin.commit({"a": "text", "b": "text"})
+    workspace.run_weir("sync", env=env)
+    assert (workspace.path / "a").read_text() == "text"
+    (workspace.path / ".git/info/attributes").write_text("")
+    workspace.run_weir(*CLEANING_SYNC, env=env)
+    assert (workspace.path / "a").read_text() == (workspace.path / "b").read_text() == "TEXT"
