@@ -1,9 +1,11 @@
 """Saves, power losses and evictions in the steps for which a workspace relies on stock Git."""
 
+import mmap
 import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from support import run_command, run_weir
@@ -323,6 +325,73 @@ def test_no_backup_of_the_configuration_holds_a_credential(origin, key, value):
     workspace.run("config", "--unset", key)
     files = [path for path in (workspace.path / ".git").rglob("*") if path.is_file()]
     assert not [path for path in files if b"hunter2" in path.read_bytes()]
+
+
+def test_a_configuration_with_credentials_is_restored_without_them(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    expected_lines = workspace.get_output("config", "--local", "--list").splitlines()
+    path = workspace.path / ".git/config"
+    with path.open("a") as file:
+        file.write(
+            "[http] extraHeader = A: \\\n hunter2\n lowSpeedTime = 9\n"
+            '[url "https://a:hunter2@b/c"]\n insteadOf = d:\n'
+            '[remote "b"] proxy = a:hunter2@b\n url = https://hunter2@b/c\n'
+        )
+    expected_lines += [
+        "http.lowspeedtime=9",
+        "url.https://b/c.insteadof=d:",
+        "remote.b.url=https://b/c",
+    ]
+    workspace.run_weir("status")
+    path.write_bytes(b"")
+    origin.commit({"file": "2"})
+    assert "add its credentials again" in workspace.run_weir("sync").stderr
+    assert workspace.get_output("config", "--local", "--list").splitlines() == expected_lines
+    assert "hunter2" not in path.read_text()
+    assert (workspace.path / "file").read_text() == "2"
+
+
+@needs_mounts
+@pytest.mark.parametrize("writer", ["descriptor", "mapping"])
+def test_a_writer_is_found_on_a_file_system_without_leases(origin, tmp_path, writer):
+    origin.commit({"file": "old"})
+    workspace = Workspace(origin.git, tmp_path / "disk/workspace")
+    with mount("none", tmp_path / "disk", "-t", "ramfs"):
+        # It reports no free space, so only a sync that removes files can run.
+        shutil.copytree(origin.clone().path, workspace.path, symlinks=True)
+        origin.commit({"file": None})
+        with open(workspace.path / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            if writer == "descriptor":
+                mapping.close()
+            else:
+                # mmap.mmap() keeps a duplicate of the descriptor.
+                file.close()
+                for link in Path("/proc/self/fd").iterdir():
+                    if link.resolve() == workspace.path / "file":
+                        with open(os.devnull, "rb") as null:
+                            os.dup2(null.fileno(), int(link.name))
+            result = workspace.run_weir("sync", check=False)
+            assert result.returncode == EXIT_CONFLICT and "writing" in result.stderr
+        with open(workspace.path / "file", "rb"):
+            workspace.run_weir("sync")
+        assert not (workspace.path / "file").exists()
+
+
+@pytest.mark.parametrize("command", ["clone", "sync"])
+def test_a_save_during_a_first_checkout_is_kept(origin, tmp_path, command):
+    path = tmp_path / "workspace"
+    path.mkdir()
+    if command == "sync":
+        run_weir("clone", origin.url, path)
+    origin.commit({".gitattributes": "*.up filter=upper\n", "a.up": "new\n", "b.up": "new\n"})
+    smudge = "[ %f = b.up ] || echo mine >b.up; tr a-z A-Z"
+    (tmp_path / "config").write_text(f'[filter "upper"]\nsmudge = "{smudge}"\n')
+    arguments = ["clone", origin.url, "."] if command == "clone" else ["sync"]
+    result = run_weir(*arguments, cwd=path, env={"GIT_CONFIG_GLOBAL": str(tmp_path / "config")})
+    assert "b.up" in result.stderr
+    assert (path / "a.up").read_text() == "NEW\n"
+    assert (path / "b.up").read_text() == "mine\n"
 
 
 @needs_mounts

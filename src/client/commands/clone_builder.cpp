@@ -164,7 +164,7 @@ CheckoutResult CloneBuilder::fetch_and_check_out(LocalRepository& repository,
   if (!is_disposable || !target_ || options_.depth != 0 || !omits_blobs(options_.filter) ||
       checks_fetched_objects(repository.get_config())) {
     fetch_refs(repository, fetcher);
-    return check_out_target(repository, fetcher);
+    return check_out_target(repository, fetcher, kind);
   }
   ConcurrentCheckoutResult result = check_out_during_fetch(
       repository.get_directory(), {branch_, target_}, options_.selection,
@@ -174,7 +174,8 @@ CheckoutResult CloneBuilder::fetch_and_check_out(LocalRepository& repository,
       });
   result_.statistics += result.statistics;
   repository.get_objects().refresh();
-  return result.checkout ? std::move(*result.checkout) : check_out_target(repository, fetcher);
+  return result.checkout ? std::move(*result.checkout)
+                         : check_out_target(repository, fetcher, kind);
 }
 
 // A clone whose submodules have failed stays resumable while its user works in it.
@@ -221,12 +222,14 @@ std::vector<ConfigChange> CloneBuilder::get_shallow_settings(const std::string& 
       {"weir.depth", {std::to_string(options_.depth)}}};
 }
 
-CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository,
-                                              ObjectFetcher& fetcher) const {
+CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository, ObjectFetcher& fetcher,
+                                              WorkTreeKind kind) const {
   if (target_ && !repository.read_head().commit) {
-    return check_out(
-        repository, fetcher, {{branch_, peel_to_commit(repository, fetcher, *target_)}},
-        {.selection = options_.selection, .flush_mode = result_.flush_marker->get_mode()});
+    return check_out(repository, fetcher,
+                     {{branch_, peel_to_commit(repository, fetcher, *target_)}},
+                     {.selection = options_.selection,
+                      .flush_mode = result_.flush_marker->get_mode(),
+                      .is_private = kind == WorkTreeKind::staging});
   }
   // The first checkout has written the selection, and the user may have changed it since.
   // The tag may have moved since an interrupted clone, or the name may mean another ref now.

@@ -39,7 +39,8 @@ class CloneBuilder {
                                      WorkTreeKind kind);
   void check_head_not_switched(LocalRepository& repository, ObjectFetcher& fetcher) const;
   void fetch_refs(LocalRepository& repository, ObjectFetcher& fetcher) const;
-  CheckoutResult check_out_target(LocalRepository& repository, ObjectFetcher& fetcher) const;
+  CheckoutResult check_out_target(LocalRepository& repository, ObjectFetcher& fetcher,
+                                  WorkTreeKind kind) const;
 
   const CloneOptions& options_;
   const Config& user_config_;

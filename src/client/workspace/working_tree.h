@@ -25,6 +25,8 @@ struct CheckoutOptions {
   FlushMode flush_mode = FlushMode::wait;  // Any other needs a FlushMarker. A mount ignores it.
   // The result of read_dirty_bytes() when the command began. Unset reads it at the checkout.
   std::optional<uint64_t> initial_dirty_bytes;
+  // No other program uses the directory, as the hidden one of a clone, so no save is protected.
+  bool is_private = false;
 };
 
 struct CheckoutResult {

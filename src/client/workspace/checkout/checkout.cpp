@@ -98,8 +98,9 @@ class Checkout {
         options_(get_plan_options()),
         blobs_(repository, fetcher, tree_.root, options_, old_cone) {}
 
-  CheckoutResult run(ByteView sparse_settings, CleanMode clean_mode) {
-    cleans_ = clean_mode != CleanMode::none;
+  CheckoutResult run(ByteView sparse_settings, const CheckoutOptions& options) {
+    cleans_ = options.clean_mode != CleanMode::none;
+    is_private_ = options.is_private;
     // The download runs without the index lock, so Git stays usable during it.
     const StatData index_identity = get_file_identity(repository_.get_index_path());
     prepare();
@@ -129,7 +130,8 @@ class Checkout {
     return get_result();
   }
 
-  CheckoutResult run_without_intent() {
+  CheckoutResult run_without_intent(bool is_private) {
+    is_private_ = is_private;
     prepare();
     const CheckoutContext context = create_context(LocalWorkPolicy::protect);
     inspect(context);
@@ -151,7 +153,7 @@ class Checkout {
     }
     lock_index();
     recover_temporary_files(tree_.root, plan_.changes, progress_);
-    run_without_intent();
+    run_without_intent(/*is_private=*/false);
   }
 
   void recover() {
@@ -356,7 +358,7 @@ class Checkout {
             tree_.get_checkout_attributes(plan_.index, old_index_),
             policy,
             !keeps_blobs_,
-            !intent_.old_head.commit,
+            is_private_,
             cleans_,
             options_.head_tree};
   }
@@ -563,6 +565,7 @@ class Checkout {
   std::vector<AttributeChange> attribute_changes_;
   std::optional<std::string> full_index_error_;  // Why the plan fell back to a sparse index.
   bool cleans_ = false;
+  bool is_private_ = false;
   bool is_recovery_ = false;
   bool is_streamed_ = false;  // Files are written as their blobs arrive.
 };
@@ -598,7 +601,7 @@ CheckoutResult check_out(LocalRepository& repository, ObjectFetcher& fetcher,
   try {
     return Checkout(repository, fetcher, intent, tree, cone, options.flush_mode,
                     options.initial_dirty_bytes)
-        .run(sparse_settings, options.clean_mode);
+        .run(sparse_settings, options);
   } catch (const AbandonedCheckoutError& error) {
     undo_checkout(repository, fetcher, read_intent(repository.get_directory()).value());
     throw Error(error.get_code(), "the checkout was undone, because {}", error.what());
@@ -614,7 +617,7 @@ CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetc
       .sparse = resolve_sparse_state(repository, fetcher, tree, std::nullopt, selection)};
   intent.changes_sparse_state = intent.sparse != SparseState();
   return Checkout(repository, fetcher, std::move(intent), tree, {}, flush_mode)
-      .run_without_intent();
+      .run_without_intent(/*is_private=*/true);
 }
 
 void write_submodule_tree(LocalRepository& repository, Progress& progress,

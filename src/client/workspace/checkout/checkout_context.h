@@ -22,11 +22,11 @@ struct CheckoutContext {
   const Attributes new_attributes;
   const LocalWorkPolicy policy;
   const bool may_recover_online;  // The user has chosen not to keep blobs.
-  const bool is_first_checkout;   // No file of a commit is checked out yet.
+  const bool is_private;          // No other program uses the directory.
   const bool cleans;              // The untracked files and repositories are removed afterwards.
   const std::optional<git::ObjectId> head_tree;  // Of the old commit, to which an undo returns.
 
-  bool protects_saves() const { return policy != LocalWorkPolicy::discard && !is_first_checkout; }
+  bool protects_saves() const { return policy != LocalWorkPolicy::discard && !is_private; }
   bool follows_interruption() const {
     return policy == LocalWorkPolicy::recover || policy == LocalWorkPolicy::undo;
   }

@@ -106,7 +106,7 @@ bool FileRemover::try_remove_unedited_file(const Directory& directory,
   if (!status) {
     return true;
   }
-  const WriteGuard guard(directory, name, *status, context_.tree.lease_support);
+  const WriteGuard guard(directory, name, *status, context_.tree.lease_support, writers_);
   // The removal of another hard link, for one, changes the stat data and not the content.
   const auto has_old_version = [&] {
     return change.old_record && !S_ISDIR(status->st_mode) &&

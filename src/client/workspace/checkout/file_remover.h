@@ -10,6 +10,7 @@
 #include "client/transport/progress.h"
 #include "client/workspace/checkout/checkout_context.h"
 #include "client/workspace/checkout/file_change.h"
+#include "client/workspace/files/writer_snapshot.h"
 
 namespace weir::client {
 
@@ -37,6 +38,7 @@ class FileRemover {
 
   const CheckoutContext& context_;
   Progress& progress_;
+  WriterSnapshot writers_;
 };
 
 }  // namespace weir::client

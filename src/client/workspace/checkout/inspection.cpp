@@ -105,7 +105,7 @@ class Inspector {
   DiskState inspect_file(FileChange& change, const DiskEntry& entry) {
     const DiskState state = inspect_content(change, entry);
     if (!is_forced() && state != DiskState::foreign &&
-        WriteGuard(entry.directory, entry.name, entry.status, context_.tree.lease_support)
+        WriteGuard(entry.directory, entry.name, entry.status, context_.tree.lease_support, writers_)
             .has_writer()) {
       conflicts_.push_back({std::string(entry.path), ConflictKind::open_for_writing});
       return DiskState::foreign;
@@ -212,6 +212,7 @@ class Inspector {
   const FileComparator new_files_;
   const std::optional<dev_t> rewritable_device_;
   const uid_t user_id_ = ::geteuid();
+  WriterSnapshot writers_;
   tbb::concurrent_vector<Conflict> conflicts_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/workspace/files/directory.h"
+#include "client/workspace/files/writer_snapshot.h"
 
 namespace weir::client {
 
@@ -9,10 +10,10 @@ namespace weir::client {
 // writing, or truncates it, waits.
 class WriteGuard {
  public:
-  // The guard is inactive, and reports no writer, unless `name` is a regular file that this user
-  // may lease. `status` is that of `name`, and `support` that of its file system.
+  // `status` is that of `name`, and `support` that of its file system. Where a lease is unavailable
+  // or misses mappings, the guard also reports the writers in `writers`, which do not wait.
   WriteGuard(const Directory& directory, const char* name, const struct stat& status,
-             LeaseSupport support);
+             LeaseSupport support, const WriterSnapshot& writers);
 
   // Whether a process had the file open for writing, or has tried to open it since.
   bool has_writer() const;
