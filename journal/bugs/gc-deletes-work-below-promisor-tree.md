@@ -24,7 +24,9 @@ Pins: the server's copy may have expired before the user made the work. Copying 
 commit, and nothing could ever prune it. `extensions.preciousObjects` also stops repacking and eviction.
 
 ## What remains
-An explicit `git prune`, `git gc --prune=DATE` or `git repack -ad` between the commit and the next renewal still deletes such blobs. `weir pin` renews at once.
+An explicit `git gc --prune=DATE` between the commit and the next renewal still deletes such blobs (`prune-deletes-commit-below-expired-tree`). `weir pin` renews at once.
+A plain `git prune` was thought to do so too, and kept the blob in that script: only `git gc` passes it `--exclude-promisor-objects`. `git repack -ad` was not run.
+Closing it needs a hook in `git commit` and `git stash`, which would displace the user's, or `extensions.preciousObjects`.
 A stock partial clone that was not adopted has neither protection.
 
 ## Cost

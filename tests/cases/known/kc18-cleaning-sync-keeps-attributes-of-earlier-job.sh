@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: a job writes .git/info/attributes, and the next one runs `weir sync --force --clean --clean-ignored`.
 # Expected: the files of a fresh clone. Failure: they have other line endings.
 # Control: the job writes nothing.
