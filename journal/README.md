@@ -173,8 +173,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A cancelled removal took effect again](bugs/cancelled-removal-takes-effect.md)
 - [A large chunked request never counted as received](bugs/chunked-request-never-received.md)
 - [A cleaning sync keeps repositories, pipes and directories outside the profile](bugs/clean-keeps-debris-outside-profile.md)
+- [A cleaning sync kept the conversions of an earlier job (fixed in part)](bugs/cleaning-sync-keeps-conversions.md)
 - [The cleanup after lost races starved a push of many refs](bugs/cleanup-starves-large-push.md)
 - [A clone fails if the node in its URL is dead and unknown, or removed](bugs/clone-from-removed-node.md)
+- [Garbage collection deleted the repaired base of a live delta](bugs/collection-deletes-repaired-base.md)
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
 - [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
@@ -217,6 +219,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Every forced sync fails on a socket or a long path that is in its way](bugs/forced-sync-fails-on-socket-or-long-path.md)
 - [A forced sync of a mount kept a wrong executable bit](bugs/forced-sync-keeps-executable-bit.md)
 - [A forced sync keeps Git LFS pointers](bugs/forced-sync-keeps-lfs-pointers.md)
+- [A forced sync removed the lock of a running `git commit -a`](bugs/forced-sync-removes-lock-of-running-git.md)
 - [The status forgot a lost object when all voters restarted](bugs/forgotten-damage.md)
 - [An edge forwarded writes to a voter that could not load the repository](bugs/forwarding-to-voter-that-cannot-load.md)
 - [The check of free space is too low](bugs/free-space-check-is-too-low.md)
@@ -246,6 +249,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A lagging voter served a rolled-back log, and the others then followed](bugs/lagging-voter-serves-rolled-back-log.md)
 - [Two lagging voters exchanged their old snapshots for ever](bugs/lagging-voters-exchange-snapshots.md)
 - [A late first token leaves two clusters (open)](bugs/late-first-token-leaves-two-clusters.md)
+- [oneTBB started a worker late, and a failed start ended the node](bugs/late-worker-ends-node.md)
 - [`git pull` failed on Git 2.56 when many files merged](bugs/lazy-fetch-of-stored-blobs.md)
 - [Damage in the leader's database kept a healthy voter out](bugs/leader-damage-keeps-voter-out.md)
 - [A later `text` rule overrode the migration guide's repair](bugs/lfs-attribute-repair-loses-to-later-rule.md)
@@ -266,9 +270,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An upgrade step left a lone voter without `((voters))`](bugs/lone-voter-without-voters.md)
 - [du on a full disk made every deletion fail](bugs/lookups-use-up-journal-reserve.md)
 - [The documented repair of a lost commit was refused](bugs/lost-commit-repair-is-refused.md)
-- [A lost object fails submits that do not need it (fixed in part)](bugs/lost-object-fails-other-submits.md)
+- [A lost object fails submits that do not need it](bugs/lost-object-fails-other-submits.md)
 - [One lost tree failed work that did not need it](bugs/lost-object-fails-other-work.md)
 - [A lost commit, tree or chunk list stops garbage collection (open)](bugs/lost-object-stops-collection.md)
+- [One lost object stopped the removal of a live voter](bugs/lost-object-stops-removal.md)
 - [Commits with very many parents exhausted the history index](bugs/many-parents-exhaust-history-index.md)
 - [Pushes of many refs exhausted every voter](bugs/many-refs-exhaust-voters.md)
 - [A store to a shared mapping was missed or lost in a mount](bugs/mapped-store-lost.md)
@@ -283,8 +288,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The migration guide's last step could not rewind the default branch](bugs/migration-cannot-rewind-default-branch.md)
 - [The removal of `index.sparse` looked at one worktree](bugs/migration-reads-one-worktree.md)
 - [Migration selected the wrong default branch](bugs/migration-selects-wrong-default-branch.md)
+- [A negated pattern made Git list a mount's outputs](bugs/negated-pattern-exposes-outputs.md)
 - [Nested JSON in a request crashed a voter](bugs/nested-json-crashes-voters.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
+- [Locks of other files made a large push fail](bugs/new-locks-starve-large-push.md)
 - [A delta or a tag that Git cannot parse was accepted](bugs/objects-that-git-cannot-parse.md)
 - [A voter with an image from before a recovery kept a rebooted cluster down](bugs/old-image-blocks-rejoin.md)
 - [A voter with a log from before a recovery, and no stored state, never rejoined](bugs/old-image-without-state.md)
@@ -312,6 +319,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [After a name had moved to another cluster, pushes went to the old one](bugs/push-reaches-old-cluster.md)
 - [A push got no keepalive while its read barrier waited](bugs/push-waits-for-barrier-without-keepalive.md)
 - [A push failed after a merge from a second partial remote](bugs/push-with-second-promisor.md)
+- [Plain pushes starve a long submit (open)](bugs/pushes-starve-long-submit.md)
 - [A queued push could wait for memory without limit](bugs/queue-waits-for-memory-without-limit.md)
 - [A quorum gap during a store outage suspended production](bugs/quorum-gap-in-store-outage-suspends-production.md)
 - [A quoted configuration key with a dot was accepted and ignored](bugs/quoted-configuration-key.md)
@@ -323,7 +331,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`recover` ranked a deposed leader above a voter with an acknowledged push](bugs/recover-ranks-deposed-leader-first.md)
 - [`recover` silently skipped etcd's log](bugs/recover-skips-log.md)
 - [One `weir admin ref restore` was applied twice](bugs/ref-restore-applied-twice.md)
-- [`weir admin ref restore` reverts a locked file (fixed in part)](bugs/ref-restore-ignores-lock.md)
+- [`weir admin ref restore` reverts a locked file](bugs/ref-restore-ignores-lock.md)
 - [`git fetch --refetch` fetches only new commits](bugs/refetch-fetches-only-new-commits.md)
 - [A refused read broke a mount's next offline start](bugs/refused-read-discards-saved-sizes.md)
 - [A refused transfer lost its age, and could starve](bugs/refused-transfer-starves.md)
@@ -332,6 +340,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [One reboot during a removal blocked every push](bugs/removal-blocks-promotion.md)
 - [A forced removal stopped all pushes while another voter was dead](bugs/removal-without-majority.md)
 - [`weir pin --remove` expired a commit at once](bugs/removed-pin.md)
+- [A sync failed on a submodule with a new name and URL, or with a damaged blob](bugs/renamed-submodule-and-damaged-blob.md)
 - [New bases at a full quota kept old pins from being renewed](bugs/renewals-lost-at-quota.md)
 - [A repeated command does not repair an interrupted one](bugs/repeated-command-does-not-repair.md)
 - [A repeated `weir lock` reported a conflict and kept locks](bugs/repeated-lock-conflict-keeps-locks.md)
@@ -354,10 +363,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A resumed clone reset the profile](bugs/resumed-clone-resets-profile.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
-- [A merged edit branch is not protected again after the trunk is rewound (open)](bugs/rewound-trunk-forgets-edit-branch.md)
+- [A merged edit branch is not protected again after the trunk is rewound](bugs/rewound-trunk-forgets-edit-branch.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
 - [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
+- [Saves that raced a first checkout, or had no lease to protect them (fixed in part)](bugs/saves-that-race-a-sync.md)
 - [A second recovery with no option resumed suspended voters](bugs/second-recovery-resumes-old-voters.md)
 - [A shallow fetch stayed with a node that had lost its quorum](bugs/shallow-fetch-does-not-leave-partitioned-node.md)
 - [A shallow `git fetch` does not retry](bugs/shallow-fetch-does-not-retry.md)
@@ -365,6 +375,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A `--shallow-since` clone could not be unshallowed](bugs/shallow-since-names-unsent-commit.md)
 - [A silent server held a read far beyond weir.retryTimeout](bugs/silent-server-exceeds-retry-timeout.md)
 - [The advice after a failed driver in a submodule named no repository](bugs/skip-filter-advice-in-submodule.md)
+- [A sync failed on a base tree that the server had lost](bugs/slice-needs-lost-base-tree.md)
 - [One slow clock revived an expired token](bugs/slow-clock-revives-expired-token.md)
 - [A slow object store refused changes of members](bugs/slow-store-refuses-member-changes.md)
 - [Slow syncs on every voter stopped ref reads](bugs/slow-syncs-stop-reads.md)
@@ -380,13 +391,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`weir status` in a mount read every tree outside the profile](bugs/status-expands-sparse-index.md)
 - [`weir status` in a mount called lstat for every file](bugs/status-in-mount-stats-every-file.md)
 - [The fault `store-hung` failed when its threads started late](bugs/store-hung-starts-late.md)
-- [A long outage of the object store ends a response (open)](bugs/store-outage-ends-response.md)
+- [A long outage of the object store ended a response (fixed in part)](bugs/store-outage-ends-response.md)
 - [A stop during git gc prevented the next mount](bugs/stray-git-directory-blocks-mount.md)
 - [`weir submit` acknowledged a commit that it never sent](bugs/submit-acknowledged-without-push.md)
 - [A submit is refused for an imported path that a push may carry](bugs/submit-refuses-published-unportable-path.md)
 - [A filter driver in a submodule got no credential from `WEIR_TOKEN`](bugs/submodule-driver-lacks-token.md)
 - [A sync fails when a submodule replaces a directory with a file](bugs/submodule-file-replaces-directory.md)
 - [The repair of a submodule's object sent `WEIR_TOKEN` to another cluster](bugs/submodule-repair-leaks-token.md)
+- [A failed update leaves a submodule with files of two commits (open)](bugs/submodule-stays-half-updated.md)
 - [A paused voter failed the sync of a submodule with a rewritten URL](bugs/submodule-with-rewritten-url-fails-after-pause.md)
 - [Submodules on the workspace's cluster do not fail over](bugs/submodules-do-not-fail-over.md)
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)
@@ -422,4 +434,4 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A resumed watch of HEAD skipped updates of the former default branch](bugs/watch-of-head-skips-updates.md)
 - [Limits of a workspace that were examined and stay (open)](bugs/workspace-limits-left-open.md)
 - [`weir push` and `weir add` exit with the wrong code](bugs/wrong-exit-codes-of-push-and-add.md)
-- [A mount saved a wrong size for ever](bugs/wrong-size-is-saved.md)
+- [A mount kept a wrong size](bugs/wrong-size-is-saved.md)
