@@ -31,4 +31,10 @@ One more connection and TLS handshake for each push by stock Git, and two above 
 
 Tests: `test_write_outcomes.py`; `tests/cases/connectors/resent-push-of-stock-git-*.sh`.
 
-`resent-push-behind-keepalive-proxy.sh` shows what remains, and is expected to fail. The second request equals a deliberate one byte for byte, and Git returns no value that a server chooses, so no fix is known.
+## Behind a proxy that keeps connections alive
+
+If somebody had pushed on top, the resend was still called rejected. Now a push without a nonce is answered "may or may not have taken effect" if its old value is stale, and the same identity has made the same update
+within the last 10,000 ids of the state. Success would be wrong if that was another push. A first version did this for any rejection, which would have hidden a lock's refusal of a deliberate second push after a restoration.
+`test_resent_push_succeeds_and_takes_effect_once` had asserted the rejection; it now asserts this answer, and the rejection of a different stale push. The cost is a scan of those changes for each stale push by stock Git.
+
+A deleted branch still comes back: `resent-push-behind-keepalive-proxy.sh` is expected to fail. The second request equals a deliberate one byte for byte, and Git returns no value that a server chooses, so no fix is known.

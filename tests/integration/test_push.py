@@ -96,7 +96,13 @@ def test_resent_push_succeeds_and_takes_effect_once(cluster, git, repository, ur
     second = push_change(url, MAIN, b"second", base)
     push_change(cluster.get_url(repository, 1), MAIN, b"second", base)
     third = push_change(url, MAIN, b"third", second[0].id)
-    report = send_push(url, [(base, second[0].id, MAIN)], encode_pack(second))
+    body = encode_push(
+        [(base, second[0].id, MAIN)], encode_pack(second), "report-status side-band-64k"
+    )
+    report = post_push(url, body).text
+    assert "may or may not have taken effect" in report and f"ng {MAIN}" not in report
+    other = make_change(b"other", base)
+    report = send_push(url, [(base, other[0].id, MAIN)], encode_pack(other))
     assert report[1].startswith(f"ng {MAIN} stale info")
     assert git.list_remote_refs(url) == {MAIN: third[0].id}
 
