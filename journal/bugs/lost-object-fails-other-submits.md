@@ -1,4 +1,4 @@
-# A lost object fails submits that do not need it
+# A lost object fails submits that do not need it (fixed in part)
 
 **Known from the journal.** Any error in one submit but a refusal failed its whole batch. And an unreadable commit on any protected branch failed every submit, with an unknown outcome.
 
@@ -10,6 +10,6 @@
 submit's commits that it did not have, and the voter ignores a damaged branch if those are all and the branch is older. Ordinals would have covered more, but their order holds only within one process.
 
 **What remains.** If a commit was stored before its submit, as after a push to a topic branch or a refused attempt, nobody can tell whether the damaged branch has it: the lost commit's parents are unknown. The submit is refused, with the branch's name, and lands
-with `reapply`. Treating the branch as empty would land its commits without a word. Such a submit needs the lost object, so this is a limit that the manual states. Repairing or restoring the branch ends it.
+with `reapply`. Treating the branch as empty would land its commits without a word. Repairing or restoring the branch ends it.
 
-**Test:** `test_submit_losses.py`.
+**Tests:** `test_submit_losses.py`. `lost-protected-commit-stops-submit-of-pushed-commit.sh` is expected to fail.

@@ -19,6 +19,6 @@ A rewind also erased the records that only the *old* trunk included, such as tho
 
 **Limits.** A merge from below level 5, or one that has left the audit log, is not remembered. The owner protects the branch again by locking the file on it.
 
-**Cost.** One record for each merged edit branch, an ancestry query for each push to the trunk, and a scan of the records for each rewind.
+**Cost.** One record for each merged edit branch, an ancestry query for each push to the trunk while there are such records, and a scan of the records for each rewind.
 
 **Tests:** `restored-trunk-forgets-edit-branch.sh`, `test_lock_records.py`, and `test_lock_model.py`, whose model has the rule.

@@ -10,6 +10,16 @@ constexpr RepositoryTable<proto::MergedBranch> kBranches{TableId::merged_branche
 
 }  // namespace
 
+bool has_merged_branches(const State& state, RepositoryId repository_id) {
+  bool has_branch = false;
+  state.scan(kBranches.make_key(repository_id),
+             [&](ByteView /*key*/, const proto::MergedBranch& /*branch*/) {
+               has_branch = true;
+               return false;
+             });
+  return has_branch;
+}
+
 std::vector<proto::MergedBranch> list_merged_branches(const State& state,
                                                       RepositoryId repository_id,
                                                       std::string_view scope) {

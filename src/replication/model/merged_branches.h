@@ -11,6 +11,7 @@ namespace weir::replication {
 
 inline constexpr FormatLevel kMergedBranchListFormatLevel = 5;
 
+bool has_merged_branches(const State& state, RepositoryId repository_id);
 // Oldest first. The cost follows the number of retained merges in the repository.
 std::vector<proto::MergedBranch> list_merged_branches(const State& state,
                                                       RepositoryId repository_id,

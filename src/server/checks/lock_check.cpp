@@ -555,7 +555,8 @@ void LockCheck::record_merged_edits(CheckedUpdate& checked) {
 void LockCheck::record_unmerged_edits(CheckedUpdate& checked) {
   const replication::State& state = context_.state;
   const replication::RefUpdate& update = checked.update;
-  if (get_format_level(state) < replication::kMergedBranchListFormatLevel || context_.submit_base ||
+  if (get_format_level(state) < replication::kMergedBranchListFormatLevel ||
+      !has_merged_branches(state, context_.repository.id) || context_.submit_base ||
       lacks_trunk() || update.name != get_scope_branch(state, context_.repository, scope_)) {
     return;
   }
