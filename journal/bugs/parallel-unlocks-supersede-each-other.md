@@ -6,6 +6,8 @@
 
 **Fix.** The repetitions have a random, growing delay.
 
+The first limit of that delay, one second, was too low. On an overloaded machine 17 of the case's 25 commands failed: their requests together took longer than a second, so they went on colliding. The delay now doubles up to 20 s, over 40 attempts.
+
 **Rejected.** A file lock for the workspace: a paused command would then block the others, and lock commands must work on a full disk.
 
-**Cost.** A superseded command waits up to a second for each attempt. **Test:** the case `parallel-unlocks-supersede-each-other`.
+**Cost.** A superseded command waits up to 20 s for each attempt, but only after 12 collisions. **Test:** the case `parallel-unlocks-supersede-each-other`.

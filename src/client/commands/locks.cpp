@@ -28,7 +28,7 @@ namespace {
 
 // Enough to get past the unpushed commits on every side of a merge.
 constexpr size_t kMaxBaseCount = 1000;
-constexpr int kMaxSupersededCount = 100;
+constexpr int kMaxSupersededCount = 40;
 constexpr Milliseconds kRelockQueryTimeout{5000};
 constexpr std::string_view kGlobCharacters = "*?[";
 
@@ -146,10 +146,11 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   const std::vector<uint64_t> cancelled_nonces = list_unanswered_pushes(repository);
   request.mutable_cancelled_push_nonces()->Assign(cancelled_nonces.begin(), cancelled_nonces.end());
   const uint64_t repetition_count = count_repetitions(fetcher);
-  // Without a random delay, parallel commands would supersede each other at every attempt.
+  // Without a random delay, parallel commands would supersede each other at every attempt. The
+  // delay must be able to exceed the time that all of their requests take on a slow cluster.
   RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount,
                           .first_delay = Milliseconds(5),
-                          .max_delay = Milliseconds(1000)});
+                          .max_delay = std::chrono::seconds(20)});
   do {
     proto::LockResponse response = send_lock_request(fetcher, request, repetition_count);
     if (response.superseding_number() == 0) {
