@@ -411,9 +411,9 @@ In `handover-cut`, an ordinary election that the requested voter wins counts as 
 | Every run on 0.4.0 without `handover-slow`, once the pollers were independent | 0.3 to 0.8 s |
 | `handover-slow` | 1.5 s in one run, and **6.5 s** in another. 0.3.0 had 2.5 s in its one run |
 
-**The 6.5 s is Weir's, and stays open.** The leader's incoming link was congested, and it had handed over. The two other voters served, while three reads in a row on the edge timed out after 2 s each.
+**The 6.5 s was Weir's.** The leader's incoming link was congested, and it had handed over. The two other voters served, while three reads in a row on the edge timed out after 2 s each.
 The edge answered about when the link was healed. A probable cause, only read: an edge asks the voters in turn, and its timeout has grown during the rounds in which none could answer. It then waits that long for the congested voter.
-I did not change it: the growing timeout is what lets reads succeed on [slow disks](bugs/slow-syncs-stop-reads.md). Asking a second voter meanwhile would keep both.
+I did not change it: the growing timeout is what lets reads succeed on [slow disks](bugs/slow-syncs-stop-reads.md). Asking the other voters meanwhile keeps both, and [was done later](bugs/edge-waits-for-congested-voter.md).
 
 ### Mistakes
 

@@ -27,3 +27,5 @@ An import in one push can hold the memory for that long. A wait without a limit 
 Cost: a node has a quarter of its former bulk slots below 16 GiB, and fewer than 1,024 below 64 GiB. The other requests queue.
 
 Tests: `memory_limit_test.cpp`, `admission_test.cpp`.
+
+A later attempt to crash a node pushed 60,000 commits at once under data limits of 200, 300 and 400 MiB. The node stayed up each time. At 200 MiB the push failed, with a closed connection.

@@ -21,6 +21,12 @@ class Log {
 
   // Linearizable: the result is not before any entry that was committed when the call began.
   virtual LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) = 0;
+  // The same, for a caller whose read_head() is late. It neither waits for that call nor shares its
+  // route. One thread at a time may call it, and only if can_hedge_reads().
+  virtual LogPosition read_head_hedged(Deadline deadline, const std::stop_token& stop_token) {
+    return read_head(deadline, stop_token);
+  }
+  virtual bool can_hedge_reads() const { return false; }
 
   // Passes the committed entries after `position` to `visitor`, in order and with no gap. It may
   // return at any time, and is then called again. Throws expired if `position` has been trimmed,

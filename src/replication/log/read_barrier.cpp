@@ -6,6 +6,8 @@ namespace {
 constexpr std::chrono::seconds kHeadRereadInterval{1};
 // A caller with a shorter timeout has other work to do if the barrier is slow.
 constexpr Milliseconds kMinExtendedTimeout{900};
+// Less than the stall timeout of a call between nodes.
+constexpr std::chrono::seconds kHedgedRoundTimeout{7};
 
 }  // namespace
 
@@ -13,7 +15,14 @@ ReadBarrier::ReadBarrier(Log& log, const AppliedState& applied_state, Millisecon
     : log_(log),
       applied_state_(applied_state),
       attempt_timeout_(attempt_timeout),
-      thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+      hedge_delay_(attempt_timeout),
+      thread_([this](const std::stop_token& stop_token) { run(stop_token); }),
+      hedge_thread_([this](const std::stop_token& stop_token) { run_hedged(stop_token); }) {}
+
+void ReadBarrier::stop() {
+  thread_.request_stop();
+  hedge_thread_.request_stop();
+}
 
 StatePtr ReadBarrier::read_current_state(Deadline deadline) {
   if (deadline > get_deadline_after(kMinExtendedTimeout)) {
@@ -64,43 +73,75 @@ std::optional<Sequence> ReadBarrier::try_wait_for_head(Deadline deadline) {
   return is_completed ? std::optional(head_sequence_) : std::nullopt;
 }
 
+bool ReadBarrier::is_round_needed() const {
+  return waiter_count_ > 0 && requested_round_ > completed_round_;
+}
+
 void ReadBarrier::run(const std::stop_token& stop_token) {
-  const auto is_round_needed = [&] {
-    return waiter_count_ > 0 && requested_round_ > completed_round_;
-  };
   repeat_until_stopped("read barrier", stop_token, [&] {
     std::unique_lock lock(mutex_);
-    if (!round_requested_.wait(lock, stop_token, is_round_needed)) {
+    if (!round_requested_.wait(lock, stop_token, [&] { return is_round_needed(); })) {
       return;
     }
     const uint64_t round = ++started_round_;
+    hedge_time_ = std::min(hedge_time_, get_deadline_after(hedge_delay_));
     lock.unlock();
-    if (run_round(round, stop_token)) {
+    const Deadline deadline =
+        round_latency_.extend_deadline(get_deadline_after(attempt_timeout_.get()));
+    if (run_round(round, [&] { return log_.read_head(deadline, stop_token); })) {
       attempt_timeout_.record_success();
-      round_completed_.notify_all();
+      lock.lock();
+      hedge_time_ = Clock::time_point::max();
     } else {
+      attempt_timeout_.record_failure(deadline);
       sleep_unless_stopped(stop_token, kRetryDelay);
     }
   });
 }
 
-bool ReadBarrier::run_round(uint64_t round, const std::stop_token& stop_token) {
+// It polls, so that a round that is on time wakes no second thread.
+void ReadBarrier::run_hedged(const std::stop_token& stop_token) {
+  if (!log_.can_hedge_reads()) {
+    return;
+  }
+  repeat_until_stopped("hedged read barrier", stop_token, [&] {
+    std::unique_lock lock(mutex_);
+    if (!is_round_needed() || Clock::now() < hedge_time_) {
+      lock.unlock();
+      sleep_unless_stopped(stop_token, hedge_delay_ / 3);
+      return;
+    }
+    const uint64_t round = ++started_round_;
+    lock.unlock();
+    const Deadline deadline = get_deadline_after(kHedgedRoundTimeout);
+    if (!run_round(round, [&] { return log_.read_head_hedged(deadline, stop_token); })) {
+      sleep_unless_stopped(stop_token, hedge_delay_);
+    }
+  });
+}
+
+bool ReadBarrier::run_round(uint64_t round, absl::FunctionRef<LogPosition()> read_head) {
   const LogPosition applied_position = applied_state_.get()->get_position();
   const Clock::time_point start_time = Clock::now();
-  const Deadline deadline = round_latency_.extend_deadline(start_time + attempt_timeout_.get());
   try {
-    const LogPosition head = log_.read_head(deadline, stop_token);
+    const LogPosition head = read_head();
     check_not_diverged(applied_position, head);
-    round_latency_.record_success(start_time);
-    const std::scoped_lock lock(mutex_);
-    completed_round_ = round;
-    head_sequence_ = head.sequence;
-    last_error_.clear();
+    std::unique_lock lock(mutex_);
+    // Otherwise a round that began later has answered every caller of this one.
+    if (round > completed_round_) {
+      round_latency_.record_success(start_time);
+      completed_round_ = round;
+      head_sequence_ = head.sequence;
+      last_error_.clear();
+    }
+    lock.unlock();
+    round_completed_.notify_all();
     return true;
   } catch (const Error& error) {
-    attempt_timeout_.record_failure(deadline);
     const std::scoped_lock lock(mutex_);
-    last_error_ = error.what();
+    if (round > completed_round_) {
+      last_error_ = error.what();
+    }
     return false;
   }
 }

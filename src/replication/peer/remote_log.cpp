@@ -6,6 +6,9 @@ namespace {
 // Time for a megabyte of entries on a slow link, on top of the long poll.
 constexpr std::chrono::seconds kEntryTransferTimeout{10};
 constexpr Milliseconds kInitialLagTimeout{500};
+// A later answer may be due to the edge's own link, where a new selection would only restart the
+// transfer of entries.
+constexpr Milliseconds kMaxPromptLatency{300};
 
 }  // namespace
 
@@ -41,13 +44,23 @@ typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadlin
   }
 }
 
-void RemoteLog::end_selection(uint64_t selection) {
+void RemoteLog::end_selection(uint64_t selection, uint64_t step_count) {
   std::unique_lock lock(mutex_);
   if (selection_ == selection) {
-    ++selection_;
+    selection_ += step_count;
     std::stop_source ended = std::exchange(selection_ended_, {});
     lock.unlock();
     ended.request_stop();
+  }
+}
+
+void RemoteLog::select_voter(size_t voter_index, size_t voter_count) {
+  std::unique_lock lock(mutex_);
+  const uint64_t selection = selection_;
+  lock.unlock();
+  if (const uint64_t step_count =
+          (voter_index + voter_count - (selection % voter_count)) % voter_count) {
+    end_selection(selection, step_count);
   }
 }
 
@@ -69,6 +82,24 @@ LogPosition RemoteLog::read_head(Deadline deadline, const std::stop_token& stop_
     end_selection(selection);
   }
   return head;
+}
+
+LogPosition RemoteLog::read_head_hedged(Deadline deadline, const std::stop_token& stop_token) {
+  const std::vector<Member> voters = peers_.list_other_voters();
+  const auto ask_voter = [this, voters, deadline,
+                          prompt_deadline = get_deadline_after(kMaxPromptLatency),
+                          has_answer = std::make_shared<std::atomic<bool>>()](
+                             const Member& voter, const std::stop_token& token) {
+    const LogPosition head = peers_.call(voter, ReadHeadCall{}, deadline, token);
+    if (!has_answer->exchange(true) && Clock::now() < prompt_deadline) {
+      select_voter(std::ranges::find(voters, voter.name, &Member::name) - voters.begin(),
+                   voters.size());
+    }
+    return head;
+  };
+  return hedge_poll_.start_round(voters, ask_voter)
+      ->wait_for_answers(1, deadline, stop_token)
+      .front();
 }
 
 void RemoteLog::follow(const LogPosition& position, EntryVisitor visitor,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/peer/latency_monitor.h"
+#include "replication/peer/voter_poll.h"
 
 namespace weir::replication {
 
@@ -16,6 +17,9 @@ class RemoteLog final : public Log {
   // Always throws permission_denied: an edge forwards the request, and a voter authorises it.
   void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
   LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
+  // Asks every voter, and selects the first that answers if it does so promptly.
+  LogPosition read_head_hedged(Deadline deadline, const std::stop_token& stop_token) override;
+  bool can_hedge_reads() const override { return true; }
   void follow(const LogPosition& position, EntryVisitor visitor,
               const std::stop_token& stop_token) override;
 
@@ -25,7 +29,8 @@ class RemoteLog final : public Log {
                                               const std::stop_token& stop_token);
 
   // Does nothing if `selection` has already ended.
-  void end_selection(uint64_t selection);
+  void end_selection(uint64_t selection, uint64_t step_count = 1);
+  void select_voter(size_t voter_index, size_t voter_count);
 
   VoterClient& peers_;
   const SlowVoterMonitor& monitor_;
@@ -36,6 +41,7 @@ class RemoteLog final : public Log {
   Milliseconds lag_timeout_;
   uint64_t selection_;                // Modulo the voter count, the index of the selected voter.
   std::stop_source selection_ended_;  // Stopped when `selection_` changes.
+  VoterPoll hedge_poll_;
 };
 
 }  // namespace weir::replication
