@@ -26,3 +26,6 @@ The quota now stops only the appends of the voter that is past it. The members h
 
 **Tests:** `EtcdClient.RaisesNoAlarmPastTheQuota`, which fails with a quota in etcd, and `EtcdClientTest.ProposesNoEntryPastTheQuotaOrDuringAnAlarm`. The case `crash-after-space-alarm-loses-push` now ends early,
 because no alarm comes. The script in which one member restarts after the alarm has the same trigger, and was not added.
+
+**An attempt with a voter of 0.3.0** did not reproduce what remains. That case ran twice with one such voter beside two current ones. The alarm came, but etcd took no Raft snapshot during it, so the crash was not reached.
+Two runs with three such voters were stopped after 300 s with no result, at a load average above 150.

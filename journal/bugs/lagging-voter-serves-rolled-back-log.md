@@ -12,6 +12,8 @@ Its code is `unavailable`, so the caller does not take itself for diverged. Conf
 
 **Rejected.** Storing the refusal in the file: the return of the newest disks could then not end it.
 
-**What remains.** If only a minority has the evidence, the others serve the old log.
+**A minority with the evidence.** The others then still served the old log (known from this entry). After a reboot of all, no member starts until every voter has answered. So a voter that has no marker and finds no quorum
+now asks each for its record, and stores the latest of its history in its own file. Every voter of the first quorum thus has the evidence, also after a restart. A record is a published position, so it contradicts no intact log.
+Asking at every start was rejected: the record of one voter that had forked could then stop healthy ones. A voter of 0.4.0 lacks the route, and is skipped. The cost is one call to each voter for each survey of such a start.
 
-**Test:** the case `lagging-voter-serves-rolled-back-log`.
+**Tests:** the case `lagging-voter-serves-rolled-back-log`, and `test_the_position_file_of_one_voter_stops_all_voters`.

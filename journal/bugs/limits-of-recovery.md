@@ -1,6 +1,6 @@
 # Four limits of recovery that stay
 
-Known from the journal. Each was read again, and none was run again.
+Known from the journal. Each was read again. The cases `old-image-names-deleted-objects` and `undeclared-copy-deletes-objects-of-original` reproduce the first two with a retention of 2 s, and are expected to fail.
 
 | Limit | Why it stays |
 |---|---|

@@ -31,6 +31,7 @@ stored state, of the `membership_file`, and of each reachable voter, so a clock 
 `recover` also reads the bucket's tokens under the disk's key prefixes, where each earlier recovery of that history has left its number (`test_a_recovery_with_a_slow_clock_supersedes_those_in_the_bucket`).
 
 What remains: with a clock that is behind, no later `membership_file`, no reachable voter and no reachable object store, the earlier recovery wins. Nothing that `recover` can read then depends on the earlier one.
+The case `recovery-under-slow-clock-stops-wrong-cluster` shows it, and is expected to fail.
 Two with one number still differ in etcd's cluster id.
 
 Tests: `test_the_recovery_of_an_image_stops_the_voters_of_later_histories`, the two `test_an_image_of_an_*_recovery_stops_no_other_voter`, and `test_a_second_recovery_from_the_same_image`, which no longer deletes `state/`. `tests/cases/known/ks5-*.sh` is the original case.

@@ -1,10 +1,15 @@
-# A change of voters waits for a paused leader (open)
+# A change of voters waited for a paused leader
 
 **Found by** a run of CI. The case `own-removal-hangs-on-paused-voter` pauses the first voter, and failed in the 4 of 10 later runs in which that one was the leader. The other 6 passed.
 
-**Cause.** Only the voter whose etcd member leads runs `reconcile_etcd_members`. While its `weir-server` is paused, its etcd still sends heartbeats, so no other is elected, and the removed voter stays `leaving`.
-By reading, the promotion of a rejoining voter waits too. [A sweep](paused-leader-holds-sweep.md) had the same cause.
+**Cause.** Only the voter whose etcd member leads ran `reconcile_etcd_members`. While its `weir-server` is paused, its etcd still sends heartbeats, so no other is elected, and the removed voter stayed `leaving`.
+The promotion of a rejoining voter waited too. [A sweep](paused-leader-holds-sweep.md) had the same cause.
 
-**No fix was tried.** Another voter could reconcile the members once the leader's node has been silent for some seconds. Two voters may then do so at once, and the check before a removal assumes one.
+**Fix.** Every 3 s, each active follower looks for a pending change. If there is one and the leader's node does not answer within 1 s, it announces the membership and reconciles the members itself.
+Several may do so at once. That is safe: the log allows one leaving voter at a time, a removal names the member's id, and the check before it already counts a learner as a voter. A leaving voter does not take part.
 
-**Tests.** `paused-leader-delays-removal` shows it, and is expected to fail. `own-removal-hangs-on-paused-voter` now moves the leadership away from the first voter before it pauses it; its trigger and check are unchanged.
+**Rejected.** Moving the leadership: etcd takes that request only on the leader's client port, which is local to its machine.
+
+**Cost.** One local call to etcd every 3 s on each follower. Retention ticks, trimming and uploads still wait for the end of the pause.
+
+**Tests.** `paused-leader-delays-removal`, and `paused-leader-delays-rejoin`, which also removes the paused leader. `own-removal-hangs-on-paused-voter` moves the leadership away from the first voter before it pauses it.

@@ -25,7 +25,7 @@ whether it was serving. The token now says "may replace", and the old voters dec
 | Has a quorum, and a voter listed the tokens in the last 15 s | A clone. That voter stores `clones/CLUSTER/VERSION`, so the decision outlasts restarts |
 | Is stopped, has no quorum, or has not reached the store | Its voters are suspended, also across restarts, until the token goes or such a record appears |
 
-That rule [suspended healthy clusters](staging-clone-suspends-production.md), and now uses the quorum instead of the age of the listing.
+That rule [suspended healthy clusters](staging-clone-suspends-production.md), and now [uses the quorum between `recover` and the first start](late-first-token-leaves-two-clusters.md).
 
 The record is in the bucket and not in the log, because a suspended voter cannot follow the log. Voters now list the tokens every 5 s instead of every minute, since an original that restarts before it has seen the token is suspended.
 
@@ -38,7 +38,9 @@ What remains:
 
 - Old voters that regain their quorum before the recovered voter first starts are a serving original. Only `--replace` says otherwise. Without an object store, nothing connects the two clusters.
 - A clone at an old URL with no option is a replacement, and stops its original. It has the same disk and configuration as the recovery of the runbook, so one of the two must need an option, and this default loses no push.
+  Letting an old cluster that served during that recovery go on was considered again. A majority that is only cut off from the operator would then serve beside its replacement.
 - Old voters that reach neither the recovered voter nor the bucket go on. A conditional write to the bucket for each commit would stop them, but then every outage of the store would stop all pushes.
+  The case `old-voters-do-not-learn-of-recovery` shows it, and is expected to fail.
 
 Cost: each voter sends the store one listing for each key prefix every 5 s, and reads each foreign token.
 

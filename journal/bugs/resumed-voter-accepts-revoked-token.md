@@ -12,6 +12,10 @@ that stops both monotonic clocks and then sets the wall clock. A wrong wall cloc
 | A host's trust in other hosts | Had its own timer of this kind, and now shares `AgeTimer` |
 | The barrier before a submit | Only keeps the request within its window; a wrong age costs a timeout |
 
-A barrier for every request would need no clock, but would put a sync on a majority before each read of an object. So a machine on which every clock stands still keeps a window of 4 s.
+A barrier for every request would need no clock, but would put a sync on a majority before each read of an object. So a machine on which every clock stands still keeps a window of 4 s for reads:
+the case `stopped-clocks-accept-read-with-revoked-token`, which is expected to fail.
+
+In that window a revoked token could also push, or create another token (known from this entry). A voter now takes a barrier before it grants any request other than a GET that needs `write` or `admin` scope.
+An edge forwards those with the user's token, so it needs none. The cost is one more barrier for each such request; I did not measure it. The case is `stopped-clocks-accept-push-with-revoked-token`.
 
 Tests: the case `resumed-voter-accepts-revoked-token`, and `ClockEstimatorTest.SuspendedNodeCatchesUpWhileAVoterIsDown`.

@@ -12,6 +12,8 @@ A clone that was made as the manual of 0.3.0 says stopped production's pushes an
 
 ## Fix
 
+The three conditions below were later replaced by [one](late-first-token-leaves-two-clusters.md).
+
 - `recover` makes a plain clone of an image below format level 4, as release 0.3.0 did. At level 4, every voter can store the record.
 - The evidence is now the quorum, which a voter samples each second on a thread that does not use the store (`src/server/tier/quorum_tracker.h`). The recovery is a clone if the cluster has served since `recover` ran.
 

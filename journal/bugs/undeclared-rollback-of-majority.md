@@ -14,7 +14,8 @@ A recovery begins another history, to which the record does not apply. The newes
 | Let clients send the latest position that they saw | Stock Git sends none, and one false position would stop the cluster |
 | Let an edge that is ahead stop the voters | An edge's key would gain the right to stop the cluster |
 
-**What remains.** Nothing shows a restore of whole machines, since the file goes back too, or an image from the last second before a crash. A voter that has no record, or has lost its `state/` as well, may serve the old log.
+**What remains.** Nothing shows a restore of whole machines, since the file goes back too, or an image from the last second before a crash. [One voter's record](lagging-voter-serves-rolled-back-log.md) is enough, but voters that have lost their `state/` as well may serve the old log.
+The case `restored-machines-serve-old-refs` shows the first, and is expected to fail. No fix inside the voters exists, since every byte that they can read is what they would read after a reboot at the time of the images.
 
 **Cost.** An undeclared rollback used to start, and now needs the runbook's `recover`. A busy voter syncs one small file a second.
 

@@ -135,6 +135,21 @@ void transfer_leadership(EtcdClient& etcd, const std::vector<Member>& candidates
   }
 }
 
+bool is_reconciliation_stalled(EtcdClient& etcd, VoterClient& peers,
+                               const std::stop_token& stop_token) {
+  const Membership membership = peers.get_membership();
+  const std::vector<EtcdMember> members = etcd.list_members();
+  if (are_all_voters_active(membership, members)) {
+    return false;
+  }
+  const uint64_t leader_id = etcd.read_status(stop_token).leader_id;
+  return std::ranges::any_of(membership.list_voters(), [&](const Member& voter) {
+    const EtcdMember* member = find_etcd_member(members, voter);
+    return member != nullptr && member->id == leader_id &&
+           !peers.read_statuses({voter}, stop_token).front();
+  });
+}
+
 bool reconcile_etcd_members(EtcdClient& etcd, VoterClient& peers, Replica& replica,
                             const std::stop_token& stop_token) {
   if (are_all_voters_active(get_membership(*replica.get_state()), etcd.list_members())) {

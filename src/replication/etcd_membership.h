@@ -17,8 +17,13 @@ std::vector<EtcdMember> replace_etcd_member(EtcdClient& etcd, VoterClient& peers
 // On the leader: hands over to the first of `candidates` that votes, if there is one.
 void transfer_leadership(EtcdClient& etcd, const std::vector<Member>& candidates);
 
-// On the leader: promotes a learner that has caught up, removes a leaving voter, and records in the
-// membership that either is done. Returns whether there was nothing to do.
+// Whether reconcile_etcd_members() has work, and the node of the leading member does not answer.
+bool is_reconciliation_stalled(EtcdClient& etcd, VoterClient& peers,
+                               const std::stop_token& stop_token);
+
+// On the leader, or on an active voter: promotes a learner that has caught up, removes a leaving
+// voter, and records in the membership that either is done. Returns whether there was nothing to
+// do.
 bool reconcile_etcd_members(EtcdClient& etcd, VoterClient& peers, Replica& replica,
                             const std::stop_token& stop_token);
 

@@ -20,6 +20,7 @@ constexpr Milliseconds kMinRetentionPollInterval{100};
 constexpr Milliseconds kRetentionSettingPollInterval{1'000};
 constexpr Milliseconds kSweepPollInterval{100};
 constexpr Milliseconds kMembershipPollInterval{200};
+constexpr Milliseconds kSilentLeaderPollInterval{3'000};
 constexpr Milliseconds kAnnouncementInterval{2'000};
 constexpr Milliseconds kFormatLevelPollInterval{1'000};
 constexpr Milliseconds kTrimPollInterval{1'000};
@@ -49,6 +50,8 @@ LeaderTasks::LeaderTasks(Replica& replica, EtcdClient& etcd, EtcdSupervisor& sup
                   std::bind_front(&LeaderTasks::abort_stuck_sweeps, this)),
       membership_task_("membership change", kMembershipPollInterval,
                        bind_task(&LeaderTasks::reconcile_members)),
+      silent_leader_task_("silent leader check", kSilentLeaderPollInterval,
+                          std::bind_front(&LeaderTasks::reconcile_for_silent_leader, this)),
       announcement_task_("membership announcement", kAnnouncementInterval,
                          bind_task(&LeaderTasks::announce_membership)),
       format_level_task_("format level", kFormatLevelPollInterval,
@@ -136,6 +139,16 @@ void LeaderTasks::reconcile_members(const std::stop_token& stop_token) {
   // Only the replacement of a voter's etcd member does not show in the log.
   if (reconcile_etcd_members(etcd_, peers_, replica_, stop_token)) {
     wait_for_change(*state, stop_token);
+  }
+}
+
+// Every active follower runs this: etcd keeps a leader whose weir-server is paused. Concurrent runs
+// remove the same member, since only one voter is leaving at a time.
+void LeaderTasks::reconcile_for_silent_leader(const std::stop_token& stop_token) {
+  if (supervisor_.is_follower() && replica_.get_status().has_joined &&
+      is_reconciliation_stalled(etcd_, peers_, stop_token)) {
+    peers_.announce_membership(stop_token);
+    reconcile_etcd_members(etcd_, peers_, replica_, stop_token);
   }
 }
 

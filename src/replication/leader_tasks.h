@@ -33,6 +33,7 @@ class LeaderTasks {
   void announce_retention(const std::stop_token& stop_token);
   void abort_stuck_sweeps(const std::stop_token& stop_token);
   void reconcile_members(const std::stop_token& stop_token);
+  void reconcile_for_silent_leader(const std::stop_token& stop_token);
   void announce_membership(const std::stop_token& stop_token);
   void raise_format_level(const std::stop_token& stop_token);
   void manage_space(const std::stop_token& stop_token);
@@ -58,6 +59,7 @@ class LeaderTasks {
   PeriodicTask retention_setting_task_;
   PeriodicTask sweep_task_;
   PeriodicTask membership_task_;
+  PeriodicTask silent_leader_task_;
   PeriodicTask announcement_task_;
   PeriodicTask format_level_task_;
   PeriodicTask trim_task_;

@@ -4,6 +4,7 @@
 #include "replication/state/snapshot.h"
 #include "replication/state/state_machine.h"
 #include "util/text.h"
+#include "util/unix_time.h"
 
 namespace weir::replication {
 namespace {
@@ -35,6 +36,10 @@ LogPosition answer_call(const PeerContext& context, const ReadMemberHeadCall& /*
   return context.majority_log.read_member_head(get_deadline_after(kCallTimeout));
 }
 
+LogPosition answer_call(const PeerContext& context, const ReadRecordedPositionCall& call) {
+  return context.position_file.get_recorded_position({call.history_id});
+}
+
 Empty answer_call(const PeerContext& context, const ConfirmEntriesCall& call) {
   context.majority_log.confirm_entries(call.entries);
   return {};
@@ -59,8 +64,7 @@ uint64_t answer_call(const PeerContext& context, const ReadClusterIdCall& /*call
 }
 
 uint64_t answer_call(const PeerContext& /*context*/, const ReadClockCall& /*call*/) {
-  const auto time = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<Milliseconds>(time).count();
+  return get_unix_time_ms();
 }
 
 uint64_t answer_call(const PeerContext& context, const ReadClusterTimeCall& /*call*/) {
@@ -131,6 +135,7 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadClusterTimeCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterIdCall>(context),
           make_endpoint<ReadMemberHeadCall>(context),
+          make_endpoint<ReadRecordedPositionCall>(context),
           make_endpoint<ConfirmEntriesCall>(context),
           make_endpoint<ReadLatencyCall>(context),
           make_endpoint<ReadReachableCountCall>(context),

@@ -20,6 +20,7 @@ struct PeerContext {
   const MajorityLog& majority_log;
   ReadBarrier& barrier;
   VoterClient& peers;
+  const PositionFile& position_file;
 };
 
 std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context);

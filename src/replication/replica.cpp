@@ -16,6 +16,7 @@
 #include "replication/peer_endpoints.h"
 #include "replication/state/state_store.h"
 #include "util/text.h"
+#include "util/unix_time.h"
 
 namespace weir::replication {
 namespace {
@@ -63,6 +64,16 @@ State load_state(StateStore& store) {
   }
 }
 
+// A recovered voter is the only source of its state, which no other node has seen before this
+// start. So the change needs no log entry, and precedes every write that the voter acknowledges.
+State load_state_and_close_windows(StateStore& store) {
+  State state = load_state(store);
+  if (close_recovery_windows(state, get_unix_time_ms())) {
+    store.save(state);
+  }
+  return state;
+}
+
 // A log goes back only while its voters are down, and no segment is committed afterwards until a
 // majority has new incarnations.
 bool may_have_rolled_back(const State& applied, const State& snapshot) {
@@ -80,15 +91,18 @@ class Replica::Implementation {
   explicit Implementation(ReplicaOptions replica_options)
       : options(check_options(std::move(replica_options))),
         store(get_state_directory(options)),
-        applied_state(load_state(store), is_voter() ? options.retained_entry_count : 0),
+        applied_state(load_state_and_close_windows(store),
+                      is_voter() ? options.retained_entry_count : 0),
         peers(options, applied_state),
         clock(peers),
         etcd(is_voter() ? std::make_unique<EtcdClient>(options) : nullptr),
         slow_voters(is_voter() ? nullptr : std::make_unique<SlowVoterMonitor>(peers)),
         remote_log(is_voter() ? nullptr : std::make_unique<RemoteLog>(peers, *slow_voters)),
-        supervisor(is_voter()
-                       ? std::make_unique<EtcdSupervisor>(options, applied_state, *etcd, peers)
-                       : nullptr),
+        position_file(is_voter() ? std::make_unique<PositionFile>(options, applied_state)
+                                 : nullptr),
+        supervisor(is_voter() ? std::make_unique<EtcdSupervisor>(options, applied_state, *etcd,
+                                                                 peers, *position_file)
+                              : nullptr),
         latency_monitor(is_voter()
                             ? std::make_unique<LatencyMonitor>(
                                   options, peers, [this] { return supervisor->is_follower(); })
@@ -110,7 +124,7 @@ class Replica::Implementation {
       }
     };
     return std::make_unique<MajorityLog>(
-        options.self.name, *etcd, applied_state, peers,
+        options.self.name, *etcd, applied_state, peers, *position_file,
         MajorityLog::Callbacks{update_marker, [this] { supervisor->report_corruption(); }});
   }
 
@@ -196,6 +210,7 @@ class Replica::Implementation {
   const std::unique_ptr<EtcdClient> etcd;                 // Null on an edge.
   const std::unique_ptr<SlowVoterMonitor> slow_voters;    // Null on a voter.
   const std::unique_ptr<RemoteLog> remote_log;            // Null on a voter.
+  const std::unique_ptr<PositionFile> position_file;      // Null on an edge.
   const std::unique_ptr<EtcdSupervisor> supervisor;       // Null on an edge.
   const std::unique_ptr<LatencyMonitor> latency_monitor;  // Null on an edge.
   const std::unique_ptr<MajorityLog> majority_log;        // Null on an edge.
@@ -273,7 +288,7 @@ std::vector<PeerEndpoint> Replica::get_peer_endpoints() {
   if (parts.is_voter()) {
     endpoints = make_voter_endpoints({*this, parts.applied_state, *parts.etcd, *parts.supervisor,
                                       *parts.latency_monitor, parts.clock, *parts.majority_log,
-                                      parts.barrier, parts.peers});
+                                      parts.barrier, parts.peers, *parts.position_file});
   }
   endpoints.push_back(make_announcement_endpoint(parts.peers));
   endpoints.push_back(make_format_level_endpoint());
@@ -372,7 +387,6 @@ ReplicaStatus Replica::get_status() const {
   return {.applied_sequence = state->get_position().sequence,
           .durable_sequence = parts.durable_sequence,
           .is_leader = parts.supervisor && parts.supervisor->is_leader(),
-          .quorum_unix_time = parts.etcd ? parts.etcd->get_last_read().start_unix_time : 0,
           .has_joined = self != nullptr && self->phase == MemberPhase::active &&
                         (!parts.supervisor || parts.supervisor->is_trusted()),
           .problem = parts.get_problem()};

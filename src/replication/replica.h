@@ -14,8 +14,6 @@ struct ReplicaStatus {
   Sequence applied_sequence = 0;
   Sequence durable_sequence = 0;  // The state up to here is synced to this node's disk.
   bool is_leader = false;         // A hint that this voter's etcd member leads. Never exclusive.
-  // The start of this voter's latest read that a majority has confirmed, or zero.
-  int64_t quorum_unix_time = 0;
   // The membership lists this node as active. A voter has also finished any rejoin, so it would
   // restart at once after a crash.
   bool has_joined = false;

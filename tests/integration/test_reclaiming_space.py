@@ -19,7 +19,7 @@ from support.packs import (
     push_change,
     send_push,
 )
-from support.voters import find_leader
+from support.voters import find_leader, get_membership_file
 
 MEBIBYTE = 1 << 20
 MAX_WRITE_AMPLIFICATION = 16
@@ -98,6 +98,7 @@ def small_disk_cluster(start_cluster):
         for node in cluster.nodes:
             shutil.rmtree(node.data_dir)
             node.data_dir.mkdir()
+            get_membership_file(node).unlink(missing_ok=True)
             mount = ["mount", "-t", "tmpfs", "-o", "size=480M", "none", node.data_dir]
             if os.geteuid() != 0 or run_command(mount, check=False).returncode != 0:
                 pytest.skip("it needs the right to mount a tmpfs")

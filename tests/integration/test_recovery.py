@@ -411,10 +411,31 @@ def test_an_undeclared_recovery_is_a_clone_if_the_original_is_serving(start_proj
     push_change(others[0].get_repository_url(project.name), "refs/heads/later", b"later")
 
 
+def test_old_voters_that_return_before_a_late_token_are_suspended(start_project):
+    """The recovered voter restarts before its first token, which must not extend the window."""
+    project = start_project(retention="4s")
+    (survivor, *others), proxy = project.cluster.voters, project.proxy
+    prefix = recover_with_only_new_urls(project)
+    proxy.is_down = True
+    survivor.start(wait=False)
+    wait_for_quorum_time([survivor], 0)
+    survivor.stop()
+    start_old_voters(others)
+    wait_for_quorum_time(others, time.time())
+    proxy.is_down = False
+
+    store_writer_token(project, survivor, prefix)
+
+    for node in others:
+        wait_for_log_line(node, "has replaced the cluster")
+        check_push_is_refused(node, project.name)
+    assert not proxy.store.list_keys(prefix.replace("writers", "clones"))
+
+
 def wait_for_quorum_time(voters, unix_time):
     def has_later_time(node):
-        path = node.data_dir / "etcd/quorum-time"
-        return path.exists() and int(path.read_text()) > unix_time
+        path = node.data_dir / "etcd/quorum-intervals"  # Written only after a new sample.
+        return path.exists() and path.stat().st_mtime > unix_time
 
     wait_until(lambda: all(map(has_later_time, voters)), "the voters store a later quorum time")
 

@@ -1,12 +1,20 @@
 """The data disks of all voters are restored from images, and the other disks are kept."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from support import wait_until
 from support.packs import push_change
 from support.programs import find_program, run_command
-from support.voters import delete_markers, read_ref, replace_data_directory, wait_for_log_line
+from support.voters import (
+    delete_markers,
+    delete_position_file,
+    get_membership_file,
+    read_ref,
+    replace_data_directory,
+    wait_for_log_line,
+)
 
 MAIN = "refs/heads/main"
 
@@ -69,6 +77,60 @@ def test_voters_refuse_a_log_that_went_back(start_cluster, tmp_path, voter_count
         start_voters(cluster)
         first_voter.wait_until_ready()
         assert read_ref(first_voter, name, MAIN) == second
+
+
+def test_the_position_file_of_one_voter_stops_all_voters(start_cluster, tmp_path):
+    cluster = start_cluster(voters=3)
+    (witness, *others), name = cluster.voters, cluster.create_repository()
+    wait_until(
+        lambda: all(name in str(node.call_admin("GET", "repositories")) for node in cluster.voters),
+        "every voter has the repository",
+    )
+    save_images(cluster, tmp_path)
+    start_voters(cluster)
+    witness.wait_until_ready()
+    push_change(witness.get_repository_url(name), MAIN, b"first")
+    stop_voters(cluster)
+    restore_images(cluster, tmp_path)
+    for node in others:
+        delete_position_file(node)
+
+    start_voters(cluster)
+
+    for node in others:
+        wait_for_log_line(node, "the log was rolled back: it lacks entry")
+    assert not any(node.is_ready() for node in cluster.voters)
+    stop_voters(cluster)
+    offsets = [node.log.stat().st_size for node in others]
+    for node in others:
+        node.start(wait=False)
+    for node, offset in zip(others, offsets):
+        wait_for_log_line(node, "the log was rolled back: it lacks entry", offset)
+    assert not any(node.is_ready() for node in others)
+
+
+def test_a_new_cluster_keeps_the_position_record_of_the_earlier_one(start_cluster, tmp_path):
+    cluster = start_cluster(voters=1)
+    [voter], name = cluster.voters, cluster.create_repository()
+    save_images(cluster, tmp_path)
+    voter.start()
+    push_change(cluster.get_url(name), MAIN, b"first")
+    voter.stop()
+    position_file = Path(f"{get_membership_file(voter)}.position")
+    record = position_file.read_bytes()
+    replace_data_directory(voter, None)
+    delete_markers(cluster)
+    voter.start()
+    voter.stop()
+    assert position_file.read_bytes() != record
+    restore_images(cluster, tmp_path)
+
+    for _ in range(2):
+        offset = voter.log.stat().st_size
+        voter.start(wait=False)
+        wait_for_log_line(voter, "the log was rolled back: it lacks entry", offset)
+        assert not voter.is_ready()
+        voter.stop()
 
 
 def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path):

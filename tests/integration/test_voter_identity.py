@@ -52,6 +52,9 @@ def test_founder_of_a_grown_cluster_does_not_go_on_alone(
     else:
         wait_for_log_line(founder, "has started alone", offset)
         assert founder.send_request("GET", "/readyz").status == 503
+        record = get_membership_file(founder)
+        position_file = record.with_name(f"{record.name}.position")
+        wait_until(lambda: not position_file.exists(), "the position of the fork is discarded")
     assert wait_until(lambda: read_ref(others[0], name, MAIN), "the others answer") == tip
 
 

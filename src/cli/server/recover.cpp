@@ -23,8 +23,8 @@ first run with --accept-data-loss. A clone cannot replace its original afterward
 )";
 
 constexpr std::string_view kUndeclaredNotice =
-    R"(Without --clone, an old cluster that does not serve between now and this node's first write to
-the object store is taken to be replaced, and stops when it reads that store.
+    R"(Without --clone, an old cluster that does not serve between now and this node's first start
+is taken to be replaced, and stops when it reads the object store.
 )";
 
 constexpr std::string_view kReplacementNotice = R"(

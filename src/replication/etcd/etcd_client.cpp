@@ -162,7 +162,6 @@ EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_to
       {"success", Json::array({{{"request_range", make_bounds_request()}}})},
       {"failure", Json::array({{{"request_delete_range", {{"key", encode_base64(kEndKey)}}}}})}};
   const Clock::time_point start = Clock::now();
-  const int64_t start_unix_time = get_unix_time();
   const Json result = call_gateway(http_, url_ + "kv/txn", transaction,
                                    read_latency_.extend_deadline(deadline), stop_token);
   const Json& responses = get_field(result, "responses");
@@ -170,7 +169,7 @@ EtcdClient::Bounds EtcdClient::read_bounds(Deadline deadline, const std::stop_to
     throw Error(ErrorCode::unavailable, "etcd answered a transaction without its result");
   }
   read_latency_.record_success(start);
-  record_read({start, get_raft_term(result), start_unix_time});
+  record_read({start, get_raft_term(result)});
   return Bounds::parse(get_field(responses.front(), "response_range"));
 }
 
@@ -249,8 +248,9 @@ EtcdStatus EtcdClient::read_status(Deadline deadline, const std::stop_token& sto
   const Json status =
       call_gateway(http_, url_ + "maintenance/status", Json::object(), deadline, stop_token);
   const Json& errors = get_field(status, "errors");
-  return {.is_leader = get_integer_field(status, "leader") ==
-                       get_integer_field(get_field(status, "header"), "member_id"),
+  const uint64_t leader_id = get_integer_field(status, "leader");
+  return {.is_leader = leader_id == get_integer_field(get_field(status, "header"), "member_id"),
+          .leader_id = leader_id,
           .has_alarm = !errors.empty() && errors.dump().find("NOSPACE") != std::string::npos,
           .database_bytes = get_integer_field(status, "dbSize"),
           .used_bytes = get_integer_field(status, "dbSizeInUse")};

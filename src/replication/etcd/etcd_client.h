@@ -25,6 +25,7 @@ struct EtcdMember {
 
 struct EtcdStatus {
   bool is_leader = false;
+  uint64_t leader_id = 0;  // Zero if the member knows of no leader.
   bool has_alarm = false;
   uint64_t database_bytes = 0;
   uint64_t used_bytes = 0;  // The rest of the database is free pages.
@@ -34,7 +35,6 @@ struct EtcdStatus {
 struct EtcdRead {
   Clock::time_point start_time;
   uint64_t raft_term = 0;
-  int64_t start_unix_time = 0;  // `start_time` omits a suspension of the machine.
 };
 
 std::string get_etcd_client_url(const ReplicaOptions& options);

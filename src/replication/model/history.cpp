@@ -14,6 +14,8 @@ constexpr Table<std::vector<std::string>> kReplacedVoterUrls{TableId::replaced_v
 constexpr Table<std::vector<ReplacedHistory>> kReplacedHistories{TableId::replaced_histories};
 constexpr Table<HistoryId> kOriginalClusters{TableId::original_clusters};
 constexpr Table<uint64_t> kCloneRound{TableId::clone_round};
+// Keyed by ReplacedHistory::presumed_version, whereas the list has the empty key.
+constexpr Table<RecoveryWindow> kRecoveryWindows{TableId::replaced_histories};
 
 // More than the abandoned history can have added to any counter.
 constexpr uint64_t kCounterGap = uint64_t{1} << 32;
@@ -90,7 +92,7 @@ void declare_clone(State& state) {
   state.put(kCloneRound.make_key(), get_tier(state).round());
 }
 
-void presume_replacement(State& state, const Membership& old_membership) {
+void presume_replacement(State& state, const Membership& old_membership, uint64_t unix_time_ms) {
   std::vector<ReplacedHistory> histories = list_replaced_histories(state);
   for (ReplacedHistory& history : histories) {
     // The original reads these tokens too, and a version above its own would stop it.
@@ -99,6 +101,25 @@ void presume_replacement(State& state, const Membership& old_membership) {
   declare_clone(state);
   state.put(kReplacedHistories.make_key(), histories);
   add_previous_history(state, get_membership(state).version);
+  if (!get_tier(state).earlier_cluster_ids().empty()) {
+    state.put(kRecoveryWindows.make_key(get_membership(state).version), {unix_time_ms});
+  }
+}
+
+bool close_recovery_windows(State& state, uint64_t unix_time_ms) {
+  bool has_open_window = false;
+  for (const ReplacedHistory& history : list_replaced_histories(state)) {
+    const auto key = kRecoveryWindows.make_key(history.presumed_version.value_or(0));
+    if (const auto window = state.find(key); window && window->end_unix_time_ms == 0) {
+      state.put(key, {window->start_unix_time_ms, unix_time_ms});
+      has_open_window = true;
+    }
+  }
+  return has_open_window;
+}
+
+std::optional<RecoveryWindow> find_recovery_window(const State& state, uint64_t presumed_version) {
+  return state.find(kRecoveryWindows.make_key(presumed_version));
 }
 
 std::vector<ReplacedHistory> list_replaced_histories(const State& state) {
@@ -119,11 +140,6 @@ uint64_t count_recoveries(const Membership& membership) {
 
 bool has_recovery_time(const Membership& membership) {
   return count_recoveries(membership) >= kMinRecoveryNumberFromClock;
-}
-
-int64_t get_recovery_unix_time(const Membership& membership) {
-  return std::chrono::sys_seconds(kRecoveryNumberEpoch).time_since_epoch().count() +
-         static_cast<int64_t>(count_recoveries(membership));
 }
 
 uint64_t count_ancestors(Sequence sequence) {

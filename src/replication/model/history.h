@@ -54,9 +54,24 @@ void declare_replacement(State& state, const Membership& old_membership);
 void declare_clone(State& state);
 
 // After begin_history(), if the operator has declared neither: a clone, whose original is to stop
-// unless it has served since (server/tier/recovery_monitor.h). It keeps the original's claims
-// on earlier clusters, since the new history deletes the original's tokens.
-void presume_replacement(State& state, const Membership& old_membership);
+// unless it has served in the RecoveryWindow (server/tier/recovery_monitor.h). It keeps the
+// original's claims on earlier clusters, since the new history deletes the original's tokens.
+void presume_replacement(State& state, const Membership& old_membership, uint64_t unix_time_ms);
+
+// The time from presume_replacement() to the recovered voter's first start, by that voter's clock.
+struct RecoveryWindow {
+  uint64_t start_unix_time_ms = 0;
+  uint64_t end_unix_time_ms = 0;  // Zero until close_recovery_windows().
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.start_unix_time_ms, self.end_unix_time_ms);
+  }
+};
+
+// Ends each open window at `unix_time_ms`. Returns whether there was one.
+bool close_recovery_windows(State& state, uint64_t unix_time_ms);
+// By ReplacedHistory::presumed_version. A recovery by release 0.4.0 has none.
+std::optional<RecoveryWindow> find_recovery_window(const State& state, uint64_t presumed_version);
 
 // An earlier history that used the object store, and that this one has replaced, directly or not.
 struct ReplacedHistory {
@@ -86,8 +101,6 @@ uint64_t get_clone_round(const State& state);
 uint64_t count_recoveries(const Membership& membership);
 // Whether count_recoveries() is taken from the time, and so orders unrelated histories too.
 bool has_recovery_time(const Membership& membership);
-// The time of the latest recovery, by the clock of the machine that ran it, if has_recovery_time().
-int64_t get_recovery_unix_time(const Membership& membership);
 
 // The number of histories from which the history that has `sequence` descends.
 uint64_t count_ancestors(Sequence sequence);

@@ -16,13 +16,13 @@ constexpr FormatLevel kConfirmationFormatLevel = 4;
 }  // namespace
 
 MajorityLog::MajorityLog(std::string voter_name, Log& member_log, AppliedState& applied_state,
-                         VoterClient& peers, Callbacks callbacks)
+                         VoterClient& peers, PositionFile& position_file, Callbacks callbacks)
     : voter_name_(std::move(voter_name)),
       member_log_(member_log),
       applied_state_(applied_state),
       peers_(peers),
+      position_file_(position_file),
       callbacks_(std::move(callbacks)),
-      position_file_(peers.get_options(), applied_state),
       comparison_task_("head comparison", kComparisonInterval,
                        std::bind_front(&MajorityLog::compare_heads, this)),
       publication_thread_([this](const std::stop_token& stop_token) {

@@ -38,7 +38,7 @@ class MajorityLog final : public Log {
 
   // The references must outlive the log. It publishes what is staged in `applied_state`.
   MajorityLog(std::string voter_name, Log& member_log, AppliedState& applied_state,
-              VoterClient& peers, Callbacks callbacks);
+              VoterClient& peers, PositionFile& position_file, Callbacks callbacks);
 
   void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
   LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
@@ -68,8 +68,8 @@ class MajorityLog final : public Log {
   Log& member_log_;
   AppliedState& applied_state_;
   VoterClient& peers_;
+  PositionFile& position_file_;
   const Callbacks callbacks_;
-  PositionFile position_file_;
 
   std::mutex head_mutex_;  // Held for a whole round of `head_poll_`.
   VoterPoll head_poll_;

@@ -44,6 +44,16 @@ struct ReadMemberHeadCall : Empty {
   using Response = LogPosition;
 };
 
+// PositionFile::get_recorded_position(). Release 0.4.0 lacks the route.
+struct ReadRecordedPositionCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/recorded-position";
+  using Response = LogPosition;
+
+  uint64_t history_id = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.history_id); }
+};
+
 // Succeeds once the voter has the same entries (peer/majority_log.h), and fails with conflict if it
 // has others. Release 0.3.0 lacks the route.
 struct ConfirmEntriesCall {

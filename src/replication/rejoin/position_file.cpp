@@ -15,12 +15,17 @@ Path get_position_path(const ReplicaOptions& options) {
   return options.membership_file.empty() ? "" : options.membership_file.string() + ".position";
 }
 
+Path get_archive_path(const Path& path, HistoryId history_id) {
+  return fmt::format("{}.{}", path.string(), history_id.to_hex());
+}
+
 }  // namespace
 
 PositionFile::PositionFile(const ReplicaOptions& options, const AppliedState& applied_state)
     : path_(get_position_path(options)),
       applied_state_(applied_state),
-      initial_record_(read_record()) {
+      initial_record_(read_initial_record()),
+      stored_record_(read_record(path_)) {
   update_task_.emplace("position file", kUpdateInterval, [this](const auto&) { update_record(); });
 }
 
@@ -44,12 +49,44 @@ void PositionFile::check_member_head(const LogPosition& head) const {
 }
 
 bool PositionFile::has_later_history() const {
-  if (initial_record_.recovery_number == 0 || is_later_history_dismissed_) {
+  const Record record = get_initial_record();
+  if (record.recovery_number == 0 || is_later_history_dismissed_) {
     return false;
   }
   const StatePtr state = applied_state_.get();
-  return initial_record_.first_history_id == get_first_history_id(*state) &&
-         initial_record_.recovery_number > count_recoveries(get_membership(*state));
+  return record.first_history_id == get_first_history_id(*state) &&
+         record.recovery_number > count_recoveries(get_membership(*state));
+}
+
+LogPosition PositionFile::get_recorded_position(HistoryId history_id) const {
+  const Record record = get_initial_record();
+  return record.history_id == history_id ? record.position : LogPosition{};
+}
+
+void PositionFile::merge_position(HistoryId history_id, const LogPosition& position) {
+  const std::scoped_lock file_lock(file_mutex_);
+  Record record = make_record(*applied_state_.get());
+  if (record.history_id != history_id || has_later_history() ||
+      position.sequence <=
+          std::max(record.position.sequence, get_recorded_position(history_id).sequence)) {
+    return;
+  }
+  record.position = position;
+  {
+    const std::scoped_lock record_lock(record_mutex_);
+    initial_record_ = record;
+  }
+  store_record(record);
+}
+
+void PositionFile::discard_record() {
+  const std::scoped_lock file_lock(file_mutex_);
+  is_discarded_ = true;
+  {
+    const std::scoped_lock record_lock(record_mutex_);
+    initial_record_ = {};
+  }
+  std::filesystem::remove(path_);
 }
 
 void PositionFile::remove_file(const ReplicaOptions& options) {
@@ -58,46 +95,82 @@ void PositionFile::remove_file(const ReplicaOptions& options) {
   }
 }
 
+PositionFile::Record PositionFile::make_record(const State& state) {
+  return {get_history_id(state), state.get_position(), get_first_history_id(state),
+          count_recoveries(get_membership(state))};
+}
+
+PositionFile::Record PositionFile::get_initial_record() const {
+  const std::scoped_lock lock(record_mutex_);
+  return initial_record_;
+}
+
 bool PositionFile::is_contradicted_by_record(const LogPosition& head) const {
-  return initial_record_.history_id != HistoryId{} &&
-         initial_record_.history_id == get_history_id(*applied_state_.get()) &&
-         (is_rolled_back_ || has_diverged(initial_record_.position, head));
+  const Record record = get_initial_record();
+  return record.history_id != HistoryId{} &&
+         record.history_id == get_history_id(*applied_state_.get()) &&
+         (is_rolled_back_ || has_diverged(record.position, head));
 }
 
 void PositionFile::throw_rollback_error(ErrorCode code) const {
   const Error error(code,
-                    "the log was rolled back: it lacks entry {}, which this voter has served. "
-                    "Restore the newest disks, or declare the loss with `weir-server recover`; the "
-                    "evidence is {}",
-                    initial_record_.position.sequence, quote_text(path_.string()));
+                    "the log was rolled back: it lacks entry {}, which a voter has served. "
+                    "Stop all voters and then restore the newest disks, or declare the loss with "
+                    "`weir-server recover`; the evidence is {}",
+                    get_initial_record().position.sequence, quote_text(path_.string()));
   if (!has_logged_rollback_.exchange(true)) {
     spdlog::error("{}", error.what());
   }
   throw Error(error);
 }
 
-PositionFile::Record PositionFile::read_record() const {
+PositionFile::Record PositionFile::read_initial_record() const {
+  const StatePtr state = applied_state_.get();
+  const Record record = read_record(path_);
+  if (record.history_id == HistoryId{} || record.first_history_id == get_first_history_id(*state)) {
+    return record;
+  }
+  // An empty state may yet receive the history of `record`.
+  const Record archived = read_record(get_archive_path(path_, get_history_id(*state)));
+  return archived.history_id == HistoryId{} ? record : archived;
+}
+
+PositionFile::Record PositionFile::read_record(const Path& path) {
   try {
-    if (const auto content = path_.empty() ? std::nullopt : read_file_if_exists(path_)) {
+    if (const auto content = path.empty() ? std::nullopt : read_file_if_exists(path)) {
       return deserialize<Record>(unwrap_envelope(*content, "position file"));
     }
   } catch (const Error& error) {
-    spdlog::warn("ignoring {}: {}", quote_text(path_.string()), error.what());
+    spdlog::warn("ignoring {}: {}", quote_text(path.string()), error.what());
   }
   return {};
 }
 
 void PositionFile::update_record() {
-  const StatePtr state = applied_state_.get();
-  const Record record{get_history_id(*state), state->get_position(), get_first_history_id(*state),
-                      count_recoveries(get_membership(*state))};
+  const std::scoped_lock lock(file_mutex_);
+  Record record = make_record(*applied_state_.get());
+  if (const LogPosition recorded = get_recorded_position(record.history_id);
+      recorded.sequence > record.position.sequence) {
+    record.position = recorded;
+  }
   const bool is_later =
       record.history_id != stored_record_.history_id ||
       (record.position.sequence > stored_record_.position.sequence && !is_rolled_back_);
-  if (path_.empty() || record.history_id == HistoryId{} || !is_later || has_later_history()) {
+  if (record.history_id != HistoryId{} && is_later && !has_later_history()) {
+    store_record(record);
+  }
+}
+
+void PositionFile::store_record(const Record& record) {
+  if (path_.empty() || is_discarded_) {
     return;
   }
   try {
+    if (stored_record_.history_id != HistoryId{} &&
+        stored_record_.first_history_id != record.first_history_id) {
+      write_file_atomically(get_archive_path(path_, stored_record_.history_id),
+                            wrap_in_envelope(serialize(stored_record_)));
+    }
     write_file_atomically(path_, wrap_in_envelope(serialize(record)));
     stored_record_ = record;
   } catch (const std::exception& error) {

@@ -5,8 +5,13 @@
 // A recovery begins a later history, to which the record does not apply. A record of a later
 // history than the state's shows an image from before a recovery, unless the other voters never
 // left the state's history.
+//
+// Before the record of another cluster is replaced, it is copied to PATH.HISTORY_ID, which counts
+// if a disk of that history returns.
 
 #pragma once
+
+#include <mutex>
 
 #include "replication/log/applied_state.h"
 #include "replication/model/history.h"
@@ -36,6 +41,14 @@ class PositionFile {
   // Call it when other voters have answered in the state's history.
   void dismiss_later_history() { is_later_history_dismissed_ = true; }
 
+  // The position that an earlier process has recorded in that history, or else an empty one.
+  LogPosition get_recorded_position(HistoryId history_id) const;
+  // Treats another voter's get_recorded_position() as this voter's record, if it is later.
+  void merge_position(HistoryId history_id, const LogPosition& position);
+
+  // For a voter whose log has forked, and so says nothing of the cluster's. Ends the updates.
+  void discard_record();
+
   // For a recovery, which declares the loss. Throws if the file remains.
   static void remove_file(const ReplicaOptions& options);
 
@@ -51,20 +64,27 @@ class PositionFile {
     }
   };
 
+  static Record make_record(const State& state);
+  Record get_initial_record() const;
   bool is_contradicted_by_record(const LogPosition& head) const;
   [[noreturn]] void throw_rollback_error(ErrorCode code) const;
   // Returns an empty record if the file is absent or unreadable.
-  Record read_record() const;
+  static Record read_record(const Path& path);
+  Record read_initial_record() const;
   void update_record();
+  // Requires `file_mutex_`.
+  void store_record(const Record& record);
 
   const Path path_;
   const AppliedState& applied_state_;
-  const Record initial_record_;
+  mutable std::mutex record_mutex_;  // Guards `initial_record_`. Never held during I/O.
+  Record initial_record_;
   std::atomic<bool> is_rolled_back_ = false;
   std::atomic<bool> is_later_history_dismissed_ = false;
   mutable std::atomic<bool> has_logged_rollback_ = false;
-  // Used by update_record() only.
-  Record stored_record_ = initial_record_;
+  std::mutex file_mutex_;  // Guards the file and the next three fields.
+  bool is_discarded_ = false;
+  Record stored_record_;
   bool has_reported_failure_ = false;
   std::optional<PeriodicTask> update_task_;
 };

@@ -13,6 +13,7 @@
 #include "replication/rejoin/position_file.h"
 #include "replication/state/snapshot.h"
 #include "replication/voter/start_checks.h"
+#include "util/unix_time.h"
 
 namespace weir::replication {
 namespace {
@@ -144,7 +145,7 @@ void ClusterRecovery::execute(bool drops_absent_segments, RecoveryKind kind) {
   if (kind == RecoveryKind::replacement) {
     declare_replacement(state_, old_membership);
   } else if (kind == RecoveryKind::undeclared) {
-    presume_replacement(state_, old_membership);
+    presume_replacement(state_, old_membership, get_unix_time_ms());
   } else {
     declare_clone(state_);
   }

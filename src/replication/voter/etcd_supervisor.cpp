@@ -28,11 +28,12 @@ constexpr int kElectionTimeoutsPerPause = 3;
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(const ReplicaOptions& options, const AppliedState& applied_state,
-                               EtcdClient& etcd, VoterClient& peers)
+                               EtcdClient& etcd, VoterClient& peers, PositionFile& position_file)
     : options_(options),
       applied_state_(applied_state),
       etcd_(etcd),
       peers_(peers),
+      position_file_(position_file),
       history_fence_(
           options, applied_state, peers, [this] { return is_trusted(); },
           [this] { return get_trusted_cluster_id(); }),
@@ -154,6 +155,15 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     const std::scoped_lock suspicion_lock(mutex_);
     controller_.suspect_disk();
   }
+  if (survey.silent_voter_names.empty() &&
+      std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
+    const auto is_empty = [](const VoterReport& report) { return report.position.index == 0; };
+    if (!survey.reports.empty() && std::ranges::all_of(survey.reports, is_empty) &&
+        is_empty(get_report()) && applied_state_.get()->get_position().sequence == 0) {
+      check_cluster_may_be_founded(options_);
+    }
+    copy_recorded_positions(stop_token);
+  }
   lock.lock();
   // Without a stored membership the log's history is unknown, so its position is not comparable.
   if (get_membership(*applied_state_.get()).version == 0 && count_recoveries(membership_) > 0 &&
@@ -219,6 +229,26 @@ VoterSurvey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
       });
   survey.majority = get_majority(voter_count);
   return survey;
+}
+
+// After a restore of all disks, the position files of a minority may be the only evidence. Each
+// voter of the first quorum has it before its member starts.
+void EtcdSupervisor::copy_recorded_positions(const std::stop_token& stop_token) {
+  const HistoryId history_id = get_history_id(*applied_state_.get());
+  if (history_id == HistoryId{}) {
+    return;
+  }
+  for (const Member& voter : list_voters_except(membership_, options_.self)) {
+    try {
+      position_file_.merge_position(history_id,
+                                    peers_.call(voter, ReadRecordedPositionCall{history_id.value},
+                                                get_deadline_after(kProbeTimeout), stop_token));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::not_found) {
+        throw;
+      }
+    }
+  }
 }
 
 EtcdBootstrap EtcdSupervisor::replace_member(const VoterSurvey& survey,
@@ -307,6 +337,9 @@ void EtcdSupervisor::record_membership() {
 // A leader announces only a committed membership. If a later read of the log lacks it, this log is
 // not the cluster's. Only a voter that forms a quorum by itself can get there with one wrong disk.
 void EtcdSupervisor::check_history(const std::stop_token& stop_token) {
+  if (history_fence_.has_forked()) {
+    position_file_.discard_record();  // An earlier process may have recorded the fork.
+  }
   history_fence_.inspect_voters(stop_token);
   if (is_leader()) {
     history_fence_.announce_replacement(stop_token);
@@ -328,6 +361,7 @@ void EtcdSupervisor::check_history(const std::stop_token& stop_token) {
   const StatePtr state = applied_state_.wait_for(head, deadline, stop_token);
   if (state->get_position().sequence >= head && lacks_announced_membership(*state)) {
     history_fence_.record_fork();
+    position_file_.discard_record();
   }
 }
 

@@ -5,6 +5,7 @@
 #include "replication/peer/voter_client.h"
 #include "replication/rejoin/marker_file.h"
 #include "replication/rejoin/membership_file.h"
+#include "replication/rejoin/position_file.h"
 #include "replication/voter/history_fence.h"
 #include "util/threads.h"
 
@@ -16,7 +17,7 @@ class EtcdSupervisor {
  public:
   // All arguments must outlive the supervisor. Throws not_found if etcd is not installed.
   EtcdSupervisor(const ReplicaOptions& options, const AppliedState& applied_state, EtcdClient& etcd,
-                 VoterClient& peers);
+                 VoterClient& peers, PositionFile& position_file);
 
   // Returns when the member has exited. Only one thread may call it.
   void stop() { thread_ = {}; }
@@ -53,6 +54,8 @@ class EtcdSupervisor {
   // Returns nullopt if the member may not start yet.
   std::optional<EtcdBootstrap> try_rejoin(const std::stop_token& stop_token);
   VoterSurvey survey_voters(const std::stop_token& stop_token);
+  // Throws unless every other voter answers.
+  void copy_recorded_positions(const std::stop_token& stop_token);
   EtcdBootstrap replace_member(const VoterSurvey& survey, const std::stop_token& stop_token);
   // Returns when the member has ended.
   void run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token);
@@ -71,6 +74,7 @@ class EtcdSupervisor {
   const AppliedState& applied_state_;
   EtcdClient& etcd_;
   VoterClient& peers_;
+  PositionFile& position_file_;
   HistoryFence history_fence_;
   std::atomic<bool> is_corruption_reported_ = false;
   std::atomic<bool> is_election_requested_ = false;

@@ -156,6 +156,11 @@ void HistoryFence::record_fork() {
   record_evidence(kForkEvidence);
 }
 
+bool HistoryFence::has_forked() const {
+  const std::scoped_lock lock(mutex_);
+  return evidence_ == kForkEvidence;
+}
+
 void HistoryFence::record_join(const Membership& membership) const {
   write_file_atomically(get_join_record_path(options_),
                         std::to_string(count_recoveries(membership)));

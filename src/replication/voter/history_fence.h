@@ -52,6 +52,7 @@ class HistoryFence {
 
   // Stops this voter, whose log has forked from that of its cluster.
   void record_fork();
+  bool has_forked() const;
 
   // Records that the new, empty etcd directory is for the cluster of `membership`. Until a snapshot
   // arrives, the replicated state may be of an earlier history.

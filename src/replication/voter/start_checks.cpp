@@ -89,6 +89,17 @@ void check_recovery_is_recorded(const ReplicaOptions& options,
   }
 }
 
+void check_cluster_may_be_founded(const ReplicaOptions& options) {
+  const std::optional<MembershipRecord> record = MembershipFile(options).read_if_current();
+  if (record && !list_voters_except(record->membership, options.self).empty()) {
+    throw Error(ErrorCode::unavailable,
+                "no voter has a log, but {} shows an earlier cluster. Check that {} is mounted, or "
+                "restore it. To found a new cluster, delete that file on each voter",
+                quote_text(options.membership_file.string()),
+                quote_text(options.data_directory.string()));
+  }
+}
+
 void ask_possible_voters(const ReplicaOptions& options, const State& state, VoterClient& peers,
                          const std::stop_token& stop_token) {
   const Membership own = peers.get_membership();

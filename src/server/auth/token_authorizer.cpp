@@ -89,7 +89,11 @@ void TokenAuthorizer::authorize(net::Request& request, Access access, std::strin
   if (text.empty()) {
     throw Error(ErrorCode::unauthenticated, "a token is required; send it as the password");
   }
-  if (is_state_recent() &&
+  // No clock measures a suspension of a machine that stops them all. An edge forwards each change.
+  const bool needs_barrier = request.method != "GET" &&
+                             (access == Access::write || access == Access::admin) &&
+                             replica_.get_options().self.role == replication::Role::voter;
+  if (!needs_barrier && is_state_recent() &&
       !check_token(*replica_.get_state(), replica_, text, request, access, repository)) {
     return;
   }

@@ -3,7 +3,8 @@
 // Revocation: a request is granted only from a state that was proved current within the last
 // kMaxStateAge. So a revoked token stops working everywhere within that time, and a node that is
 // cut off from the quorum refuses token holders. A request is refused only from a state that is
-// current now, so a new token works on every node at once.
+// current now, so a new token works on every node at once. A voter grants a change that needs write
+// or admin scope only from such a state too.
 
 #pragma once
 

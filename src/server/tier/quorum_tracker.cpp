@@ -2,98 +2,97 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "replication/etcd/etcd_process.h"
 #include "util/text.h"
+#include "util/unix_time.h"
 
 namespace weir::server {
 namespace {
 
 constexpr std::chrono::seconds kSampleInterval{1};
-constexpr int64_t kStoreIntervalSeconds = 5;
-// After a longer pause or loss of the quorum, the cluster may have been replaced.
-constexpr int64_t kMaxInterruptionSeconds = 15;
+constexpr uint64_t kStoreIntervalMs = 5'000;
+// If the first quorum comes this soon, its interval begins with the process. The result for an
+// original that is started before its clone then does not depend on the duration of an election.
+constexpr uint64_t kMaxStartupMs = 10'000;
+constexpr size_t kMaxIntervalCount = 1'000;
 
-int64_t read_stored_time(const Path& path) {
-  try {
-    return static_cast<int64_t>(parse_unsigned(read_file_if_exists(path).value_or("")).value_or(0));
-  } catch (const Error& error) {
-    spdlog::warn("ignoring {}: {}", quote_text(path.string()), error.what());
-    return 0;
-  }
+// Unsigned, so it is false if the clock has gone back.
+bool is_soon_after(uint64_t time_ms, uint64_t earlier_time_ms, uint64_t max_delay_ms) {
+  return time_ms - earlier_time_ms <= max_delay_ms;
 }
 
 }  // namespace
 
 QuorumTracker::QuorumTracker(replication::Replica& replica)
     : replica_(replica),
-      path_(get_etcd_directory(replica.get_options()) / "quorum-time"),
-      previous_process_time_(read_stored_time(path_)) {
+      path_(get_etcd_directory(replica.get_options()) / "quorum-intervals"),
+      process_start_ms_(get_unix_time_ms()),
+      intervals_(read_intervals()) {
   sample_task_.emplace("quorum samples", kSampleInterval,
-                       [this](const std::stop_token& /*stop_token*/) {
-                         const std::scoped_lock lock(mutex_);
-                         sample_quorum();
-                         store_time(kStoreIntervalSeconds);
-                       });
+                       [this](const std::stop_token& /*stop_token*/) { sample_quorum(); });
 }
 
 QuorumTracker::~QuorumTracker() {
   sample_task_.reset();
   const std::scoped_lock lock(mutex_);
-  store_time(1);
-}
-
-void QuorumTracker::record_listing(int64_t unix_time) {
-  const std::scoped_lock lock(mutex_);
-  listing_time_ = unix_time;
-}
-
-void QuorumTracker::record_replacement() {
-  const std::scoped_lock lock(mutex_);
-  listing_time_ = 0;
-  evidence_time_ = 0;
-  std::error_code ignored;  // The next listing repeats the call.
-  std::filesystem::remove(path_, ignored);
-}
-
-bool QuorumTracker::has_continuous_quorum(int64_t unix_time) {
-  const std::scoped_lock lock(mutex_);
-  sample_quorum();
-  if (get_unix_time() - last_quorum_time_ > kMaxInterruptionSeconds) {
-    // A process that has just started has no sample yet.
-    return get_unix_time() - listing_time_ <= kMaxInterruptionSeconds;
+  if (last_sample_ms_ != stored_sample_ms_) {
+    store_intervals();
   }
-  return has_quorum_since_listing() || first_quorum_time_ < unix_time;
 }
 
-bool QuorumTracker::had_quorum_after(int64_t unix_time) {
+bool QuorumTracker::has_interval(uint64_t max_start_ms, uint64_t min_end_ms) const {
   const std::scoped_lock lock(mutex_);
-  return std::max(previous_process_time_, evidence_time_) > unix_time;
+  return std::ranges::any_of(intervals_, [&](const Interval& interval) {
+    return interval.start_ms <= max_start_ms && interval.end_ms >= min_end_ms;
+  });
 }
 
+std::vector<QuorumTracker::Interval> QuorumTracker::read_intervals() const {
+  try {
+    if (const std::optional<Bytes> content = read_file_if_exists(path_)) {
+      return replication::deserialize<std::vector<Interval>>(
+          replication::unwrap_envelope(*content, "quorum intervals"));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("ignoring {}: {}", quote_text(path_.string()), error.what());
+  }
+  return {};
+}
+
+// The process may be paused at any point, so an interval begins after its first barrier, and ends
+// before its last.
 void QuorumTracker::sample_quorum() {
-  // Not the current time: the process may have been paused since the read.
-  const int64_t quorum_time = replica_.get_status().quorum_unix_time;
-  if (quorum_time - last_quorum_time_ > kMaxInterruptionSeconds) {
-    first_quorum_time_ = quorum_time;
-  }
-  last_quorum_time_ = quorum_time;
-  if (has_quorum_since_listing()) {
-    evidence_time_ = quorum_time;
-  }
-}
-
-bool QuorumTracker::has_quorum_since_listing() const {
-  return listing_time_ != 0 && first_quorum_time_ != 0 &&
-         first_quorum_time_ - listing_time_ <= kMaxInterruptionSeconds;
-}
-
-void QuorumTracker::store_time(int64_t min_interval_seconds) {
-  if (evidence_time_ == 0 || std::abs(evidence_time_ - stored_time_) < min_interval_seconds) {
+  const uint64_t before_ms = get_unix_time_ms();
+  try {
+    replica_.read_current_state(Milliseconds(kMaxGapMs));
+  } catch (const Error& error) {
+    spdlog::debug("no quorum sample: {}", error.what());
     return;
   }
-  stored_time_ = evidence_time_;
+  const std::scoped_lock lock(mutex_);
+  const uint64_t after_ms = get_unix_time_ms();
+  if (last_sample_ms_ != 0 && is_soon_after(after_ms, last_sample_ms_, kMaxGapMs)) {
+    intervals_.back().end_ms = std::max(before_ms, last_sample_ms_);
+  } else {
+    const bool is_startup =
+        last_sample_ms_ == 0 && is_soon_after(after_ms, process_start_ms_, kMaxStartupMs);
+    intervals_.push_back({is_startup ? process_start_ms_ : after_ms, before_ms});
+    if (intervals_.size() > kMaxIntervalCount) {
+      intervals_.erase(intervals_.begin());
+    }
+  }
+  last_sample_ms_ = intervals_.back().end_ms;
+  if (!is_soon_after(last_sample_ms_, stored_sample_ms_, kStoreIntervalMs)) {
+    store_intervals();
+  }
+}
+
+void QuorumTracker::store_intervals() {
+  stored_sample_ms_ = last_sample_ms_;
   try {
-    write_file_atomically(path_, std::to_string(stored_time_));
+    write_file_atomically(path_, replication::wrap_in_envelope(replication::serialize(intervals_)));
   } catch (const std::exception& error) {
     spdlog::debug("cannot write {}: {}", quote_text(path_.string()), error.what());
   }

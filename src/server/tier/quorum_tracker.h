@@ -1,5 +1,6 @@
-// Records when this voter has had a quorum, on a thread that never waits for the object store.
-// Times are Unix times in seconds, since a monotonic clock omits a suspension of the machine.
+// Records the intervals in which this voter has passed read barriers, on a thread that never waits
+// for the object store. Times are Unix times in milliseconds, since a monotonic clock omits a
+// suspension of the machine. The intervals are stored in etcd/quorum-intervals.
 
 #pragma once
 
@@ -13,38 +14,39 @@ namespace weir::server {
 // Thread-safe.
 class QuorumTracker {
  public:
+  // A longer time between two barriers ends an interval.
+  static constexpr uint64_t kMaxGapMs = 5'000;
+
   // `replica` must outlive the tracker.
   explicit QuorumTracker(replication::Replica& replica);
   QuorumTracker(QuorumTracker&&) = delete;
   ~QuorumTracker();
 
-  // A listing of the tokens that began at `unix_time` has shown no replacement.
-  void record_listing(int64_t unix_time);
-  // A listing has shown one. Discards the stored time, which a restart would take for evidence.
-  void record_replacement();
-
-  // Whether the quorum has lasted since record_listing(), or since before `unix_time`.
-  bool has_continuous_quorum(int64_t unix_time);
-  // Whether this process or the previous one had a quorum after `unix_time`, which had lasted since
-  // record_listing().
-  bool had_quorum_after(int64_t unix_time);
+  // Takes a read barrier, and records it if it passes. A quorum of etcd alone serves nothing.
+  void sample_quorum();
+  // Whether one interval began no later than `max_start_ms`, and lasted until `min_end_ms`.
+  bool has_interval(uint64_t max_start_ms, uint64_t min_end_ms) const;
 
  private:
-  // These need `mutex_`.
-  void sample_quorum();
-  bool has_quorum_since_listing() const;
-  void store_time(int64_t min_interval_seconds);
+  struct Interval {
+    uint64_t start_ms = 0;
+    uint64_t end_ms = 0;
+
+    static auto get_fields(auto& self) { return std::tie(self.start_ms, self.end_ms); }
+  };
+
+  std::vector<Interval> read_intervals() const;
+  // Needs `mutex_`.
+  void store_intervals();
 
   replication::Replica& replica_;
   const Path path_;
-  const int64_t previous_process_time_;
+  const uint64_t process_start_ms_;
 
-  std::mutex mutex_;               // Guards the times below. Each is zero if there is none.
-  int64_t first_quorum_time_ = 0;  // Since the latest interruption.
-  int64_t last_quorum_time_ = 0;
-  int64_t listing_time_ = 0;
-  int64_t evidence_time_ = 0;  // The latest sample with has_quorum_since_listing().
-  int64_t stored_time_ = 0;
+  mutable std::mutex mutex_;         // Guards the fields up to the task.
+  std::vector<Interval> intervals_;  // Oldest first.
+  uint64_t last_sample_ms_ = 0;      // Zero until this process has had a quorum.
+  uint64_t stored_sample_ms_ = 0;
 
   std::optional<PeriodicTask> sample_task_;
 };

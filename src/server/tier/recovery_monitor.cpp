@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/model/history.h"
-#include "util/outage.h"
+#include "util/unix_time.h"
 
 namespace weir::server {
 namespace {
@@ -21,7 +21,7 @@ bool has_object(Bucket& bucket, const std::string& key) {
 }  // namespace
 
 void RecoveryMonitor::inspect_tokens() {
-  const int64_t start_time = get_unix_time();
+  const uint64_t start_unix_time_ms = get_unix_time_ms();
   const replication::StatePtr state = replica_.get_state();
   const ForeignTokens foreign = read_foreign_tokens(bucket_, *state);
   for (const ForeignToken& token : foreign.tokens) {
@@ -38,39 +38,47 @@ void RecoveryMonitor::inspect_tokens() {
     }
   }
   if (replacement != nullptr) {
-    quorum_tracker_.record_replacement();
+    listing_unix_time_ms_ = 0;
     replica_.update_suspension(replacement->membership, describe_token(*replacement));
   } else if (foreign.is_complete) {
     replica_.update_suspension({}, "");
-    quorum_tracker_.record_listing(start_time);
+    listing_unix_time_ms_ = start_unix_time_ms;
   }
 }
 
 bool RecoveryMonitor::is_clone(const ForeignToken& token) {
   const std::string key =
       fmt::format("clones/{}{:016x}", token.key_prefix, token.membership.version);
-  const auto [entry, is_new] = evidence_.try_emplace(key, CloneEvidence::none);
-  CloneEvidence& evidence = entry->second;
-  if (is_new && is_witness(token)) {
-    evidence = CloneEvidence::witnessed;
+  if (clone_record_keys_.contains(key)) {
+    return true;
+  }
+  if (is_witness(token)) {
+    bucket_.put_bytes(key, token.key);
     spdlog::info(
         "{} is taken for that of a clone, since this cluster has served after that recovery",
         describe_token(token));
+  } else if (!has_object(bucket_, key)) {
+    return false;
   }
-  if (evidence == CloneEvidence::witnessed) {
-    bucket_.put_bytes(key, token.key);
-    evidence = CloneEvidence::recorded;
-  } else if (evidence == CloneEvidence::none && has_object(bucket_, key)) {
-    evidence = CloneEvidence::recorded;
-  }
-  return evidence == CloneEvidence::recorded;
+  clone_record_keys_.insert(key);
+  return true;
 }
 
 bool RecoveryMonitor::is_witness(const ForeignToken& token) {
-  const int64_t recovery_time = get_recovery_unix_time(token.membership);
-  return quorum_tracker_.had_quorum_after(recovery_time) ||
-         (quorum_tracker_.has_continuous_quorum(recovery_time) &&
-          run_unless_unreadable([this] { replica_.read_current_state(); }));
+  const uint64_t now_ms = get_unix_time_ms();
+  if (token.window && token.window->end_unix_time_ms <= now_ms) {
+    return has_quorum_interval(token.window->end_unix_time_ms, token.window->start_unix_time_ms);
+  }
+  // The window is unknown, or its clock is ahead. Most tokens appear just after its end.
+  return has_quorum_interval(listing_unix_time_ms_, now_ms);
+}
+
+bool RecoveryMonitor::has_quorum_interval(uint64_t max_start_ms, uint64_t min_end_ms) {
+  if (!quorum_tracker_.has_interval(max_start_ms, min_end_ms) &&
+      quorum_tracker_.has_interval(max_start_ms, get_unix_time_ms() - QuorumTracker::kMaxGapMs)) {
+    quorum_tracker_.sample_quorum();
+  }
+  return quorum_tracker_.has_interval(max_start_ms, min_end_ms);
 }
 
 }  // namespace weir::server

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxTokenBytes = 256 * kKibibyte;
 // A claim is a member with no name and one of these as its URL. Release 0.3.0 ignores an edge.
+// The etcd peer URL of a presumed claim holds its serialized RecoveryWindow, if it has one.
 constexpr std::string_view kDeclaredClaimUrl = "replaces";
 constexpr std::string_view kPresumedClaimUrl = "may-replace";
 
@@ -52,9 +53,11 @@ Bytes make_token_content(const replication::State& state, const std::string& key
   }
   if (const auto history = find_replaced_history(state, key_prefix)) {
     membership.version = history->presumed_version.value_or(membership.version);
+    const auto window = find_recovery_window(state, membership.version);
     membership.members.push_back(
         {.role = replication::Role::edge,
-         .url = std::string(history->is_declared ? kDeclaredClaimUrl : kPresumedClaimUrl)});
+         .url = std::string(history->is_declared ? kDeclaredClaimUrl : kPresumedClaimUrl),
+         .etcd_peer_url = window && !history->is_declared ? replication::serialize(*window) : ""});
   }
   return replication::wrap_in_envelope(replication::serialize(membership));
 }
@@ -85,6 +88,15 @@ ReplacementClaim get_claim(const replication::Membership& membership) {
   return has_url(kPresumedClaimUrl) ? ReplacementClaim::presumed : ReplacementClaim::none;
 }
 
+std::optional<replication::RecoveryWindow> find_window(const replication::Membership& membership) {
+  const auto claim =
+      std::ranges::find(membership.members, kPresumedClaimUrl, &replication::Member::url);
+  if (claim == membership.members.end() || claim->etcd_peer_url.empty()) {
+    return std::nullopt;
+  }
+  return replication::deserialize<replication::RecoveryWindow>(claim->etcd_peer_url);
+}
+
 void add_foreign_tokens(Bucket& bucket, const replication::State& state,
                         const std::string& key_prefix, ForeignTokens& result) {
   std::set<std::string> keys;
@@ -106,6 +118,7 @@ void add_foreign_tokens(Bucket& bucket, const replication::State& state,
     }
     ForeignToken& token = result.tokens.emplace_back(key, key_prefix, *membership);
     token.claim = continues_history ? get_claim(*membership) : ReplacementClaim::none;
+    token.window = find_window(*membership);
     if (token.claim != ReplacementClaim::none) {
       for (const replication::Member& voter : get_membership(state).list_voters()) {
         token.membership.members.push_back({.url = voter.url});

@@ -8,6 +8,7 @@
 
 #pragma once
 
+#include "replication/model/history.h"
 #include "replication/replica.h"
 #include "server/tier/bucket.h"
 
@@ -26,6 +27,8 @@ struct ForeignToken {
   // With a claim, it lists the URLs of the reader's voters.
   replication::Membership membership;
   ReplacementClaim claim = ReplacementClaim::none;
+  // Of a presumed claim, unless release 0.4.0 has run the recovery.
+  std::optional<replication::RecoveryWindow> window;
 };
 
 struct ForeignTokens {

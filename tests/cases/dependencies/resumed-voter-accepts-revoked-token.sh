@@ -6,6 +6,7 @@
 # Expected: the resumed voter refuses the token.
 # Failure: it takes its last read barrier for recent. It accepts a push that was sent over 15 s after the revocation.
 # CONTROL=1 pauses the voter for as long, with a clock that advances.
+# STOPS_ALL_CLOCKS=1 omits the time from every clock. SENDS_READ=1 sends a read instead of the push.
 . "$(dirname "$0")/lib.sh"
 cc -shared -fPIC -O1 -o $WORK/suspended_clock.so $CASES/suspended_clock.c || fail_setup "cannot compile suspended_clock.c"
 printf '\0' >$WORK/suspended-seconds
@@ -36,9 +37,15 @@ wait_until 4 weir admin token revoke $token_id || fail_setup "the revocation fai
 wait $suspension_pid
 is_control || printf '\24' | dd of=$WORK/suspended-seconds conv=notrunc status=none
 WEIR_TOKEN=$token git ls-remote $REMOTE 2>/dev/null && fail_setup "voter1 accepts the revoked token"
+[ -z "${SENDS_READ:-}" ] || kill -STOP -- -${PID[voter1]} -${PID[voter2]} # voter3 must not catch up before the read.
 ip link set voter3 master bridge0
 ip neigh flush dev bridge0
 kill -CONT -- -${PID[voter3]}
+if [ -n "${SENDS_READ:-}" ]; then
+  status=$(curl -s -m 30 -o /dev/null -w '%{http_code}' -H "Authorization: Bearer $token" ${URL[voter3]}/metrics)
+  [ "$status" != 200 ] || report_wrong "voter3 served a read with a token that had been revoked over 15 s earlier"
+  exit 0
+fi
 curl -s -m 30 -o $WORK/push.response -w '%{http_code}' -H "Authorization: Bearer $token" --data-binary @$WORK/push.request \
   -H 'Content-Type: application/x-git-receive-pack-request' ${URL[voter3]}/game.git/git-receive-pack >$WORK/push.status
 echo "status $(cat $WORK/push.status): $(tr -d '\0\n' <$WORK/push.response)"

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: no `weir` command fails while a majority works, and removing members is online.
 # Trigger: the leader's weir-server is paused while its etcd runs. Another of five voters is removed.
 # Expected: the removal ends.

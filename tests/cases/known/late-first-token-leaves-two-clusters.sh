@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: all voters are down from before `recover` (new URL, no option) until the recovered voter has acknowledged a push. It cannot
 #   reach the store yet. Two old voters then boot. The recovered voter reaches the store, and stores its token.
 # Expected: the old voters are suspended once they read the token. Failure: they record a clone, and both clusters accept pushes.

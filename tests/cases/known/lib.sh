@@ -129,6 +129,22 @@ commit_file() {
 }                                                                               # PATH CONTENT
 push_commit() { timeout 20 git push -q "$1/game.git" "$2" 2>"$WORK/push.log"; } # NODE_URL REFSPEC
 
+has_segment_object() { compgen -G "$WORK/store/objects/*.*"; }
+is_evicted() { has_segment_object && [ -z "$(find "$WORK/voter1/repositories" -name '*.segment' -size +4M)" ]; }
+start_evicted_project() { # One voter with a retention of 2 s, and a branch art with a file that only the object store has.
+  start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
+  echo secret >"$WORK/secret-key"
+  start_cluster 1 "retention = '2s'" \
+    "object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', cache_size = '2MiB', min_segment_size = '4MiB'}"
+  wait_until 30 weir admin object-store enable --redundant || fail_setup "no object store"
+  commit_file a first
+  git checkout -qb art
+  head -c 12M /dev/urandom >art.psd
+  { git add art.psd && git commit -qm art && git push -q "$REMOTE" main art && wait_until 60 is_evicted; } || fail_setup "no eviction"
+}
+is_bucket_empty() { ! has_segment_object; }
+delete_evicted_branch() { wait_until 20 push_commit "$WEIR_URL" :art && wait_until 90 is_bucket_empty; }
+
 # start_relay LISTEN_PORT TARGET_PORT: a TCP proxy, see relay.py.
 start_relay() {
   set_relay_target $2

@@ -38,12 +38,10 @@ list_tokens >"$WORK/old-tokens"
 mv "$WORK/voter1" "$WORK/voter7"
 configure_voter 7 7 "$STORE"
 recover_without_route 7
-echo "recover ended at $(date +%s); stored quorum time: $(cat "$WORK/voter2/etcd/quorum-time" 2>/dev/null)"
 sleep 3
 kill -CONT -- "-${PID[voter2]}"
 sleep 10
 stop_node voter2
-echo "stored quorum time after the shutdown: $(cat "$WORK/voter2/etcd/quorum-time" 2>/dev/null)"
 start_node voter7
 git commit -q --allow-empty -m recovered
 wait_until 50 push_main 7 || fail_setup "the recovered voter accepts no push"

@@ -107,7 +107,8 @@ struct Voter {
       }
     };
     peers.emplace(options, state);
-    log.emplace(options.self.name, member_log, state, *peers,
+    position_file.emplace(options, state);
+    log.emplace(options.self.name, member_log, state, *peers, *position_file,
                 MajorityLog::Callbacks{update_marker, [this] { is_reported = true; }});
     barrier.emplace(*log, state, kAttemptTimeout);
     follower.emplace(*log, state, LogFollower::Callbacks{.offer_state = [](const StatePtr&) {}});
@@ -126,6 +127,7 @@ struct Voter {
   std::atomic<bool> has_marker = true;
   std::atomic<bool> is_reported = false;
   std::optional<VoterClient> peers;
+  std::optional<PositionFile> position_file;
   std::optional<MajorityLog> log;
   std::optional<ReadBarrier> barrier;
   std::optional<LogFollower> follower;
