@@ -190,6 +190,11 @@ void erase_paths_of_other_scope(const LocalRepository& repository, Remote& remot
   if (paths.empty() || !upstream) {
     return;
   }
+  // A branch that exists only in this workspace may be meant for any scope.
+  if (!get_branch_setting(repository, tip.name, "merge") &&
+      !resolve_upstream(repository, tip.name)) {
+    return;
+  }
   ScopedPaths kept_locks = query_own_locks(remote, upstream);
   std::erase_if(kept_locks, [&](const auto& lock) { return !paths.contains(lock.first); });
   for (const RefPush& ref : refs) {

@@ -1,0 +1,13 @@
+# An unlocking submit ignores an edit on a branch with no upstream
+
+**Found by** a model that had not written the code, testing the clients. The user held a file's lock on main and in the scope `release`, and had an unpushed edit on a branch made by `git switch -c` on release. `submit --unlock` on release released that lock with no warning.
+
+**Cause.** The [exception for another scope](unlocking-push-counts-unrelated-branches.md) used `find_upstream`, which falls back to the branch's own name. That name is in the default scope, so main's lock was taken to cover the edit.
+
+**Fix.** The exception needs `branch.NAME.merge`, or a remote-tracking ref of the same name. Only then is the branch known to go to a ref of that scope. The other callers of `find_upstream` choose what to fetch or submit, where the fallback is right.
+
+**Rejected.** Inferring the scope from the fork point: it is ambiguous while the two branches share commits, and after a merge.
+
+**Cost.** An edit on a never-pushed branch off main now refuses an unlock of the same file on release too. `git branch -u origin/main` ends that.
+
+**Test:** `unlock-ignores-release-branch-without-upstream.sh`.
