@@ -12,6 +12,6 @@
 
 **The other caller** is `sync --force`. It must succeed after a job that hangs, so it [kills the holder](forced-sync-removes-lock-of-running-git.md).
 
-**Limits.** A library, or a Git in another PID namespace, is not seen. Beside an idle Git process, such as a pager's, an abandoned lock stays, and the clone exits with 3 and names it.
+**Limits.** A library, or a Git in another PID namespace, is not seen. Beside an idle Git process that [may take locks](resumed-clone-waits-for-path-filters.md), such as a `git diff` in a pager, an abandoned lock stays, and the clone exits with 3 and names it.
 
 **Tests.** The case `resumed-clone-removes-lock-of-running-git`, `test_a_resumed_clone_keeps_the_ref_lock_of_a_running_git` and `test_a_clone_resumes_after_git_was_killed_in_a_change_of_the_configuration`.

@@ -380,6 +380,33 @@ def test_a_resumed_clone_keeps_the_ref_lock_of_a_running_git(origin, library, tm
     assert workspace.resolve_revision("topic") == commit
 
 
+def test_a_clone_resumes_beside_a_git_process_that_takes_no_lock(origin, library, tmp_path):
+    workspace, arguments = fail_clone_in_submodule(origin, library, tmp_path)
+    (workspace.path / ".git/config.lock").touch()
+    with subprocess.Popen(
+        ["git", "cat-file", "--batch-check"], cwd=workspace.path, stdin=subprocess.PIPE
+    ):
+        run_weir(*arguments, cwd=tmp_path)
+    assert (workspace.path / "lib/file").read_text() == "1"
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_a_forced_sync_clears_assume_unchanged_bits(
+    origin, library, workspace, submodule, is_sparse
+):
+    origin.commit({"lib": make_submodule(library.commit({"edited": "1", "kept": "1"}))})
+    workspace.run_weir("sync", "--force")
+    if is_sparse:
+        submodule.run("sparse-checkout", "set", "absent")
+    submodule.run("update-index", "--assume-unchanged", "file", "edited", "kept")
+    for name in ["file", "edited"]:
+        (submodule.path / name).write_text("edit")
+    origin.commit({"lib": make_submodule(library.commit({"file": "2"}))})
+    workspace.run_weir("sync", "--force")
+    assert [(submodule.path / name).read_text() for name in ["file", "edited"]] == ["2", "1"]
+    assert submodule.get_output("ls-files", "-v").splitlines() == ["H edited", "H file", "H kept"]
+
+
 def test_a_resumed_clone_keeps_a_profile_that_the_user_has_changed(origin, library, tmp_path, kind):
     origin.commit({"inside/file": "1", "outside/file": "1"})
     workspace, arguments = fail_clone_in_submodule(origin, library, tmp_path, *kind)

@@ -28,6 +28,19 @@ constexpr std::array<std::string_view, 9> kOptionsWithValue = {
 constexpr std::array<std::string_view, 12> kTreeWritingCommands = {
     "am",     "checkout", "cherry-pick", "commit", "merge",  "read-tree",
     "rebase", "reset",    "revert",      "stash",  "switch", "write-tree"};
+// Long-running commands that lock nothing but the ref of a textconv cache. A lazy fetch or a driver
+// is another process.
+constexpr std::array<std::string_view, 11> kLockFreeCommands = {"blame",
+                                                                "cat-file",
+                                                                "check-attr",
+                                                                "check-ignore",
+                                                                "credential-cache--daemon",
+                                                                "fsmonitor--daemon",
+                                                                "grep",
+                                                                "log",
+                                                                "rev-list",
+                                                                "shortlog",
+                                                                "show"};
 // A remote helper is a child of `git remote-weir`, which is a child of `git fetch`.
 constexpr int kMaxAncestorCount = 4;
 
@@ -101,6 +114,17 @@ bool is_git_process(pid_t pid) {
   const Bytes name = read_process_file(std::to_string(pid), "comm");
   return (name == "git\n" || name.starts_with(kDashedPrefix) || name.starts_with("git.")) &&
          !name.starts_with("git-remote-");
+}
+
+bool may_hold_lock(pid_t pid, std::string_view lock_name) {
+  if (!is_git_process(pid)) {
+    return false;
+  }
+  const std::string command = read_command_line(pid).command;
+  if (command == "commit-graph") {
+    return lock_name.starts_with("commit-graph");
+  }
+  return std::ranges::count(kLockFreeCommands, command) == 0;
 }
 
 AlternateListing choose_alternate_listing(pid_t pid) {

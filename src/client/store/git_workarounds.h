@@ -17,6 +17,10 @@ namespace weir::client {
 
 bool is_git_process(pid_t pid);
 
+// Whether `pid` is Git, and runs a command that may create a lock file with the name `lock_name`.
+// That is true of every command that is not known to create none.
+bool may_hold_lock(pid_t pid, std::string_view lock_name);
+
 // All versions, as of 2.56: Git fetches each blob of the index before it writes a tree, unless an
 // alternate has the blob. The choice changes only what is downloaded, and how fast Git searches.
 enum class AlternateListing : uint8_t {

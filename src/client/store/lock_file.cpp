@@ -118,9 +118,10 @@ void remove_unchanged_locks(const std::vector<Path>& paths,
   }
 }
 
-// Whether a Git process of this user runs in a worktree of `directory`, or names one in its
-// arguments or in GIT_DIR. Git closes a lock file that it holds, so its descriptors prove nothing.
-bool is_git_running(const GitDirectory& directory) {
+// Whether a Git process of this user that may hold `lock_path` runs in a worktree of `directory`,
+// or names one in its arguments or in GIT_DIR. Git closes a lock file that it holds, so its
+// descriptors prove nothing.
+bool is_git_running(const GitDirectory& directory, const Path& lock_path) {
   std::error_code error;
   std::vector<std::string> roots = {weakly_canonical(directory.work_tree, error),
                                     weakly_canonical(directory.common_dir, error)};
@@ -132,7 +133,7 @@ bool is_git_running(const GitDirectory& directory) {
   return std::ranges::any_of(list_directory("/proc"), [&](const Path& process) {
     const std::string name = process.filename();
     const std::optional<uint64_t> pid = parse_unsigned(name);
-    if (!pid || !is_git_process(static_cast<pid_t>(*pid))) {
+    if (!pid || !may_hold_lock(static_cast<pid_t>(*pid), lock_path.filename().native())) {
       return false;
     }
     const Path current_directory = read_symlink(process / "cwd", error);
@@ -220,7 +221,7 @@ void remove_abandoned_git_locks(const GitDirectory& directory) {
   // A Git process outlives the killed clone that has started it.
   const Deadline deadline = get_deadline_after(kLockTimeout);
   remove_unchanged_locks(paths, [&](const Path& path) {
-    return is_owned_by_user(path) && poll_until([&] { return !is_git_running(directory); },
+    return is_owned_by_user(path) && poll_until([&] { return !is_git_running(directory, path); },
                                                 deadline - Clock::now(), kProcessPollInterval);
   });
 }
@@ -242,7 +243,7 @@ void force_remove_git_locks(const GitDirectory& directory,
     poll_until(
         [&] {
           return !exists(path) ||
-                 (!is_git_running(directory) && list_lock_holders(lock_paths).empty());
+                 (!is_git_running(directory, path) && list_lock_holders(lock_paths).empty());
         },
         deadline - Clock::now(), kProcessPollInterval);
     kill_lock_holders(lock_paths, warn);

@@ -49,8 +49,8 @@ void remove_stale_locks(const GitDirectory& directory);
 void force_remove_git_locks(const GitDirectory& directory,
                             absl::FunctionRef<void(std::string_view)> warn);
 
-// The same, but only this user's locks, and only while no Git process runs in the repository. It
-// kills none, and never removes the lock of the index of `directory` itself.
+// The same, but only this user's locks, and only while no Git process that may hold them runs in
+// the repository. It kills none, and never removes the lock of the index of `directory` itself.
 void remove_abandoned_git_locks(const GitDirectory& directory);
 
 }  // namespace weir::client
