@@ -6,6 +6,7 @@
 
 #include "client/store/lock_file.h"
 #include "client/store/paths.h"
+#include "client/store/staged_file.h"
 #include "util/environment.h"
 #include "util/text.h"
 
@@ -36,6 +37,23 @@ mode_t read_umask() {
   return position == Bytes::npos
              ? S_IWGRP | S_IWOTH
              : std::strtoul(status.c_str() + position + kLabel.size(), nullptr, kOctalBase);
+}
+
+// Replaces `file`, the read-only entry `name` of `directory`, with a copy that this user owns.
+// Returns false, and changes nothing, if the entry has changed during the copy.
+bool try_replace_with_copy(const Directory& directory, const std::string& name, File& file,
+                           mode_t mode) {
+  const struct stat old_status = get_file_status(file);
+  const Path directory_path = fmt::format("/proc/self/fd/{}", directory.get_descriptor());
+  StagedFile copy(directory_path, mode);
+  copy_stream(file, copy.get_file());
+  copy.get_file().sync();
+  const std::optional<struct stat> status = directory.get_status(name.c_str());
+  if (!status || !is_same_file_version(old_status, *status)) {
+    return false;
+  }
+  copy.rename_to(directory_path / name);
+  return true;
 }
 
 }  // namespace
@@ -91,9 +109,18 @@ void set_read_only(const Directory& root, std::string_view path, bool is_read_on
   }
   const mode_t mode = is_read_only ? status->st_mode & ~kWritePermissions
                                    : status->st_mode | S_IWUSR | apply_umask(kWritePermissions);
-  const std::optional<File> file = directory->open_file(name.c_str(), O_RDONLY);
-  if (file && ::fchmod(file->get_descriptor(), mode & ALLPERMS) != 0) {
+  std::optional<File> file = directory->open_file(name.c_str(), O_RDONLY);
+  if (!file || ::fchmod(file->get_descriptor(), mode & ALLPERMS) == 0) {
+    return;
+  }
+  // In a shared working tree another user may own the file. A copy of a writable one could miss
+  // a write.
+  if (errno != EPERM || is_read_only) {
     throw_system_error("change the permissions of", quote_text(path));
+  }
+  if (!try_replace_with_copy(*directory, name, *file, mode & ACCESSPERMS)) {
+    throw Error(ErrorCode::conflict, "{} has changed while it was being made writable",
+                quote_text(path));
   }
 }
 

@@ -35,7 +35,8 @@ class LockablePolicy {
 void record_held_locks(LocalRepository& repository, std::span<const std::string> paths,
                        bool is_held);
 
-// Sets or clears the write permissions of the regular file at `path`, if there is one.
+// Sets or clears the write permissions of the regular file at `path`, if there is one. To make
+// another user's file writable, it replaces the file with a copy.
 void set_read_only(const Directory& root, std::string_view path, bool is_read_only);
 
 // The permission bits that the process's umask leaves to a new file.
