@@ -27,7 +27,7 @@ Bytes format_status(const DaemonServices& services) {
 }  // namespace
 
 void run_daemon(bool detaches, absl::FunctionRef<DaemonServices(LocalServer&)> create_services) {
-  create_directories_durably(get_daemon_directory());
+  create_daemon_directory();
   const File lock = File::open(get_daemon_directory(), O_RDONLY | O_DIRECTORY);
   if (!lock.try_lock()) {
     return;

@@ -10,6 +10,7 @@
 #include "client/daemon/daemon.pb.h"
 #include "client/daemon/local_socket.h"
 #include "client/location/workspace_id.h"
+#include "client/store/staged_file.h"
 #include "util/child_process.h"
 #include "util/clock.h"
 #include "util/environment.h"
@@ -22,9 +23,31 @@ namespace {
 
 constexpr std::chrono::seconds kStartTimeout{30};
 constexpr uint64_t kMaxLogBytes = 4 * kMebibyte;
+constexpr std::string_view kSocketName = "socket";
+constexpr std::string_view kGroupInfix = "-group-";
+
+// The directory of the daemon of the group that owns it. Those of other groups extend its name.
+Path get_default_daemon_directory() {
+  struct stat mount_namespace{};
+  ::stat("/proc/self/ns/mnt", &mount_namespace);
+  return fmt::format("{}-{}", get_host_state_path("daemon").native(), mount_namespace.st_ino);
+}
+
+bool stop_daemon_in(const Path& directory_path) {
+  try {
+    if (!try_call(directory_path / kSocketName, kDaemonStopMethod)) {
+      return false;
+    }
+  } catch (const Disconnection&) {  // NOLINT(bugprone-empty-catch): it was ending anyway.
+  }
+  // A daemon that another command starts right after must not be waited for without end.
+  const File directory = File::open(directory_path, O_RDONLY | O_DIRECTORY);
+  poll_until([&] { return directory.try_lock(); }, kStartTimeout, Milliseconds(5));
+  return true;
+}
 
 void start_daemon() {
-  create_directories_durably(get_daemon_directory());
+  create_daemon_directory();
   std::filesystem::permissions(get_daemon_directory(), std::filesystem::perms::owner_all);
   const File input = File::open("/dev/null", O_RDONLY);
   const File log = File::open(get_daemon_log_path(), O_WRONLY | O_CREAT | O_APPEND);
@@ -56,13 +79,22 @@ Path get_host_state_path(std::string_view name) {
 }
 
 Path get_daemon_directory() {
-  struct stat mount_namespace{};
-  ::stat("/proc/self/ns/mnt", &mount_namespace);
-  return fmt::format("{}-{}", get_host_state_path("daemon").native(), mount_namespace.st_ino);
+  Path directory = get_default_daemon_directory();
+  if (struct stat status{};
+      ::stat(directory.c_str(), &status) == 0 && status.st_gid != ::getegid()) {
+    directory += fmt::format("{}{}", kGroupInfix, ::getegid());
+  }
+  return directory;
+}
+
+void create_daemon_directory() {
+  // The group of the default directory is known only once it exists, as below a setgid directory.
+  create_directories_durably(get_default_daemon_directory());
+  create_directories_durably(get_daemon_directory());
 }
 
 Path get_daemon_socket_path() {
-  return get_daemon_directory() / "socket";
+  return get_daemon_directory() / kSocketName;
 }
 
 Path get_daemon_log_path() {
@@ -124,16 +156,15 @@ std::optional<Bytes> call_daemon_if_running(std::string_view method, ByteView re
 }
 
 bool stop_daemon() {
-  try {
-    if (!try_call(get_daemon_socket_path(), kDaemonStopMethod)) {
-      return false;
+  const Path default_directory = get_default_daemon_directory();
+  const std::string group_prefix = default_directory.native() + std::string(kGroupInfix);
+  bool was_running = stop_daemon_in(default_directory);
+  for (const Path& directory : list_directory(default_directory.parent_path())) {
+    if (directory.native().starts_with(group_prefix) && stop_daemon_in(directory)) {
+      was_running = true;
     }
-  } catch (const Disconnection&) {  // NOLINT(bugprone-empty-catch): it was ending anyway.
   }
-  // A daemon that another command starts right after must not be waited for without end.
-  const File directory = File::open(get_daemon_directory(), O_RDONLY | O_DIRECTORY);
-  poll_until([&] { return directory.try_lock(); }, kStartTimeout, Milliseconds(5));
-  return true;
+  return was_running;
 }
 
 }  // namespace weir::client

@@ -16,8 +16,10 @@ inline constexpr std::string_view kRenewPinsMethod = "renew-pins";  // Takes a W
 Path get_host_state_path(std::string_view name);
 
 // Holds the daemon's socket, lock, log and state. Each machine and mount namespace that shares the
-// home directory has its own daemon.
+// home directory has its own daemon. So has each effective group id, since FUSE admits only
+// processes with the group id of the one that has mounted.
 Path get_daemon_directory();
+void create_daemon_directory();
 Path get_daemon_socket_path();
 Path get_daemon_log_path();
 
@@ -39,7 +41,7 @@ Bytes call_daemon(std::string_view method, ByteView request = {},
 // Starts no daemon. Returns nullopt if none runs, or it ends during the call.
 std::optional<Bytes> call_daemon_if_running(std::string_view method, ByteView request = {});
 
-// Returns once the daemon has ended, or false if none ran.
+// Stops the daemon of each group id. Returns once they have ended, or false if none ran.
 bool stop_daemon();
 
 }  // namespace weir::client

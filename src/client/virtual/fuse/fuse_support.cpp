@@ -1,9 +1,11 @@
 #include "client/virtual/fuse/fuse_support.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <thread>
 
+#include "client/location/mount_table.h"
 #include "client/virtual/content/cancellation.h"
 #include "util/error.h"
 #include "util/process_info.h"
@@ -56,6 +58,14 @@ FuseArguments::FuseArguments(std::string_view source, std::string_view type,
 }
 
 void throw_mount_error(const Path& path) {
+  // fusermount3 runs as root, and FUSE admits only the user who has mounted.
+  if (::geteuid() != 0 && is_mount_live(path.parent_path())) {
+    throw Error(ErrorCode::invalid_input,
+                "cannot mount {}: it is inside a FUSE mount, such as another virtual workspace, "
+                "which fusermount3 cannot enter. Choose a directory outside that mount, or clone "
+                "without --virtual.",
+                quote_text(path.native()));
+  }
   throw Error(ErrorCode::invalid_input,
               "cannot mount {} with FUSE. A user needs the program fusermount3 of the package "
               "fuse3, and a container the capability SYS_ADMIN. Or clone without --virtual.",
