@@ -29,9 +29,11 @@ attempt needs concurrent rounds through `MajorityLog`, and would leave the other
 **With 500 ms added**, the edge still failed in 2 of 2 runs. A trace showed a voter's round at 1.5 to 3 s, since proposals queue behind syncs in progress, and the edge's at 3.4 s and more.
 A caller waits for two rounds, but the limit of 7 s applied to both together. It now applies to each, and 2 of 3 runs passed on a very busy machine.
 
-**Open.** Deadlines grow only after a first success. In the trace that took 9 s on a voter and 12 s on the edge, so reads fail while the disks are becoming slow, and probably after 15 s without a read.
-The third run failed with a timed-out round, which was not traced. No case is marked as expected to fail, since the outcome varies: run `slow-syncs-stop-edge` with `DELAY_MS=500`.
+**The first slow reads failed**, because deadlines grew only after a first success. In a trace that took 9 s on a voter and 12 s on the edge. The case `slow-syncs-begin` reads and pushes as soon as the delay begins, and failed 5 of 5 runs on 0.4.0.
+The late answer that was rejected above is now accepted after all: a voter runs [hedged rounds](edge-waits-for-congested-voter.md) too, with their own poll of the other voters, and the short attempts go on for failovers.
+Their first success extends the other timeouts. With hedging on edges alone, 5 of 9 runs passed; with voters too, 20 of 20.
+A longer timeout for the attempts themselves was rejected, since each failover would pay it. A late barrier costs up to twice as many proposals.
 
 **Cost.** If the leader dies while the disks are slow, one attempt can wait for up to 7 s, and a barrier for 14 s.
 
-**Tests:** the cases `slow-syncs-stop-reads` and `slow-syncs-stop-edge`. The second failed before the fix, and passed 6 of 6 runs after it. `RecentLatency.LeavesTimeForEachOfTwoSlowCalls` covers the limit.
+**Tests:** the cases `slow-syncs-begin`, `slow-syncs-stop-reads` and `slow-syncs-stop-edge`. The last failed before the fix, and passed 6 of 6 runs after it. `RecentLatency.LeavesTimeForEachOfTwoSlowCalls` covers the limit.

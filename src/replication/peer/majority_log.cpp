@@ -75,12 +75,21 @@ std::optional<typename Call::Response> MajorityLog::call_voter(const Member& vot
 
 LogPosition MajorityLog::read_head(Deadline deadline, const std::stop_token& stop_token) {
   const std::scoped_lock lock(head_mutex_);
+  return poll_heads(head_poll_, deadline, stop_token);
+}
+
+LogPosition MajorityLog::read_head_hedged(Deadline deadline, const std::stop_token& stop_token) {
+  return poll_heads(hedge_poll_, deadline, stop_token);
+}
+
+LogPosition MajorityLog::poll_heads(VoterPoll& poll, Deadline deadline,
+                                    const std::stop_token& stop_token) {
   const LogPosition published = applied_state_.get()->get_position();
   std::vector<Member> voters = list_confirming_voters();
   const size_t majority = get_majority(voters.size());
   const size_t own_count =
       std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
-  const auto round = head_poll_.start_round(
+  const auto round = poll.start_round(
       voters, [this, published, deadline](const Member& voter, const std::stop_token& token) {
         const LogPosition head =
             call_voter(voter, ReadMemberHeadCall{}, deadline, token).value_or(published);

@@ -42,6 +42,8 @@ class MajorityLog final : public Log {
 
   void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
   LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
+  LogPosition read_head_hedged(Deadline deadline, const std::stop_token& stop_token) override;
+  bool can_hedge_reads() const override { return true; }
   // The caller must stage the entries, and not publish them.
   void follow(const LogPosition& position, EntryVisitor visitor,
               const std::stop_token& stop_token) override;
@@ -53,6 +55,7 @@ class MajorityLog final : public Log {
 
  private:
   std::vector<Member> list_confirming_voters() const;
+  LogPosition poll_heads(VoterPoll& poll, Deadline deadline, const std::stop_token& stop_token);
   // Returns nullopt if `voter` lacks the route, and the format level allows that.
   template <typename Call>
   std::optional<typename Call::Response> call_voter(const Member& voter, const Call& call,
@@ -73,6 +76,7 @@ class MajorityLog final : public Log {
 
   std::mutex head_mutex_;  // Held for a whole round of `head_poll_`.
   VoterPoll head_poll_;
+  VoterPoll hedge_poll_;
   VoterPoll confirmation_poll_;  // Used by `publication_thread_` only.
   PeriodicTask comparison_task_;
   std::jthread publication_thread_;
