@@ -65,3 +65,11 @@ This fix caused two bugs: [two locations of the file](two-membership-files.md), 
 
 Tests: `test_founder_of_a_grown_cluster_does_not_go_on_alone`, `test_the_last_voter_of_a_reduced_cluster_reboots_unattended`, `test_a_lone_voter_with_a_copied_membership_file_waits_until_it_is_deleted`,
 and `tests/cases/known/ks1-*.sh`, `ks2-*.sh` and `machine-image-of-lone-voter-starts-alone.sh`.
+
+## The fork was sometimes not detected
+
+That first test timed out in 4 of 39 runs under load. The check of the fork read etcd's head, and lost one of two races. Either that read no longer succeeded once the other members ran, and the voter stayed without a quorum and without the cause.
+Or the comparison of heads called the member damaged first, and the voter replaced it again and again under its forked state.
+
+The head is now needed only once in a process, and any barrier supplies it. After that a lone voter publishes each later membership before another node can know it, so one that it lacks is a fork.
+The supervisor checks that every 50 ms, and before it starts a member.

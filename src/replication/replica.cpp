@@ -304,7 +304,11 @@ StatePtr Replica::pass_read_barrier(Milliseconds timeout) {
     implementation_->supervisor->get_history_fence().check_not_superseded();
   }
   try {
-    return implementation_->barrier.read_current_state(get_deadline_after(timeout));
+    StatePtr state = implementation_->barrier.read_current_state(get_deadline_after(timeout));
+    if (implementation_->supervisor) {
+      implementation_->supervisor->report_current_state();
+    }
+    return state;
   } catch (const Error&) {
     if (const std::string problem = implementation_->get_problem(); !problem.empty()) {
       throw Error(ErrorCode::unavailable, "node {} is not current: {}", get_options().self.name,

@@ -95,7 +95,7 @@ void EtcdSupervisor::run(const std::stop_token& stop_token) {
         has_begun = true;
         history_fence_.inspect_voters(stop_token);
       }
-      history_fence_.check_not_superseded();
+      check_not_superseded();
       if (const std::optional<EtcdBootstrap> bootstrap = try_rejoin(stop_token)) {
         has_begun = false;
         run_member(*bootstrap, stop_token);
@@ -291,7 +291,7 @@ void EtcdSupervisor::run_member(const EtcdBootstrap& bootstrap, const std::stop_
   while (!stop_token.stop_requested() && !controller_.should_stop(process.get_run_time())) {
     lock.unlock();
     sleep_unless_stopped(stop_token, kPollInterval);
-    history_fence_.check_not_superseded();
+    check_not_superseded();
     if (is_election_requested_.exchange(false)) {
       process.pause(kElectionTimeoutsPerPause * options_.etcd.election_timeout, stop_token);
     }
@@ -334,35 +334,42 @@ void EtcdSupervisor::record_membership() {
   }
 }
 
-// A leader announces only a committed membership. If a later read of the log lacks it, this log is
-// not the cluster's. Only a voter that forms a quorum by itself can get there with one wrong disk.
 void EtcdSupervisor::check_history(const std::stop_token& stop_token) {
   if (history_fence_.has_forked()) {
     position_file_.discard_record();  // An earlier process may have recorded the fork.
   }
   history_fence_.inspect_voters(stop_token);
-  if (is_leader()) {
-    history_fence_.announce_replacement(stop_token);
-  }
-  const Membership announced = peers_.get_membership();
-  const auto lacks_announced_membership = [&](const State& state) {
-    const Membership own = get_membership(state);
-    return own.version > 0 && own.version < announced.version &&
-           count_recoveries(own) == count_recoveries(announced) &&
-           list_voters_except(own, options_.self).empty();
-  };
-  const Member* listed = announced.find_member(options_.self.name);
-  if (listed == nullptr || !has_same_addresses(*listed, options_.self) ||
-      !lacks_announced_membership(*applied_state_.get()) || !is_leader()) {
+  if (!is_leader()) {
     return;
   }
-  const Deadline deadline = get_deadline_after(kProbeTimeout);
-  const Sequence head = etcd_.read_head(deadline, stop_token).sequence;
-  const StatePtr state = applied_state_.wait_for(head, deadline, stop_token);
-  if (state->get_position().sequence >= head && lacks_announced_membership(*state)) {
+  history_fence_.announce_replacement(stop_token);
+  if (!has_current_state_ && lacks_announced_membership()) {
+    const Deadline deadline = get_deadline_after(kProbeTimeout);
+    const Sequence head = etcd_.read_head(deadline, stop_token).sequence;
+    if (applied_state_.wait_for(head, deadline, stop_token)->get_position().sequence >= head) {
+      report_current_state();
+    }
+  }
+}
+
+bool EtcdSupervisor::lacks_announced_membership() const {
+  const Membership announced = peers_.get_membership();
+  const Membership own = get_membership(*applied_state_.get());
+  const Member* listed = announced.find_member(options_.self.name);
+  return listed != nullptr && has_same_addresses(*listed, options_.self) && own.version > 0 &&
+         own.version < announced.version && count_recoveries(own) == count_recoveries(announced) &&
+         list_voters_except(own, options_.self).empty();
+}
+
+// A lone voter publishes each later membership before any other node has it. If its state has been
+// current and lacks an announced one, its log is not the cluster's. That needs no read of etcd,
+// which the other voters' members may have disturbed by then.
+void EtcdSupervisor::check_not_superseded() {
+  if (has_current_state_ && lacks_announced_membership()) {
     history_fence_.record_fork();
     position_file_.discard_record();
   }
+  history_fence_.check_not_superseded();
 }
 
 void EtcdSupervisor::record_exit(int exit_code, std::string_view output) {

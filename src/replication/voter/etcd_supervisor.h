@@ -44,6 +44,9 @@ class EtcdSupervisor {
   // quorum.
   void report_corruption() { is_corruption_reported_ = true; }
 
+  // The applied state has reached a head that this process has read.
+  void report_current_state() { has_current_state_ = true; }
+
   // Pauses the member until the others have had time to elect a leader.
   void force_election() { is_election_requested_ = true; }
 
@@ -61,6 +64,10 @@ class EtcdSupervisor {
   void run_member(const EtcdBootstrap& bootstrap, const std::stop_token& stop_token);
   void record_membership();
   void check_history(const std::stop_token& stop_token);
+  // Whether the state lists only this voter, and a later membership of its history is known.
+  bool lacks_announced_membership() const;
+  // Records a fork if there is one, and calls HistoryFence::check_not_superseded().
+  void check_not_superseded();
   void record_exit(int exit_code, std::string_view output);
   // Returns when a probe fails.
   void probe_member(const std::stop_token& stop_token);
@@ -78,6 +85,7 @@ class EtcdSupervisor {
   HistoryFence history_fence_;
   std::atomic<bool> is_corruption_reported_ = false;
   std::atomic<bool> is_election_requested_ = false;
+  std::atomic<bool> has_current_state_ = false;
 
   // Used by `thread_` only.
   std::optional<File> directory_lock_;
