@@ -122,6 +122,19 @@ def test_interrupted_fetch(origin, fault):
     try_fault_points(scenario.workspace.path, ["fetch"], fault, check)
 
 
+def test_staged_flush_stamp_of_a_killed_fetch_is_removed(origin):
+    workspace = SyncScenario(origin).workspace
+    copy = shutil.copytree(workspace.path, workspace.path.with_name("copy"), symlinks=True)
+    names = [path.name for name, path in record_calls(["fetch"], copy) if name != "rename-from"]
+    environment = inject_faults(WEIR_KILL_AT=names.index("git-writes-flushed"))
+    run_weir("fetch", cwd=workspace.path, env=environment, check=False)
+    assert list((workspace.path / ".git/weir").glob("tmp_*"))
+
+    workspace.run_weir("fetch")
+
+    assert list_temporary_files(workspace) == []
+
+
 @pytest.mark.parametrize("fault", EXIT_CODES)
 @pytest.mark.parametrize("destination", ["clone", "."])
 def test_interrupted_clone(origin, tmp_path, fault, destination):

@@ -253,6 +253,7 @@ void force_remove_git_locks(const GitDirectory& directory,
 
 void remove_stale_locks(const GitDirectory& directory) {
   const Path owners_directory = get_owners_directory(directory);
+  std::ranges::for_each(list_stale_staged_files(directory.get_weir_directory()), remove_file);
   const std::vector<Path> stale_files = list_stale_staged_files(owners_directory);
   if (stale_files.empty()) {
     return;
