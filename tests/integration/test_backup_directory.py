@@ -9,8 +9,8 @@ import pytest
 from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit
 from support.packs import push_change
-from support.releases import FIRST_RELEASE_DIRECTORY, ROLLING_RELEASES
-from support.releases import needs_first_release, needs_release, use_release
+from support.releases import FIRST_RELEASE_DIRECTORY, FOURTH_RELEASE_DIRECTORY, ROLLING_RELEASES
+from support.releases import needs_first_release, needs_fourth_release, needs_release, use_release
 from test_backup import MAIN, create_backup, run_backup
 
 
@@ -46,6 +46,29 @@ def test_a_backup_of_an_earlier_release_is_verified_restored_and_continued(
     push_change(target.get_url(name), MAIN, b"after the restore", tip)
     assert create_backup(target.nodes[0], directory, "--keep", "2")["snapshot"] == 2
     run_weir("admin", "backup", "verify", directory)
+
+
+@needs_fourth_release
+def test_a_backup_of_a_higher_level_is_restored_only_after_the_upgrade(
+    source, start_cluster, git, tmp_path
+):
+    name = source.create_repository(allows_any_path=False)
+    tip = push_change(source.get_url(name), MAIN, b"content")[0].id
+    create_backup(source.nodes[0], tmp_path / "backup")
+    with use_release(FOURTH_RELEASE_DIRECTORY):
+        target = start_cluster(voters=2)
+    upgraded, old = target.voters
+    upgraded.stop()
+    upgraded.start()
+    arguments = ["admin", "--url", upgraded.url, "backup", "restore", tmp_path / "backup"]
+
+    result = run_weir(*arguments, check=False)
+
+    assert result.returncode != 0 and "format level" in result.stderr
+    old.stop()
+    old.start()
+    wait_until(lambda: run_weir(*arguments, check=False).returncode == 0, "the restore")
+    assert git.clone(target.get_url(name), tmp_path / "clone").resolve_revision() == tip
 
 
 def test_other_users_cannot_read_a_backup_in_an_existing_directory(source, tmp_path):

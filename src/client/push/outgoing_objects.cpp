@@ -28,6 +28,8 @@ constexpr size_t kMaxCommitQuerySize = 65536;
 constexpr size_t kMaxPackThreadCount = 16;
 // A handoff between threads costs as much as encoding a small object.
 constexpr uint64_t kContentBytesPerTask = 2 * kMebibyte;
+constexpr size_t kMaxChainDepth = 1000;
+static_assert(kMaxChainDepth < git::kMaxDeltaDepth);
 
 struct CommitLinks {
   ObjectId tree;
@@ -238,6 +240,20 @@ CompressedEntry compress_entry(const ObjectStore& store, const OutgoingObject& o
   return entry;
 }
 
+// Returns `objects` with no base for each one whose delta chain would exceed kMaxChainDepth.
+std::vector<OutgoingObject> limit_chain_depth(std::span<const OutgoingObject> objects) {
+  std::vector<OutgoingObject> limited(objects.begin(), objects.end());
+  absl::flat_hash_map<ObjectId, size_t> depths;
+  for (OutgoingObject& object : limited) {
+    const size_t depth = object.base_id ? (depths[*object.base_id] + 1) % (kMaxChainDepth + 1) : 0;
+    depths[object.id] = depth;
+    if (depth == 0) {
+      object.base_id.reset();
+    }
+  }
+  return limited;
+}
+
 // Returns `objects` with each chain of versions together, and otherwise in their order.
 std::vector<OutgoingObject> sort_by_family(std::span<const OutgoingObject> objects) {
   absl::flat_hash_map<ObjectId, size_t> root_indexes;
@@ -304,7 +320,7 @@ void remove_cluster_bases(std::span<OutgoingObject> objects) {
 
 void write_outgoing_pack(const ObjectStore& store, std::span<const OutgoingObject> objects,
                          Sink& output) {
-  const std::vector<OutgoingObject> sorted = sort_by_family(objects);
+  const std::vector<OutgoingObject> sorted = sort_by_family(limit_chain_depth(objects));
   const std::vector<std::span<const OutgoingObject>> tasks = split_into_tasks(sorted);
   git::PackStreamWriter pack(output, store.get_algorithm(), objects.size());
   absl::flat_hash_map<ObjectId, uint64_t> offsets;

@@ -27,4 +27,8 @@ ByteView unwrap_envelope(ByteView envelope, std::string_view subject) {
   return decoder.get_remaining();
 }
 
+FormatLevel get_envelope_level(ByteView envelope) {
+  return Decoder(envelope.substr(sizeof(uint64_t)), "envelope").read_varint();
+}
+
 }  // namespace weir::replication

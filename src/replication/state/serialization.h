@@ -45,4 +45,7 @@ Bytes wrap_in_envelope(ByteView payload, FormatLevel level = kFirstFormatLevel);
 // invalid_input for an unsupported version. `subject` names the data in the message.
 ByteView unwrap_envelope(ByteView envelope, std::string_view subject);
 
+// Requires an envelope that unwrap_envelope() has accepted.
+FormatLevel get_envelope_level(ByteView envelope);
+
 }  // namespace weir::replication

@@ -106,10 +106,12 @@ void restore_segment(const BackupRouteParts& parts, net::Request& request,
 }
 
 // Every voter holds the whole state in memory, so the size of an image has no other limit.
-replication::RepositoryImage read_image(net::Request& request) {
+replication::RepositoryImage read_image(replication::ReplicatedLog& log, net::Request& request) {
   const Bytes body = request.read_body(UINT64_MAX);
-  return replication::deserialize<replication::RepositoryImage>(
-      replication::unwrap_envelope(body, "repository state"));
+  const ByteView payload = replication::unwrap_envelope(body, "repository state");
+  // Members of different releases would apply later entries differently to unknown records.
+  log.require_format_level(replication::get_envelope_level(body), "the restore of this backup");
+  return replication::deserialize<replication::RepositoryImage>(payload);
 }
 
 void commit_image(replication::ReplicatedLog& log, SegmentProposal& proposal,
@@ -137,7 +139,7 @@ void commit_image(replication::ReplicatedLog& log, SegmentProposal& proposal,
 void restore_state(const BackupRouteParts& parts, net::Request& request, net::Response& response) {
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
-  replication::RepositoryImage image = read_image(request);
+  replication::RepositoryImage image = read_image(parts.replica, request);
   // A watch position from another restore of the same snapshot must not be valid here.
   image.last_id += generate_nonce() % kIdOffsetLimit;
   SegmentProposal proposal(parts.replicator, *repository, SpaceUse::new_data);
