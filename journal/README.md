@@ -196,6 +196,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Dropping a voter silently shortened retention](bugs/dropped-voter-shortens-retention.md)
 - [A push relied on a damaged duplicate, and collection deleted the intact one](bugs/duplicate-copies.md)
 - [An edge delayed a small push behind a large one](bugs/edge-delays-small-push.md)
+- [An edge waited for a congested voter while others served](bugs/edge-waits-for-congested-voter.md)
+- [A boot with empty disks founded a new cluster, and erased the position files](bugs/empty-disks-erase-position-files.md)
 - [An empty `SessionToken` stopped all access to the object store](bugs/empty-session-token.md)
 - [The names of encodings differ from Git's](bugs/encoding-names-differ-from-git.md)
 - [`repo erase` removed a repository that `repo restore` had just returned](bugs/erase-removes-restored-repository.md)
@@ -216,11 +218,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A forced sync deletes a submodule's repository, or a submodule outside the profile](bugs/forced-sync-deletes-nested-repository.md)
 - [A forced sync deletes a repository inside a submodule, or a bare one](bugs/forced-sync-deletes-repository-inside-submodule.md)
 - [A forced sync does not flush the correct files that Git wrote](bugs/forced-sync-does-not-flush-kept-files.md)
+- [A forced sync fails on an edited assume-unchanged file of a submodule](bugs/forced-sync-fails-on-assume-unchanged-submodule-file.md)
 - [Every forced sync fails on a socket or a long path that is in its way](bugs/forced-sync-fails-on-socket-or-long-path.md)
 - [A forced sync of a mount kept a wrong executable bit](bugs/forced-sync-keeps-executable-bit.md)
 - [A forced sync keeps Git LFS pointers](bugs/forced-sync-keeps-lfs-pointers.md)
 - [A forced sync removed the lock of a running `git commit -a`](bugs/forced-sync-removes-lock-of-running-git.md)
 - [The status forgot a lost object when all voters restarted](bugs/forgotten-damage.md)
+- [A voter that had forked kept the position of its fork](bugs/forked-voter-keeps-position.md)
 - [An edge forwarded writes to a voter that could not load the repository](bugs/forwarding-to-voter-that-cannot-load.md)
 - [The check of free space is too low](bugs/free-space-check-is-too-low.md)
 - [A full index met an unsafe name outside the profile](bugs/full-index-meets-unsafe-name.md)
@@ -245,10 +249,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The repair of a damaged mount failed if HEAD was not pushed](bugs/journal-repair-needs-pushed-head.md)
 - [`--keep` deleted the files of a running restore](bugs/keep-deletes-files-of-running-restore.md)
 - [`--keep` removed the last copy of a lost object while its repository was replaced](bugs/keep-removes-last-copy-of-replaced-repository.md)
+- [A killed command left a temporary file for good](bugs/killed-command-leaves-staged-stamp.md)
 - [After a killed flusher, a write error goes unnoticed (fixed in part)](bugs/killed-flusher-misses-write-error.md)
 - [A lagging voter served a rolled-back log, and the others then followed](bugs/lagging-voter-serves-rolled-back-log.md)
 - [Two lagging voters exchanged their old snapshots for ever](bugs/lagging-voters-exchange-snapshots.md)
-- [A late first token leaves two clusters (open)](bugs/late-first-token-leaves-two-clusters.md)
+- [A late first token left two clusters](bugs/late-first-token-leaves-two-clusters.md)
 - [oneTBB started a worker late, and a failed start ended the node](bugs/late-worker-ends-node.md)
 - [`git pull` failed on Git 2.56 when many files merged](bugs/lazy-fetch-of-stored-blobs.md)
 - [Damage in the leader's database kept a healthy voter out](bugs/leader-damage-keeps-voter-out.md)
@@ -260,6 +265,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Four limits that showed only in long or full-size runs (open)](bugs/limits-at-full-size.md)
 - [Four limits of recovery that stay](bugs/limits-of-recovery.md)
 - [A lock during its owner's push recorded no edit branch](bugs/lock-during-own-push.md)
+- [`weir lock` cannot make another user's lockable file writable](bugs/lock-fails-on-file-of-other-user.md)
 - [Three known limits of locks that were not changed](bugs/lock-limits-that-stay.md)
 - [Another spelling of a locked name passes the lock](bugs/lock-misses-other-spelling.md)
 - [A resumed voter released confirmed locks, and a killed one kept refused locks](bugs/lock-rollback-releases-confirmed-lock.md)
@@ -270,7 +276,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An upgrade step left a lone voter without `((voters))`](bugs/lone-voter-without-voters.md)
 - [du on a full disk made every deletion fail](bugs/lookups-use-up-journal-reserve.md)
 - [The documented repair of a lost commit was refused](bugs/lost-commit-repair-is-refused.md)
-- [A lost object fails submits that do not need it](bugs/lost-object-fails-other-submits.md)
+- [A lost object fails submits that do not need it (fixed in part)](bugs/lost-object-fails-other-submits.md)
 - [One lost tree failed work that did not need it](bugs/lost-object-fails-other-work.md)
 - [A lost commit, tree or chunk list stops garbage collection (open)](bugs/lost-object-stops-collection.md)
 - [One lost object stopped the removal of a live voter](bugs/lost-object-stops-removal.md)
@@ -288,6 +294,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The migration guide's last step could not rewind the default branch](bugs/migration-cannot-rewind-default-branch.md)
 - [The removal of `index.sparse` looked at one worktree](bugs/migration-reads-one-worktree.md)
 - [Migration selected the wrong default branch](bugs/migration-selects-wrong-default-branch.md)
+- [A mount inside a mount needs root, and the error said to install fuse3](bugs/mount-inside-mount-gives-wrong-advice.md)
 - [A negated pattern made Git list a mount's outputs](bugs/negated-pattern-exposes-outputs.md)
 - [Nested JSON in a request crashed a voter](bugs/nested-json-crashes-voters.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
@@ -303,7 +310,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
 - [A paused daemon or mount blocked commands for ever](bugs/paused-daemon-blocks-commands.md)
 - [A paused clone delayed another by 60 s for each download lock](bugs/paused-download-delays-clone.md)
-- [A change of voters waits for a paused leader (open)](bugs/paused-leader-delays-removal.md)
+- [A change of voters waited for a paused leader](bugs/paused-leader-delays-removal.md)
 - [A leader that was paused in a sweep stopped all pushes](bugs/paused-leader-holds-sweep.md)
 - [A paused process blocked every writer of a directory of the host store](bugs/paused-process-holds-store-directory.md)
 - [A renewal of pins shifted a test's fault point](bugs/pin-renewal-shifts-fault-point.md)
@@ -312,6 +319,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A power loss after `git commit` damaged the branch](bugs/power-loss-after-commit.md)
 - [A power loss after `git config` leaves the workspace without its configuration](bugs/power-loss-damages-configuration.md)
 - [A power loss just after a lone voter got its second voter left both waiting](bugs/power-loss-while-second-voter-joins.md)
+- [A push of over 10,000 commits from a workspace was always refused](bugs/push-exceeds-delta-depth.md)
 - [The memory for a push's objects was outside every budget](bugs/push-objects-outside-memory-budget.md)
 - [A push failed if the server's copy of one of its objects was collected](bugs/push-of-collected-duplicate-is-refused.md)
 - [A push of a commit to a tag's name creates a branch](bugs/push-of-commit-to-tag-creates-branch.md)
@@ -357,14 +365,17 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A rolling restart cut clones that still advanced](bugs/restart-cuts-advancing-clone.md)
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
 - [`restore --allow-damage` failed after one of two lost objects was repaired](bugs/restore-fails-after-partial-repair.md)
+- [A backup of a higher format level was restored during an upgrade](bugs/restore-of-higher-level.md)
 - [After a restore into a new cluster, no record of a submit expired](bugs/restore-stops-expiry-of-submit-records.md)
 - [`ref restore` is refused although a locked file only follows the trunk](bugs/restore-to-later-trunk-version-is-refused.md)
 - [A resumed clone failed on the lock of its own killed Git, and then removed that of a running Git](bugs/resumed-clone-meets-git-lock.md)
 - [A resumed clone reset the profile](bugs/resumed-clone-resets-profile.md)
+- [A killed clone cannot be resumed while its changed-path filters are computed](bugs/resumed-clone-waits-for-path-filters.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
 - [A merged edit branch is not protected again after the trunk is rewound](bugs/rewound-trunk-forgets-edit-branch.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
+- [Returning the newest disks one at a time overwrites their logs (open)](bugs/rolling-return-of-newest-disks.md)
 - [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
 - [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
 - [Saves that raced a first checkout, or had no lease to protect them (fixed in part)](bugs/saves-that-race-a-sync.md)
@@ -409,6 +420,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Refs went backwards after a majority was restored from disk images](bugs/undeclared-rollback-of-majority.md)
 - [An undone forced sync deletes Git LFS pointers](bugs/undone-forced-sync-deletes-lfs-pointers.md)
 - [An undone sync discards staged changes](bugs/undone-sync-discards-staged-changes.md)
+- [An unlocking submit ignores an edit on a branch with no upstream](bugs/unlock-ignores-branch-without-upstream.md)
 - [A lock is released although another worktree or branch has an edit](bugs/unlock-ignores-other-worktree.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)
 - [`weir unlock` misses an edit in the main worktree of a sparse submodule](bugs/unlock-misses-edit-in-sparse-submodule.md)
@@ -419,12 +431,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An unreadable block in the history index killed the voter at every start](bugs/unreadable-block-in-history-index.md)
 - [An unreadable block in the state database or etcd's log was never repaired](bugs/unreadable-block-in-replication-files.md)
 - [An object that the store cut or lost was never rebuilt](bugs/unreadable-store-objects.md)
+- [Old voters that served nothing recorded a replacement as a clone](bugs/unserving-voters-record-clone.md)
 - [A forced sync fails on a read-only submodule directory](bugs/unwritable-submodule-directory.md)
 - [An upgrade stopped a recovered cluster for the token of an abandoned history](bugs/upgrade-obeys-abandoned-token.md)
 - [`weir verify` reports a store to a mapping as damage](bugs/verify-calls-mapped-store-damage.md)
 - [`verify --clean` passes on Git LFS pointers](bugs/verify-passes-on-lfs-pointers.md)
 - [`weir verify` reported damage that did not exist](bugs/verify-reports-false-damage.md)
 - [`weir verify` took the trees of another promisor remote for damage](bugs/verify-with-treeless-promisor.md)
+- [A virtual clone under another primary group leaves a mount that its user cannot enter](bugs/virtual-clone-takes-group-of-daemon.md)
 - [One voter's log forked, and nothing noticed](bugs/voter-log-forks-undetected.md)
 - [A voter on a secondary address never joined](bugs/voter-with-secondary-address.md)
 - [A voter with no free inode stayed ready](bugs/voter-without-inodes.md)
