@@ -14,6 +14,6 @@ takes protection from unrelated work, and the second is avoided by pinning a nei
 
 **Cost.** During that day a new pin takes a bulk slot, and one that no ref reaches takes a walk from every root.
 
-**Not covered.** A request that was checked just before the day's first removal can still take effect after it. `pin list` shows that pin, and a second removal is final. During the retention period a reader may pin the content, as it may fetch it.
+**Not covered.** A request that was checked just before a removal could still take effect after it. The claim here that a second removal is final was wrong: see [renewal-restores-removed-pin.md](renewal-restores-removed-pin.md). During the retention period a reader may pin the content, as it may fetch it.
 
 **Test.** `test_removed_pin.py`.

@@ -14,6 +14,7 @@ constexpr ByteView kReleasedKeySuffix = "released";
 // The retention clock at the last RemovePins.
 constexpr RepositoryTable<uint64_t> kLastRemovalClockMs{TableId::last_pin_removal_clock};
 constexpr FormatLevel kRemovalClockFormatLevel = 4;
+constexpr RepositoryTable<uint64_t> kRemovalCount{TableId::pin_removal_count};
 constexpr Milliseconds kRecentRemovalPeriod = std::chrono::hours(24);
 
 Key<Pin> make_pin_key(RepositoryId repository_id, const std::string& owner,
@@ -43,6 +44,19 @@ size_t count_pins(const State& state, RepositoryId repository_id, const std::str
   return count;
 }
 
+void record_pin_removal(State& state, RepositoryId repository_id) {
+  if (!find_repository(state, repository_id)) {
+    return;
+  }
+  if (get_format_level(state) >= kRemovalClockFormatLevel) {
+    state.put(kLastRemovalClockMs.make_key(repository_id), get_retention_clock_ms(state));
+  }
+  if (get_format_level(state) >= RenewCheckedPins::kFormatLevel) {
+    state.put(kRemovalCount.make_key(repository_id),
+              get_pin_removal_count(state, repository_id) + 1);
+  }
+}
+
 }  // namespace
 
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id) {
@@ -51,6 +65,19 @@ std::vector<Pin> list_pins(const State& state, RepositoryId repository_id) {
 
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::string_view owner) {
   return state.list(kPins.make_key(repository_id, serialize(std::string(owner))));
+}
+
+std::vector<Pin> list_matching_pins(const State& state, const proto::PinFilter& filter) {
+  std::vector<Pin> pins = list_pins(state, filter.repository_id());
+  std::erase_if(pins, [&](const Pin& pin) {
+    return (filter.has_owner() && pin.owner != filter.owner()) ||
+           (filter.has_object_id() && pin.object_id.get_bytes() != filter.object_id());
+  });
+  return pins;
+}
+
+uint64_t get_pin_removal_count(const State& state, RepositoryId repository_id) {
+  return state.find(kRemovalCount.make_key(repository_id)).value_or(0);
 }
 
 bool has_recent_pin_removal(const State& state, RepositoryId repository_id) {
@@ -85,6 +112,17 @@ Empty RenewPins::apply(State& state) const {
   return {};
 }
 
+Empty RenewCheckedPins::apply(State& state) const {
+  if (get_pin_removal_count(state, arguments.repository_id()) != arguments.removal_count()) {
+    throw Error(ErrorCode::conflict, "an administrator has removed pins during the request");
+  }
+  RenewPins renewal{arguments.repository_id(), arguments.epoch(), arguments.owner()};
+  for (const Bytes& id_bytes : arguments.object_ids()) {
+    renewal.object_ids.push_back(git::ObjectId::from_bytes(id_bytes));
+  }
+  return renewal.apply(state);
+}
+
 Empty ReleasePins::apply(State& state) const {
   const RepositoryId repository_id = arguments.repository_id();
   const std::string& owner = arguments.owner();
@@ -108,10 +146,15 @@ Empty RemovePins::apply(State& state) const {
   for (const git::ObjectId& object_id : object_ids) {
     erase_pin(state, repository_id, owner, object_id);
   }
-  if (get_format_level(state) >= kRemovalClockFormatLevel &&
-      find_repository(state, repository_id)) {
-    state.put(kLastRemovalClockMs.make_key(repository_id), get_retention_clock_ms(state));
+  record_pin_removal(state, repository_id);
+  return {};
+}
+
+Empty RemoveMatchingPins::apply(State& state) const {
+  for (const Pin& pin : list_matching_pins(state, arguments)) {
+    erase_pin(state, arguments.repository_id(), pin.owner, pin.object_id);
   }
+  record_pin_removal(state, arguments.repository_id());
   return {};
 }
 

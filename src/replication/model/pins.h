@@ -22,13 +22,17 @@ struct Pin {
   }
 };
 
-// Both include the released pins.
+// All include the released pins.
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id);
 std::vector<Pin> list_pins(const State& state, RepositoryId repository_id, std::string_view owner);
+std::vector<Pin> list_matching_pins(const State& state, const proto::PinFilter& filter);
 
 // Whether RemovePins has been applied within the last day of the retention clock, at format level 4
 // or later. An erasure may then be in progress.
 bool has_recent_pin_removal(const State& state, RepositoryId repository_id);
+
+// Changes with each removal of pins by an administrator, from format level 5 on.
+uint64_t get_pin_removal_count(const State& state, RepositoryId repository_id);
 
 // For commands: erases the pins last renewed before `cutoff_clock_ms`.
 void erase_expired_pins(State& state, RepositoryId repository_id, uint64_t cutoff_clock_ms);
@@ -48,6 +52,18 @@ struct RenewPins {
   static auto get_fields(auto& self) {
     return std::tie(self.repository_id, self.epoch, self.owner, self.object_ids);
   }
+};
+
+// RenewPins for objects that the submitter found pinnable in a state with `removal_count`. Also
+// throws conflict if pins have been removed since, which may have been the objects' only roots.
+struct RenewCheckedPins {
+  static constexpr std::string_view kName = "renew_checked_pins";
+  static constexpr FormatLevel kFormatLevel = 5;
+
+  proto::CheckedPinRenewal arguments;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.arguments); }
 };
 
 // Frees quota, and keeps each object for as long as its pin promised: all workspaces of an identity
@@ -75,6 +91,18 @@ struct RemovePins {
   static auto get_fields(auto& self) {
     return std::tie(self.repository_id, self.owner, self.object_ids);
   }
+};
+
+// RemovePins for all matching pins in one step. Between two steps, a pin that remains would let the
+// owner of a removed one pin the object again.
+struct RemoveMatchingPins {
+  static constexpr std::string_view kName = "remove_matching_pins";
+  static constexpr FormatLevel kFormatLevel = 5;
+
+  proto::PinFilter arguments;
+
+  Empty apply(State& state) const;
+  static auto get_fields(auto& self) { return std::tie(self.arguments); }
 };
 
 }  // namespace weir::replication

@@ -74,6 +74,7 @@ enum class TableId : uint8_t {
   last_backup = 71,
   former_default_branches = 72,
   last_pin_removal_clock = 73,
+  pin_removal_count = 74,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.

@@ -28,6 +28,17 @@ void list_pins(Replica& replica, net::Request& request, net::Response& response)
                           *state, get_repository(*state, request.get_parameter("repository")).id));
 }
 
+void remove_pins_by_owner(Replica& replica, replication::RepositoryId repository_id,
+                          const std::vector<Pin>& pins) {
+  std::map<std::string, std::vector<git::ObjectId>> ids_by_owner;
+  for (const Pin& pin : pins) {
+    ids_by_owner[pin.owner].push_back(pin.object_id);
+  }
+  for (const auto& [owner, ids] : ids_by_owner) {
+    replica.submit(replication::RemovePins{repository_id, owner, ids});
+  }
+}
+
 // Removes the pins that match the body's `identity` and `object`, each of which may be absent.
 void remove_pins(Replica& replica, net::Request& request, net::Response& response) {
   const nlohmann::json body = read_json_object(request);
@@ -36,19 +47,20 @@ void remove_pins(Replica& replica, net::Request& request, net::Response& respons
   const replication::StatePtr state = replica.read_current_state();
   const replication::RepositoryRecord repository =
       get_repository(*state, request.get_parameter("repository"));
-  const auto id = object
-                      ? std::optional(git::ObjectId::parse_hex(repository.hash_algorithm, *object))
-                      : std::nullopt;
-  std::vector<Pin> pins = replication::list_pins(*state, repository.id);
-  std::erase_if(pins, [&](const Pin& pin) {
-    return (identity && pin.owner != *identity) || (id && pin.object_id != *id);
-  });
-  std::map<std::string, std::vector<git::ObjectId>> ids_by_owner;
-  for (const Pin& pin : pins) {
-    ids_by_owner[pin.owner].push_back(pin.object_id);
+  replication::RemoveMatchingPins command;
+  command.arguments.set_repository_id(repository.id);
+  if (identity) {
+    command.arguments.set_owner(*identity);
   }
-  for (const auto& [owner, ids] : ids_by_owner) {
-    replica.submit(replication::RemovePins{repository.id, owner, ids});
+  if (object) {
+    command.arguments.set_object_id(
+        Bytes(git::ObjectId::parse_hex(repository.hash_algorithm, *object).get_bytes()));
+  }
+  const std::vector<Pin> pins = list_matching_pins(*state, command.arguments);
+  if (get_format_level(*state) < replication::RemoveMatchingPins::kFormatLevel) {
+    remove_pins_by_owner(replica, repository.id, pins);
+  } else if (!pins.empty()) {
+    replica.submit(command);
   }
   spdlog::info("{} removed {} pins of repository {}", quote_text(request.identity), pins.size(),
                repository.name);

@@ -103,6 +103,23 @@ storage::ObjectSet find_unpinnable_objects(const PromiseRouteParts& parts, Repos
   return garbage;
 }
 
+void submit_renewal(replication::Replica& replica, const replication::State& checked_state,
+                    const replication::RenewPins& renewal) {
+  if (get_format_level(checked_state) < replication::RenewCheckedPins::kFormatLevel) {
+    replica.submit(renewal);
+    return;
+  }
+  replication::RenewCheckedPins command;
+  command.arguments.set_repository_id(renewal.repository_id);
+  command.arguments.set_epoch(renewal.epoch);
+  command.arguments.set_owner(renewal.owner);
+  for (const git::ObjectId& id : renewal.object_ids) {
+    command.arguments.add_object_ids(Bytes(id.get_bytes()));
+  }
+  command.arguments.set_removal_count(get_pin_removal_count(checked_state, renewal.repository_id));
+  replica.submit(command);
+}
+
 wire::PinResponse renew_pins(const PromiseRouteParts& parts, Repository& repository,
                              const std::string& owner, const wire::PinRequest& query) {
   const Snapshot snapshot = repository.read_snapshot();
@@ -128,13 +145,15 @@ wire::PinResponse renew_pins(const PromiseRouteParts& parts, Repository& reposit
   }
   const auto ticket = parts.admission.admit(CostClass::push);
   try {
-    parts.replica.submit(command);
+    submit_renewal(parts.replica, *snapshot.state, command);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::conflict) {
       throw;
     }
-    // A sweep may have deleted the objects. The client repeats the request, which looks again.
-    throw Error(ErrorCode::overloaded, "garbage collection is in progress: {}", error.what());
+    // A sweep may have deleted the objects, or an administrator the pins that kept them. The client
+    // repeats the request, which looks again.
+    throw Error(ErrorCode::overloaded, "garbage collection or an erasure is in progress: {}",
+                error.what());
   }
   return response;
 }
