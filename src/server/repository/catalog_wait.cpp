@@ -23,8 +23,12 @@ CatalogWaitLimit::~CatalogWaitLimit() {
   current_limit = nullptr;
 }
 
+bool CatalogWaitLimit::is_active() {
+  return current_limit != nullptr && current_limit->is_enabled_();
+}
+
 bool CatalogWaitLimit::wait_for_update(Clock::time_point start_time) {
-  if (current_limit == nullptr || !current_limit->is_enabled_()) {
+  if (!is_active()) {
     return false;
   }
   if (Clock::now() >= start_time + current_limit->timeout_) {

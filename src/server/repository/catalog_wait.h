@@ -18,6 +18,9 @@ class CatalogWaitLimit {
 
   bool has_expired() const { return has_expired_; }
 
+  // Whether this thread has a limit that applies now.
+  static bool is_active();
+
   // Sleeps briefly for an update that began at `start_time`, or throws unavailable after the
   // timeout. Returns false at once if this thread has no enabled limit.
   static bool wait_for_update(Clock::time_point start_time);

@@ -4,6 +4,7 @@
 
 #include "graph/delta_bases.h"
 #include "replication/model/refs.h"
+#include "server/repository/catalog_wait.h"
 #include "server/upload_pack/revision.h"
 #include "storage/pack/pack_assembler.h"
 
@@ -44,6 +45,22 @@ CostClass classify_pack(const storage::ObjectReader& reader, const storage::Obje
   return byte_count > get_max_small_pack_bytes() ? CostClass::bulk : CostClass::small;
 }
 
+// Returns the annotated tags that peel to an object that `reader` has and `is_selected` accepts.
+std::vector<git::ObjectId> list_tags_of_objects(const RefSnapshot& refs,
+                                                const storage::ObjectReader& reader,
+                                                absl::FunctionRef<bool(Ordinal)> is_selected) {
+  std::vector<git::ObjectId> tag_ids;
+  replication::visit_refs(*refs.state, refs.record.id, "refs/tags/",
+                          [&](std::string_view /*name*/, const replication::RefRecord& ref) {
+                            const std::optional<Ordinal> target =
+                                ref.peeled_value ? reader.find(*ref.peeled_value) : std::nullopt;
+                            if (target && is_selected(*target)) {
+                              tag_ids.push_back(ref.value);
+                            }
+                          });
+  return tag_ids;
+}
+
 }  // namespace
 
 Fetch::Fetch(Exchange& exchange, const FetchRequest& request)
@@ -82,6 +99,9 @@ Fetch::Fetch(Exchange& exchange, const FetchRequest& request,
   for (const std::string& name : request.deepen_not) {
     const Ordinal commit = history_.get_tags().peel(reader_, resolve_name(*snapshot, name));
     depth_limit_.excluded.push_back(history_.get_positions(reader_, std::array{commit}).front());
+  }
+  if (request.includes_tags) {
+    load_tags_before_response();
   }
 }
 
@@ -152,11 +172,29 @@ bool Fetch::is_clone() const {
          });
 }
 
+// An edge can pass a request to a voter only before the response starts, and add_tags() runs later.
+// The pack's objects are not known yet, so this waits for any tag that the pack could include.
+void Fetch::load_tags_before_response() {
+  Repository& repository = exchange_.get_repository();
+  if (!CatalogWaitLimit::is_active() ||
+      repository.has_catalog(replication::get_repository(*repository.get_replica().get_state(),
+                                                         repository.get_id()))) {
+    return;
+  }
+  const RefSnapshot& refs = tag_refs_.emplace(exchange_.read_refs());
+  const std::vector<git::ObjectId> tag_ids =
+      list_tags_of_objects(refs, reader_, [](Ordinal /*target*/) { return true; });
+  if (std::ranges::any_of(tag_ids, [&](const git::ObjectId& id) { return !reader_.find(id); })) {
+    repository.catch_up(refs);
+  }
+}
+
 // A single-branch clone does not ask again for a listed tag that its pack lacks. So the refs are
 // current, and the fetch waits for a tag that this node has yet to load.
-void Fetch::add_tags(storage::ObjectSet& objects) const {
+void Fetch::add_tags(storage::ObjectSet& objects) {
   Repository& repository = exchange_.get_repository();
-  const RefSnapshot refs = repository.read_refs();
+  const RefSnapshot refs =
+      tag_refs_ ? *std::exchange(tag_refs_, std::nullopt) : repository.read_refs();
   graph::TagIndex& tags = history_.get_tags();
   if (repository.has_catalog(refs.record)) {
     tags.update(reader_);
@@ -164,15 +202,8 @@ void Fetch::add_tags(storage::ObjectSet& objects) const {
       return;
     }
   }
-  std::vector<git::ObjectId> tag_ids;
-  replication::visit_refs(*refs.state, repository.get_id(), "refs/tags/",
-                          [&](std::string_view /*name*/, const replication::RefRecord& ref) {
-                            const std::optional<Ordinal> target =
-                                ref.peeled_value ? reader_.find(*ref.peeled_value) : std::nullopt;
-                            if (target && objects.contains(*target)) {
-                              tag_ids.push_back(ref.value);
-                            }
-                          });
+  const std::vector<git::ObjectId> tag_ids =
+      list_tags_of_objects(refs, reader_, [&](Ordinal target) { return objects.contains(target); });
   std::vector<Ordinal> included_tags;
   for (const git::ObjectId& id : tag_ids) {
     if (!reader_.find(id)) {

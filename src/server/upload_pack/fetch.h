@@ -12,7 +12,7 @@ namespace weir::server::upload_pack {
 class Fetch {
  public:
   // Both arguments must outlive it. Throws expired or not_found for a want, and invalid_input for a
-  // name that does not resolve. It needs a quorum only for a miss or a name.
+  // name that does not resolve. It needs a quorum only for a miss, a name or tags.
   Fetch(Exchange& exchange, const FetchRequest& request);
 
   // The haves that the repository has too, in the order of the request.
@@ -33,7 +33,8 @@ class Fetch {
   // The commits among `objects` and behind its tags.
   graph::CommitList get_commit_positions(std::span<const storage::Ordinal> objects) const;
   bool is_clone() const;
-  void add_tags(storage::ObjectSet& objects) const;
+  void load_tags_before_response();
+  void add_tags(storage::ObjectSet& objects);
   void write_pack(const storage::ObjectSet& objects, Sink& output) const;
 
   Exchange& exchange_;
@@ -43,6 +44,7 @@ class Fetch {
   graph::SelectionRequest selection_;
   graph::DepthLimit depth_limit_;
   std::vector<git::ObjectId> common_ids_;
+  std::optional<RefSnapshot> tag_refs_;  // For add_tags(), if they were read before the response.
 };
 
 }  // namespace weir::server::upload_pack
