@@ -247,8 +247,10 @@ void check_not_in_other_cluster(const MemberRouteParts& parts, const Member& nod
   const MemberHistory own = MemberHistory::read(*state);
   if (history.id != replication::HistoryId{} && !descends_from_cluster(*state, history.first_id)) {
     throw Error(ErrorCode::conflict,
-                "node {} has the data of history {}, which belongs to another cluster. Stop it, "
-                "and give it an empty data directory",
+                "node {} has the data of history {}, which this cluster does not know. Stop it. If "
+                "it is from before a recovery of this cluster, delete only the directories etcd "
+                "and state in its data directory, whose other files may be the last copies; "
+                "if it belongs to another cluster, give it an empty data directory",
                 quote_text(node.name), history.id.to_hex());
   }
   if (history.id != replication::HistoryId{} && history.id != own.id &&
