@@ -106,6 +106,16 @@ void DiskCache::erase(const std::string& key) {
   remove_block(key);
 }
 
+std::vector<std::string> DiskCache::list_keys() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> keys;
+  keys.reserve(blocks_.size());
+  for (const Block& block : blocks_) {
+    keys.push_back(block.key);
+  }
+  return keys;
+}
+
 uint64_t DiskCache::get_used_bytes() const {
   const std::scoped_lock lock(mutex_);
   return used_bytes_;

@@ -32,6 +32,7 @@ class DiskCache {
   bool try_read(const std::string& key, uint32_t offset, MutableByteView buffer);
   void write(const std::string& key, uint32_t offset, ByteView data);
   void erase(const std::string& key);
+  std::vector<std::string> list_keys() const;
 
   uint64_t get_used_bytes() const;
   uint64_t get_capacity_bytes() const { return capacity_bytes_; }

@@ -46,6 +46,17 @@ ScrubPlan make_scrub_plan(RepositoryRegistry& repositories) {
   return plan;
 }
 
+// Returns null if the repository has been erased. The registry removes its files unless it sees
+// another owner, and a weak pointer can still be locked then. So the state is read after locking.
+RepositoryPointer lock_repository(const ScrubItem& item) {
+  RepositoryPointer repository = item.repository.lock();
+  if (repository &&
+      !replication::find_repository(*repository->get_replica().get_state(), repository->get_id())) {
+    return nullptr;
+  }
+  return repository;
+}
+
 double choose_bytes_per_second(const ScrubRate& rate, uint64_t size_bytes) {
   const double needed = size_bytes / std::chrono::duration<double>(rate.interval).count();
   return std::min<double>(std::max(needed, kMinBytesPerSecond), rate.max_bytes_per_second);
@@ -84,7 +95,7 @@ void Scrubber::scrub_all_segments(const std::stop_token& stop_token) {
   };
   try {
     for (const ScrubItem& item : plan.items) {
-      if (const RepositoryPointer repository = item.repository.lock()) {
+      if (const RepositoryPointer repository = lock_repository(item)) {
         scrub_segment(*repository, item.id, [&](uint64_t block_bytes) {
           scrubbed_bytes_.Increment(block_bytes);
           pace(block_bytes);

@@ -1,5 +1,7 @@
 #include "server/tier/bucket_reader.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "util/blocking.h"
 #include "util/error.h"
 #include "util/text.h"
@@ -12,8 +14,12 @@ constexpr uint64_t kBlockBytes = DiskCache::kBlockBytes;
 constexpr uint64_t kMaxReadAheadBlockCount = 16;
 constexpr uint64_t kRecentBlockBytes = 2 * kMaxReadAheadBlockCount * kBlockBytes;
 
+std::string make_block_key_prefix(const std::string& key) {
+  return encode_hex(compute_sha256(key)) + '-';
+}
+
 std::string make_block_key(const std::string& key, uint64_t block_index) {
-  return fmt::format("{}-{}", encode_hex(compute_sha256(key)), block_index);
+  return make_block_key_prefix(key) + std::to_string(block_index);
 }
 
 }  // namespace
@@ -64,6 +70,18 @@ bool BucketReader::try_read_uncached(const std::string& key, uint64_t offset,
   const size_t length = read_fully(*bucket_.open_object(key, offset, buffer.size()), buffer);
   read_bytes_.Increment(static_cast<double>(length));
   return length == buffer.size() && is_intact();
+}
+
+void BucketReader::erase_other_objects(const std::vector<std::string>& kept_keys) {
+  absl::flat_hash_set<std::string> kept_prefixes;
+  for (const std::string& key : kept_keys) {
+    kept_prefixes.insert(make_block_key_prefix(key));
+  }
+  for (const std::string& block_key : cache_.list_keys()) {
+    if (!kept_prefixes.contains(block_key.substr(0, block_key.find('-') + 1))) {
+      cache_.erase(block_key);
+    }
+  }
 }
 
 void BucketReader::read_unchecked(const std::string& key, uint64_t object_bytes, uint64_t offset,

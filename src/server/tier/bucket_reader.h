@@ -23,6 +23,9 @@ class BucketReader {
   bool try_read_uncached(const std::string& key, uint64_t offset, MutableByteView buffer,
                          absl::FunctionRef<bool()> is_intact);
 
+  // Removes from the disk the blocks of every object whose key is not in `kept_keys`.
+  void erase_other_objects(const std::vector<std::string>& kept_keys);
+
   uint64_t get_cached_bytes() const { return cache_.get_used_bytes(); }
 
  private:

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "server/tier/bucket_maintenance.h"
+#include "server/tier/segment_objects.h"
 #include "server/tier/writer_fence.h"
 #include "util/retry.h"
 #include "util/text.h"
@@ -32,6 +33,8 @@ constexpr Milliseconds kMaxDeletionGracePeriod = 24h;
 // entry and four requests.
 constexpr int kWriterTokensPerGracePeriod = 4;
 constexpr Milliseconds kMaxWriterTokenInterval = 1min;
+// Each search for the cached blocks of deleted objects reads every record of the tier.
+constexpr Milliseconds kMaxBlockErasureInterval = 10min;
 // A store that hangs delays the start of a node by this much.
 constexpr Milliseconds kHistoryCheckTimeout = 2s;
 constexpr Milliseconds kHistoryCheckPollInterval = 5ms;
@@ -227,6 +230,7 @@ void TierWorker::evict_segments() {
   if (!repositories_.is_loaded()) {
     return;
   }
+  erase_unrecorded_blocks();
   update_shortage_cause();
   run_activity("eviction", [this] {
     access_.evictor.evict_segments(repositories_.list_repositories(), is_leader());
@@ -234,6 +238,23 @@ void TierWorker::evict_segments() {
   for (const proto::Upload& upload : access_.supplier.take_suspect_uploads()) {
     scrub_object(upload, [](uint64_t /*size_bytes*/) {});
   }
+}
+
+// A block is read only through its object's record, which lasts until the store has deleted the
+// object. Other blocks may have erased content, and must not stay until the cache is full.
+void TierWorker::erase_unrecorded_blocks() {
+  if (Clock::now() < next_block_erasure_ || access_.reader.get_cached_bytes() == 0) {
+    return;
+  }
+  next_block_erasure_ = get_deadline_after(
+      std::min(get_deletion_grace_period(replica_.get_retention()), kMaxBlockErasureInterval));
+  const replication::StatePtr state = replica_.get_state();
+  std::vector<std::string> keys;
+  visit_offloaded_segments(*state, {}, [&](const proto::OffloadedSegment& record) {
+    keys.push_back(make_object_key(*state, record.upload()));
+    return true;
+  });
+  access_.reader.erase_other_objects(keys);
 }
 
 void TierWorker::update_shortage_cause() {

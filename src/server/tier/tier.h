@@ -48,6 +48,7 @@ class TierWorker {
   void store_writer_token();
   void check_history();
   void evict_segments();
+  void erase_unrecorded_blocks();
   void update_shortage_cause();
   void scrub_objects(const std::stop_token& stop_token);
   void scrub_object(const proto::Upload& upload, absl::FunctionRef<void(uint64_t)> on_progress);
@@ -65,6 +66,7 @@ class TierWorker {
   Deadline next_history_check_;                                 // Likewise.
   RecoveryMonitor recovery_monitor_{access_.bucket, replica_};  // Likewise.
   Deadline next_shortage_update_;                               // Used by `eviction_task_` only.
+  Deadline next_block_erasure_;                                 // Likewise.
   std::atomic<size_t> unknown_object_count_ = 0;
   std::atomic<bool> has_tried_history_check_ = false;
 
