@@ -201,6 +201,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An empty `SessionToken` stopped all access to the object store](bugs/empty-session-token.md)
 - [The names of encodings differ from Git's](bugs/encoding-names-differ-from-git.md)
 - [`repo erase` removed a repository that `repo restore` had just returned](bugs/erase-removes-restored-repository.md)
+- [Erased bytes stayed in a voter's cache of the object store](bugs/erased-bytes-stay-in-store-cache.md)
 - [An erased repository stayed in the object store for up to two days](bugs/erased-repository-in-store.md)
 - [An error printed the token in a remote's URL](bugs/error-shows-password.md)
 - [Eviction damages a clone that borrows a workspace's objects (fixed in part)](bugs/evict-damages-reference-clone.md)
@@ -241,6 +242,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Hydrated content is absent offline](bugs/hydrated-content-is-absent.md)
 - [Images from before a recovery passed the position file](bugs/image-from-before-recovery.md)
 - [An image from a voter's abandoned future can lose an entry (open)](bugs/image-of-abandoned-future.md)
+- [Whether an import of orphans turns an expired object into an unknown one](bugs/import-of-orphans-and-expired-objects.md)
 - [The import's step did not bound a push](bugs/import-step-is-unbounded.md)
 - [A configuration file inside a mount deadlocked it](bugs/included-config-deadlocks-mount.md)
 - [`init` overwrote the authority's key](bugs/init-overwrites-authority-key.md)
@@ -299,6 +301,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Nested JSON in a request crashed a voter](bugs/nested-json-crashes-voters.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
 - [Locks of other files made a large push fail](bugs/new-locks-starve-large-push.md)
+- [A new annotated tag made a clone from an edge wait for an unrelated download](bugs/new-tag-delays-clone-from-edge.md)
 - [A delta or a tag that Git cannot parse was accepted](bugs/objects-that-git-cannot-parse.md)
 - [A voter with an image from before a recovery kept a rebooted cluster down](bugs/old-image-blocks-rejoin.md)
 - [A voter with a log from before a recovery, and no stored state, never rejoined](bugs/old-image-without-state.md)
@@ -341,6 +344,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [One `weir admin ref restore` was applied twice](bugs/ref-restore-applied-twice.md)
 - [`weir admin ref restore` reverts a locked file](bugs/ref-restore-ignores-lock.md)
 - [`git fetch --refetch` fetches only new commits](bugs/refetch-fetches-only-new-commits.md)
+- [The refusal of a former voter advised emptying the directory with the only copy](bugs/refusal-of-former-voter-advises-data-loss.md)
 - [A refused read broke a mount's next offline start](bugs/refused-read-discards-saved-sizes.md)
 - [A refused transfer lost its age, and could starve](bugs/refused-transfer-starves.md)
 - [One voter's death cut a clone from a starting edge](bugs/relayed-fetch.md)
@@ -349,6 +353,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A forced removal stopped all pushes while another voter was dead](bugs/removal-without-majority.md)
 - [`weir pin --remove` expired a commit at once](bugs/removed-pin.md)
 - [A sync failed on a submodule with a new name and URL, or with a damaged blob](bugs/renamed-submodule-and-damaged-blob.md)
+- [A renewal in progress restored a pin that an administrator had removed](bugs/renewal-restores-removed-pin.md)
 - [New bases at a full quota kept old pins from being renewed](bugs/renewals-lost-at-quota.md)
 - [A repeated command does not repair an interrupted one](bugs/repeated-command-does-not-repair.md)
 - [A repeated `weir lock` reported a conflict and kept locks](bugs/repeated-lock-conflict-keeps-locks.md)
@@ -379,6 +384,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
 - [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
 - [Saves that raced a first checkout, or had no lease to protect them (fixed in part)](bugs/saves-that-race-a-sync.md)
+- [The scrubber reported damage in a repository that was being erased](bugs/scrubber-reports-damage-in-erased-repository.md)
 - [A second recovery with no option resumed suspended voters](bugs/second-recovery-resumes-old-voters.md)
 - [A shallow fetch stayed with a node that had lost its quorum](bugs/shallow-fetch-does-not-leave-partitioned-node.md)
 - [A shallow `git fetch` does not retry](bugs/shallow-fetch-does-not-retry.md)
