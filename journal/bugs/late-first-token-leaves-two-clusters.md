@@ -30,7 +30,7 @@ If the window ends in the future, or 0.4.0 wrote the token, a voter needs a quor
 
 ## What remains
 
-- Old voters that return before the recovered voter first starts are a serving original. No rule can differ, since a clone that is made from a stopped cluster has exactly these events.
+- Old voters that return before the recovered voter first starts are a serving original. No rule can differ, since a clone that is made from a stopped cluster has exactly these events. `old-voters-return-before-recovered-voter.sh` shows it.
 - A recovered machine whose clock is behind moves the window into the past. A cluster that served then is taken for an original, as before. A healthy one that has no interval from then is now suspended, which loses nothing.
 - An original that is down for the whole window is now suspended even if it returns before a late token.
 
