@@ -63,6 +63,33 @@ def test_force_push_protects_only_the_branches_whose_merge_it_undoes(alice, bob,
     assert "on branch art" in bob.get_weir_error("lock", HERO)
 
 
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_rewind_that_keeps_a_squash_and_its_revert_protects_no_branch(
+    alice, bob, run_admin, is_rewritten
+):
+    run_admin("ref", "unprotect", "HEAD")
+    merge_edit_branch(alice, bob, "squash")
+    if is_rewritten:
+        bob.clone.run("commit", "-q", "--amend", "-m", "Reworded")
+        bob.push("--force")
+    for version in ("v1", "v3"):
+        bob.clone.commit_files({HERO: version})
+        bob.push()
+    bob.push("--force", "HEAD~:main")
+    bob.switch("main")
+    bob.run_weir("lock", HERO)
+
+
+def test_rewind_of_a_rewritten_merge_protects_the_branch_again(alice, bob, run_admin):
+    run_admin("ref", "unprotect", "HEAD")
+    merge_edit_branch(alice, bob, "squash")
+    bob.clone.run("commit", "-q", "--amend", "-m", "Reworded")
+    bob.push("--force")
+    bob.push("--force", "HEAD~:main")
+    bob.switch("main")
+    assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
 def test_branch_that_was_deleted_after_its_merge_does_not_count_again(alice, bob, run_admin):
     merge_edit_branch(alice, bob, "no-ff")
     bob.push(":art")

@@ -448,6 +448,17 @@ def test_copy_from_another_branch_does_not_bring_back_a_removed_commit(alice, bo
     assert "was removed from main" in bob.get_push_error("origin/team:refs/submit/main")
 
 
+def test_removed_commit_that_has_landed_again_does_not_stop_its_copy(alice, bob, run_admin):
+    submit_to_both_branches(alice, bob, is_replayed_on_main=False)
+    run_admin("ref", "restore", "main")
+    land(bob, {"other": "1"}, "Other")
+    alice.push("-o", "reapply", SUBMIT)
+    bob.switch("team", "origin/team")
+    bob.clone.run("merge", "-q", "--no-edit", "origin/main")
+    bob.push(SUBMIT)
+    assert "Team" in list_subjects(bob)
+
+
 def test_branches_that_have_copies_of_one_commit_can_be_merged(alice, bob):
     submit_to_both_branches(alice, bob)
     merge_team_branch(bob)

@@ -12,6 +12,7 @@ CONFLICT = float("nan")  # It equals no version, not even itself.
 
 Version = Union[str, None, float]
 Tips = list["Commit"]
+MergedBranch = tuple[str, str, Optional[str]]  # Path, ref and version.
 
 
 class Commit:
@@ -87,8 +88,10 @@ class LockModel:
     last_tips: dict[str, Commit] = field(default_factory=dict)  # Also of deleted refs.
     owners: dict[str, str] = field(default_factory=dict)
     edit_branches: dict[str, set[str]] = field(default_factory=dict)
-    # By path: the edit branches that a merge has ended, each with its version at that time.
-    merged_branches: dict[str, set[tuple[str, Optional[str]]]] = field(default_factory=dict)
+    # By the trunk's tip after a merge: the edit branches that it ended.
+    merged_branches: dict[Commit, set[MergedBranch]] = field(default_factory=dict)
+    # Those of an update whose tip set_ref() has yet to get, since a submit may be replayed.
+    pending_merged_branches: set[MergedBranch] = field(default_factory=set)
     pushers: dict[str, set[str]] = field(default_factory=dict)  # By ref.
     deleters: dict[str, str] = field(default_factory=dict)  # By ref: who deleted it last.
 
@@ -247,18 +250,33 @@ class LockModel:
             and includes_version(tips, [self.last_tips[ref]], path)
         }
 
-    def list_revived_branches(self, update: Update, path: str) -> set[str]:
-        """Returns the former edit branches of `path` whose merge `update` undoes."""
+    def list_dropped_merges(self, update: Update, path: str) -> set[str]:
+        """Returns the unchanged former edit branches of `path` whose merging tip `update` drops."""
         old = self.last_tips.get(TRUNK)
         if update.ref != TRUNK or update.submit_base or not (old and update.tip):
             return set()
         return {
             ref
-            for ref, version in self.merged_branches.get(path, ())
-            if old not in update.tip.ancestors
-            and ref in self.refs
-            and self.refs[ref].files[path] == version
-            and includes_version([old], [self.refs[ref]], path)
+            for commit in old.ancestors - update.tip.ancestors
+            for merged_path, ref, version in self.merged_branches.get(commit, ())
+            if merged_path == path and ref in self.refs and self.refs[ref].files[path] == version
+        }
+
+    def list_remerged_branches(self, update: Update, path: str) -> set[str]:
+        """Returns those of list_dropped_merges() whose version the new tip includes."""
+        return {
+            ref
+            for ref in self.list_dropped_merges(update, path)
+            if update.tip and includes_version([update.tip], [self.refs[ref]], path)
+        }
+
+    def list_revived_branches(self, update: Update, path: str) -> set[str]:
+        """Returns the former edit branches of `path` whose merge `update` undoes."""
+        return {
+            ref
+            for ref in self.list_dropped_merges(update, path)
+            if update.tip
+            and includes_version([self.last_tips[TRUNK]], [self.refs[ref]], path)
             and includes_version([self.refs[ref]], [update.tip], path)
             and not includes_version([update.tip], [self.refs[ref]], path)
         }
@@ -286,8 +304,9 @@ class LockModel:
             branches = self.edit_branches.setdefault(path, set())
             merged = {ref for item in updates for ref in self.list_merged_branches(item, path)}
             revived = {ref for item in updates for ref in self.list_revived_branches(item, path)}
-            self.merged_branches.setdefault(path, set()).update(
-                (ref, self.refs[ref].files[path]) for ref in merged if ref in self.refs
+            merged.update(*(self.list_remerged_branches(item, path) for item in updates))
+            self.pending_merged_branches.update(
+                (path, ref, self.refs[ref].files[path]) for ref in merged if ref in self.refs
             )
             branches -= merged | {item.ref for item in updates if self.is_name_reused(item, path)}
             branches.difference_update(*(removed for _, removed, _ in changes))
@@ -295,7 +314,8 @@ class LockModel:
             if unlocks and any(is_edited for is_edited, _, _ in changes):
                 del self.owners[path]
         for update in updates:
-            self.set_ref(update.ref, update.tip)
+            if not update.submit_base:
+                self.set_ref(update.ref, update.tip)
             if update.tip:
                 self.pushers.setdefault(update.ref, set()).add(user)
             else:
@@ -304,5 +324,8 @@ class LockModel:
     def set_ref(self, ref: str, tip: Optional[Commit]) -> None:
         if tip:
             self.refs[ref] = self.last_tips[ref] = tip
+            if ref == TRUNK:
+                self.merged_branches.setdefault(tip, set()).update(self.pending_merged_branches)
+                self.pending_merged_branches.clear()
         else:
             del self.refs[ref]

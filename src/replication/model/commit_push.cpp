@@ -79,6 +79,7 @@ void record_merged_branches(State& state, const State& old_state, RepositoryId r
         branch.set_scope(edit.scope());
         branch.set_name(name);
         branch.set_tip(Bytes(ref->value.get_bytes()));
+        branch.set_scope_tip(Bytes(change->new_value.get_bytes()));
         branch.add_paths(edit.path());
       }
     }

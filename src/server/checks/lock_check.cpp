@@ -551,7 +551,8 @@ void LockCheck::record_merged_edits(CheckedUpdate& checked) {
 }
 
 // A branch that has another version by now holds other work, or has been recorded again. One that
-// lacks the trunk's new version has been superseded.
+// lacks the trunk's new version has been superseded. Versions alone do not show that a merge was
+// undone: after a squash, a revert lacks the branch's version, and a later edit includes it.
 void LockCheck::record_unmerged_edits(CheckedUpdate& checked) {
   const replication::State& state = context_.state;
   const replication::RefUpdate& update = checked.update;
@@ -565,20 +566,32 @@ void LockCheck::record_unmerged_edits(CheckedUpdate& checked) {
     return;
   }
   const MergeSide result = read_result(checked);
-  if (!drops_commits(context_, old_tip, result)) {
+  absl::flat_hash_set<Bytes> dropped_ids;
+  for (const git::ObjectId& id : context_.stored.list_commits({{old_tip}}, result.stored_tips)) {
+    dropped_ids.emplace(id.get_bytes());
+  }
+  if (dropped_ids.empty()) {
     return;
   }
   for (const proto::MergedBranch& branch :
        list_merged_branches(state, context_.repository.id, scope_)) {
     const git::ObjectId tip = context_.find_tip(branch.name());
-    if (tip.is_zero() || branch.name() == update.name) {
+    if (tip.is_zero() || branch.name() == update.name ||
+        !dropped_ids.contains(branch.scope_tip())) {
       continue;
     }
     skip_if_unreadable([&] {
       const MergeSide side = MergeSide::from_stored({tip});
       PathSet paths = comparison_.list_equal_paths({tip}, {git::ObjectId::from_bytes(branch.tip())},
                                                    {branch.paths().begin(), branch.paths().end()});
+      PathSet merged_paths = paths;
       paths = comparison_.list_missing_paths(result, side, paths);
+      erase_paths(merged_paths, paths);
+      // This update becomes the merging one, which a later rewind can undo.
+      for (const std::string& path : merged_paths) {
+        merged_edits_.push_back(make_record_change(scope_, path, update.name));
+        merged_edits_.back().add_obsolete_branches(branch.name());
+      }
       erase_paths(paths,
                   comparison_.list_missing_paths(MergeSide::from_stored({old_tip}), side, paths));
       erase_paths(paths, comparison_.list_missing_paths(side, result, paths));

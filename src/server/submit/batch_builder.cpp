@@ -1,7 +1,5 @@
 #include "server/submit/batch_builder.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <ranges>
 
 #include "git/commit.h"
@@ -214,19 +212,24 @@ void BatchBuilder::check_not_landed(const IdList& commits, uint64_t nonce) const
   }
 }
 
+absl::flat_hash_set<ObjectId> BatchBuilder::list_reached_siblings() const {
+  IdList stored_siblings;
+  for (const auto& [id, siblings] : siblings_) {
+    std::ranges::copy_if(siblings, std::back_inserter(stored_siblings),
+                         [&](const ObjectId& sibling) { return stored_.has_commit(sibling); });
+  }
+  absl::flat_hash_set<ObjectId> reached_ids(stored_siblings.begin(), stored_siblings.end());
+  for (const ObjectId& id : stored_.list_commits(stored_siblings, {{stored_tip_}})) {
+    reached_ids.erase(id);
+  }
+  return reached_ids;
+}
+
 // One fix on two branches is common, and their merge does no harm while the branch has left its
 // files alone, or keeps its own versions of them. A commit on top of its sibling was reapplied.
 void BatchBuilder::check_siblings(const IdList& commits, const ObjectId& base,
                                   const ObjectId& tip) const {
-  IdList all_siblings;
-  for (const auto& [id, siblings] : siblings_) {
-    std::ranges::copy(siblings, std::back_inserter(all_siblings));
-  }
-  if (all_siblings.empty()) {
-    return;
-  }
-  const IdList unreached = stored_.list_commits(all_siblings, {{stored_tip_}});
-  const absl::flat_hash_set<ObjectId> unreached_ids(unreached.begin(), unreached.end());
+  const absl::flat_hash_set<ObjectId> reached_ids = list_reached_siblings();
   const auto can_undo_changes = [&](const ObjectId& id, const ObjectId& sibling) {
     PathSet paths;
     visit_commit_edits(
@@ -238,8 +241,9 @@ void BatchBuilder::check_siblings(const IdList& commits, const ObjectId& base,
   for (const ObjectId& id : commits) {
     const auto entry = siblings_.find(id);
     for (const ObjectId& sibling : entry == siblings_.end() ? IdList() : entry->second) {
-      if (!unreached_ids.contains(sibling) && stored_.has_commit(sibling) &&
-          !list_commits(sibling, {id}).empty() && can_undo_changes(id, sibling)) {
+      // The ancestry query is last, since its cost follows the length of both branches.
+      if (reached_ids.contains(sibling) && can_undo_changes(id, sibling) &&
+          !list_commits(sibling, {id}).empty()) {
         throw Error(
             ErrorCode::invalid_input,
             "it would land commit {0:.12} a second time; it is on {1} as {2:.12}, and its "
@@ -291,13 +295,17 @@ std::optional<ObjectId> BatchBuilder::find_removed_commit(const IdList& commits)
   if (commits.empty()) {
     return std::nullopt;
   }
+  const absl::flat_hash_set<ObjectId> reached_ids = list_reached_siblings();
+  const auto is_reached = [&](const ObjectId& id) { return reached_ids.contains(id); };
   // The branch had a replayed commit under another id.
   IdList former_ids;
   IdList originals;  // Of each of `former_ids`.
   for (const ObjectId& id : commits) {
     former_ids.push_back(id);
     for (const CommitCopies* relatives : {&copies_, &siblings_}) {
-      if (const auto entry = relatives->find(id); entry != relatives->end()) {
+      // A rewound tip also reaches the commits that the branch has kept.
+      if (const auto entry = relatives->find(id);
+          entry != relatives->end() && std::ranges::none_of(entry->second, is_reached)) {
         std::ranges::copy(entry->second, std::back_inserter(former_ids));
       }
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "replication/model/submits.h"
 #include "server/checks/push_context.h"
 #include "server/repository/branch_index.h"
@@ -48,6 +50,8 @@ class BatchBuilder {
                    const IdList& replayed_commits) const;
   // Takes commits that would land under their own ids.
   void check_not_landed(const IdList& commits, uint64_t nonce) const;
+  // The ids in the values of `siblings_` that `stored_tip_` reaches.
+  absl::flat_hash_set<git::ObjectId> list_reached_siblings() const;
   // Refuses a commit whose sibling the branch has, if the change from `base` to `tip` could undo
   // what followed that.
   void check_siblings(const IdList& commits, const git::ObjectId& base,
