@@ -8,7 +8,7 @@ import pytest
 from support.mounts import get_git_directory
 from support.programs import PROJECT_ROOT, run_command, run_weir
 from support.releases import needs_release, use_release
-from support.workspaces import read_working_tree
+from support.workspaces import make_link, make_submodule, read_working_tree
 
 pytestmark = pytest.mark.usefixtures("daemon")
 both_kinds = pytest.mark.parametrize("options", [[], ["--virtual"]], ids=["real", "virtual"])
@@ -143,3 +143,52 @@ def test_documented_recipe_for_a_job_without_old_outputs(origin, tmp_path, optio
         run_command(["sh", "-s", origin.url, path, commit, *options], stdin=script)
         assert read_working_tree(path) == origin.read_git_checkout(commit)
         write_files(path, "main.c", "main.o", "log")
+
+
+NEGATED_RULES = "*\n!*/\n!*.c\n!.gitignore\n"
+
+
+@pytest.mark.parametrize("entry", ["file", "link", "submodule"])
+def test_generated_gitignore_permits_a_commit_to_replace_its_directory(origin, library, entry):
+    origin.commit({".gitignore": NEGATED_RULES})
+    workspace = origin.clone("--virtual", "--output-directory", "out")
+    assert os.listdir(workspace.path / "out") == [".gitignore"]
+    gitlink = make_submodule(library.commit({"file": "1"}))
+    origin.commit({"out": {"file": "1", "link": make_link("x"), "submodule": gitlink}[entry]})
+    workspace.run_weir("sync")
+    assert workspace.get_git_status() == []
+    assert entry != "submodule" or os.listdir(workspace.path / "out") == []
+
+
+def test_generated_gitignore_permits_a_submodule_to_add_that_path(origin, library):
+    origin.commit({"lib": make_submodule(library.commit({".gitignore": NEGATED_RULES}))})
+    workspace = origin.clone("--virtual", "--recurse-submodules", "--output-directory", "lib/out")
+    write_files(workspace.path, "lib/out/generated.c")
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert workspace.get_git_status() == []
+    origin.commit({"lib": make_submodule(library.commit({"out/.gitignore": "*\n"}))})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (workspace.path / "lib/out/.gitignore").read_text() == "*\n"
+
+
+def test_sync_keeps_a_generated_edited_or_committed_gitignore(origin):
+    origin.commit({".gitignore": NEGATED_RULES, "main.c": "1"})
+    workspace = origin.clone("--virtual", "--output-directory", "out")
+    write_files(workspace.path, "out/generated.c", "main.c")
+    origin.commit({"main.c": "2"})
+    assert "main.c" in workspace.run_weir("sync", check=False).stderr
+    assert workspace.get_git_status() == [" M main.c"]
+    workspace.run("restore", "main.c")
+
+    path = workspace.path / "out/.gitignore"
+    generated_rules = path.read_text()
+    path.write_text("*.c\n")
+    origin.commit({"out/.gitignore": generated_rules})
+    assert workspace.run_weir("sync", check=False).returncode == 3
+    assert path.read_text() == "*.c\n"
+
+    path.unlink()
+    workspace.run_weir("sync")
+    origin.commit({"main.c": "3"})
+    workspace.run_weir("sync")
+    assert path.read_text() == generated_rules

@@ -50,13 +50,15 @@ void sync_submodules(const LocalRepository& repository, const CheckoutResult& re
   }
   if (follows_submodules(repository, recurses_submodules) ||
       (options.is_forced && recurses_submodules != false)) {
-    update_submodules(repository,
-                      {.initializes = recurses_submodules == true,
-                       .is_forced = options.is_forced,
-                       .clean_mode = options.clean_mode,
-                       .cone = result.sparse.cone,
-                       .gitlink_paths = result.gitlink_paths},
-                      progress);
+    run_without_generated_ignore_files(repository, options.is_forced, [&] {
+      update_submodules(repository,
+                        {.initializes = recurses_submodules == true,
+                         .is_forced = options.is_forced,
+                         .clean_mode = options.clean_mode,
+                         .cone = result.sparse.cone,
+                         .gitlink_paths = result.gitlink_paths},
+                        progress);
+    });
   }
   if (recurses_submodules == true) {
     mark_clone_finished(repository.get_directory().git_dir);

@@ -4,6 +4,7 @@
 #include "client/commands/open_working_tree.h"
 #include "client/commands/sync_target.h"
 #include "client/store/promisor_objects.h"
+#include "client/virtual/state/layout.h"
 #include "client/workspace/attributes/conversion_reset.h"
 #include "client/workspace/checkout/file_flusher.h"
 #include "client/workspace/checkout/preparation.h"
@@ -80,7 +81,9 @@ SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncO
     check_merge_settings(repository, *branch);
   }
   if (options.clean_mode == CleanMode::ignored_too &&
-      reset_conversion_settings(repository.get_directory(), fetcher.get_progress())) {
+      reset_conversion_settings(repository.get_directory(),
+                                is_virtual_workspace(repository.get_directory()),
+                                fetcher.get_progress())) {
     repository.reload_config();
   }
   CheckoutResult result = open_working_tree(repository, fetcher)

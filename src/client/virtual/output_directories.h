@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "client/store/local_repository.h"
 
 namespace weir::client {
@@ -14,5 +16,10 @@ std::vector<Path> list_output_directories(const Config& config);
 
 // Creates those that are absent, and has Git ignore them. It leaves a name that is taken.
 void create_output_directories(const LocalRepository& repository);
+
+// Calls `check_out`. Unless it `is_forced`, it would take a .gitignore that
+// create_output_directories() has written for local work, so those files are absent meanwhile.
+void run_without_generated_ignore_files(const LocalRepository& repository, bool is_forced,
+                                        absl::FunctionRef<void()> check_out);
 
 }  // namespace weir::client

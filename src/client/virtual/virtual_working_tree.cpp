@@ -205,7 +205,10 @@ class TreeSwitch {
   // A forced switch converts the unchanged files whose attributes may have changed. As in Git,
   // another switch leaves them, so the next forced one has to look at every file.
   void apply_attribute_changes(const proto::CheckoutState& mounted) {
-    const uint64_t checksum = directory_.attribute_settings.compute_checksum();
+    uint64_t checksum = directory_.attribute_settings.compute_checksum();
+    for (const std::string& driver : directory_.filters.get_smudging_drivers()) {
+      checksum = compute_checksum(driver, checksum);
+    }
     const bool was_current =
         SelectedTree::decode(mounted.selection()).id == old_tree_.id &&
         (old_tree_.id.is_zero() || mounted.attribute_settings_checksum() == checksum);
@@ -444,7 +447,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   fetcher_.get_progress().finish_phase("plan");
 
   proto::SwitchResponse response;
-  {
+  run_without_generated_ignore_files(repository_, options.is_forced, [&] {
     const DeferredSignals deferred_signals;
     LockSet index_lock(directory);
     index_lock.acquire(repository_.get_index_path());
@@ -457,7 +460,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     }
     finish_head_move(repository_, intent);
     call_mount_process(directory.git_dir, kFinishHeadMoveMethod);
-  }
+  });
   if (!response.uses_older_trees()) {
     keep_only_mounted_commit(repository_, *target.head.commit);
   }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "client/location/worktrees.h"
 #include "client/store/config.h"
 #include "client/store/staged_file.h"
 #include "util/algorithm.h"
@@ -14,19 +15,22 @@
 namespace weir::client {
 namespace {
 
-constexpr std::array<std::string_view, 5> kConversionKeys = {
-    "core.attributesfile", "core.autocrlf", "core.eol", "core.symlinks", "weir.skipfilter"};
+constexpr std::array<std::string_view, 4> kConversionKeys = {"core.attributesfile", "core.autocrlf",
+                                                             "core.eol", "core.symlinks"};
+constexpr std::string_view kSkipFilterKey = "weir.skipfilter";
 constexpr std::string_view kFilterPrefix = "filter.";
 constexpr char kAttributesPath[] = "info/attributes";
 
 // `config` has every scope, and `own_config` one file of the repository.
-std::vector<std::string> list_conversion_keys(const Config& config, const Config& own_config) {
+std::vector<std::string> list_conversion_keys(bool is_virtual, const Config& config,
+                                              const Config& own_config) {
   std::vector<std::string> keys;
   for (const auto& [key, value] : own_config.list("")) {
     const std::string section = key.substr(0, key.rfind('.') + 1);
-    if (key.starts_with(kFilterPrefix)
-            ? config.list(section).size() > own_config.list(section).size()
-            : std::ranges::count(kConversionKeys, key) > 0) {
+    const bool overrides_driver =
+        key == kSkipFilterKey || (key.starts_with(kFilterPrefix) &&
+                                  config.list(section).size() > own_config.list(section).size());
+    if ((!is_virtual && overrides_driver) || std::ranges::count(kConversionKeys, key) > 0) {
       keys.push_back(key);
     }
   }
@@ -68,7 +72,7 @@ bool reset_keys(const GitDirectory& directory, ConfigScope scope, const Config& 
 
 }  // namespace
 
-bool reset_conversion_settings(const GitDirectory& directory, Progress& progress) {
+bool reset_conversion_settings(const GitDirectory& directory, bool is_virtual, Progress& progress) {
   if (directory.git_dir != directory.common_dir) {
     return false;
   }
@@ -77,15 +81,15 @@ bool reset_conversion_settings(const GitDirectory& directory, Progress& progress
   if (const Path path = directory.git_dir / "config.worktree"; exists(path)) {
     const Config own_config = Config::load_file(path);
     has_changed = reset_keys(directory, ConfigScope::main_worktree, own_config,
-                             list_conversion_keys(config, own_config),
+                             list_conversion_keys(is_virtual, config, own_config),
                              Config::load_file("/dev/null"), progress);
   }
   const Config own_config = Config::load_file(directory.git_dir / "config");
   const std::vector<std::string> keys =
-      list_conversion_keys(has_changed ? Config::load(directory) : config, own_config);
+      list_conversion_keys(is_virtual, has_changed ? Config::load(directory) : config, own_config);
   const Path attributes_path = directory.git_dir / kAttributesPath;
   const std::optional<Bytes> attributes = read_file_if_exists(attributes_path);
-  if (keys.empty() && !attributes) {
+  if ((keys.empty() && !attributes) || !list_other_worktrees(directory).empty()) {
     return has_changed;
   }
 

@@ -9,9 +9,11 @@ namespace weir::client {
 // values that a new clone has. It keeps the old ones in the Git directory, and warns.
 //
 // A filter driver that no other scope defines stays, since its files would be left as stored. A
-// linked worktree changes nothing, since it shares these settings with the main one.
+// workspace that `is_virtual` runs no driver, and keeps their settings. Settings that another
+// worktree shares stay, since its files were written under them, and a linked worktree changes
+// nothing.
 //
 // Returns whether anything has changed.
-bool reset_conversion_settings(const GitDirectory& directory, Progress& progress);
+bool reset_conversion_settings(const GitDirectory& directory, bool is_virtual, Progress& progress);
 
 }  // namespace weir::client

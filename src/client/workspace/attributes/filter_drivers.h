@@ -32,6 +32,7 @@ class FilterDrivers {
   // Whether a checkout passes files through `driver`. False if weir.skipFilter lists it.
   bool has_smudge_command(const std::string& driver) const { return smudging_.contains(driver); }
   bool has_any_smudge_command() const { return !smudging_.empty(); }
+  const std::set<std::string>& get_smudging_drivers() const { return smudging_; }
   bool has_clean_command(const std::string& driver) const { return cleaning_.contains(driver); }
   // Whether the configuration says anything about `driver`.
   bool is_known(const std::string& driver) const { return known_.contains(driver); }

@@ -440,8 +440,11 @@ class Checkout {
     run_with_repair([&] { writer.finish(); });
     flush_unproven_files();
     for (const AttributeChange& change : attribute_changes_) {
-      if (change.is_read_only) {
-        set_read_only(tree_.root, change.path, *change.is_read_only);
+      if (change.is_read_only &&
+          !try_set_read_only(tree_.root, change.path, *change.is_read_only)) {
+        progress_.warn(
+            fmt::format("the lockable file {} stays writable, since another user owns it",
+                        quote_text(change.path)));
       }
     }
     // This comes last, so that it sees the saves that were made meanwhile.

@@ -100,26 +100,36 @@ void record_held_locks(LocalRepository& repository, std::span<const std::string>
   }
 }
 
-void set_read_only(const Directory& root, std::string_view path, bool is_read_only) {
+bool try_set_read_only(const Directory& root, std::string_view path, bool is_read_only) {
   const std::optional<Directory> directory = root.open_below(get_parent_prefix(path));
   const std::string name(get_base_name(path));
   const auto status = directory ? directory->get_status(name.c_str()) : std::nullopt;
   if (!status || !S_ISREG(status->st_mode) || is_read_only == ((status->st_mode & S_IWUSR) == 0)) {
-    return;
+    return true;
   }
   const mode_t mode = is_read_only ? status->st_mode & ~kWritePermissions
                                    : status->st_mode | S_IWUSR | apply_umask(kWritePermissions);
   std::optional<File> file = directory->open_file(name.c_str(), O_RDONLY);
   if (!file || ::fchmod(file->get_descriptor(), mode & ALLPERMS) == 0) {
-    return;
+    return true;
   }
-  // In a shared working tree another user may own the file. A copy of a writable one could miss
-  // a write.
-  if (errno != EPERM || is_read_only) {
+  // In a shared working tree another user may own the file.
+  if (errno != EPERM) {
     throw_system_error("change the permissions of", quote_text(path));
+  }
+  if (is_read_only) {
+    return false;
   }
   if (!try_replace_with_copy(*directory, name, *file, mode & ACCESSPERMS)) {
     throw Error(ErrorCode::conflict, "{} has changed while it was being made writable",
+                quote_text(path));
+  }
+  return true;
+}
+
+void set_read_only(const Directory& root, std::string_view path, bool is_read_only) {
+  if (!try_set_read_only(root, path, is_read_only)) {
+    throw Error(ErrorCode::io_failure, "only the owner of {} can make it read-only",
                 quote_text(path));
   }
 }

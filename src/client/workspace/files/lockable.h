@@ -36,7 +36,10 @@ void record_held_locks(LocalRepository& repository, std::span<const std::string>
                        bool is_held);
 
 // Sets or clears the write permissions of the regular file at `path`, if there is one. To make
-// another user's file writable, it replaces the file with a copy.
+// another user's file writable, it replaces the file with a copy. Returns false if such
+// a file stays writable, since a copy of it could miss a write.
+bool try_set_read_only(const Directory& root, std::string_view path, bool is_read_only);
+// The same, but it throws io_failure in that case.
 void set_read_only(const Directory& root, std::string_view path, bool is_read_only);
 
 // The permission bits that the process's umask leaves to a new file.
