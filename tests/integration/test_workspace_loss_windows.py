@@ -352,6 +352,15 @@ def test_a_configuration_with_credentials_is_restored_without_them(origin):
     assert (workspace.path / "file").read_text() == "2"
 
 
+def close_all_descriptors(file):
+    """mmap.mmap() keeps a duplicate of the descriptor."""
+    file.close()
+    for link in Path("/proc/self/fd").iterdir():
+        if link.resolve() == Path(file.name):
+            with open(os.devnull, "rb") as null:
+                os.dup2(null.fileno(), int(link.name))
+
+
 @needs_mounts
 @pytest.mark.parametrize("writer", ["descriptor", "mapping"])
 def test_a_writer_is_found_on_a_file_system_without_leases(origin, tmp_path, writer):
@@ -365,17 +374,31 @@ def test_a_writer_is_found_on_a_file_system_without_leases(origin, tmp_path, wri
             if writer == "descriptor":
                 mapping.close()
             else:
-                # mmap.mmap() keeps a duplicate of the descriptor.
-                file.close()
-                for link in Path("/proc/self/fd").iterdir():
-                    if link.resolve() == workspace.path / "file":
-                        with open(os.devnull, "rb") as null:
-                            os.dup2(null.fileno(), int(link.name))
+                close_all_descriptors(file)
             result = workspace.run_weir("sync", check=False)
             assert result.returncode == EXIT_CONFLICT and "writing" in result.stderr
         with open(workspace.path / "file", "rb"):
             workspace.run_weir("sync")
         assert not (workspace.path / "file").exists()
+
+
+@needs_mounts
+@pytest.mark.parametrize("name", ["file", "a\rb\nc "])
+def test_a_mapping_is_found_in_its_own_overlay(origin, tmp_path, name):
+    origin.commit({name: "old"})
+    (tmp_path / "upper").mkdir()
+    (tmp_path / "scratch").mkdir()
+    options = f"lowerdir={origin.clone().path},upperdir={tmp_path}/upper,workdir={tmp_path}/scratch"
+    workspace = Workspace(origin.git, tmp_path / "merged")
+    origin.commit({name: "new"})
+    with (
+        mount("overlay", workspace.path, "-t", "overlay", "-o", options),
+        open(workspace.path / name, "r+b") as file,
+        mmap.mmap(file.fileno(), 0),
+    ):
+        close_all_descriptors(file)
+        result = workspace.run_weir("sync", check=False)
+        assert result.returncode == EXIT_CONFLICT and "writing" in result.stderr
 
 
 @pytest.mark.parametrize("command", ["clone", "sync"])

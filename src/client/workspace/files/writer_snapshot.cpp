@@ -1,6 +1,8 @@
 #include "client/workspace/files/writer_snapshot.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -12,8 +14,9 @@ namespace weir::client {
 namespace {
 
 // A line of /proc/PID/maps is "RANGE PERMISSIONS OFFSET DEVICE INODE PATH".
+constexpr size_t kPermissionsField = 1;
 constexpr size_t kInodeField = 4;
-constexpr std::string_view kWritableSharedPermissions = " rw-s ";
+constexpr std::string_view kWritableSharedPermissions = "rw-s";
 
 }  // namespace
 
@@ -21,12 +24,27 @@ bool WriterSnapshot::has_writer(std::string_view path, const struct stat& status
   std::call_once(read_flag_, [this] { read_processes(); });
   const std::string name(get_base_name(path));
   const auto [first, last] = descriptor_paths_.equal_range(name);
-  return mappings_.contains(std::pair<std::string, uint64_t>(name, status.st_ino)) ||
+  const auto [first_mapping, last_mapping] = mappings_.equal_range({name, status.st_ino});
+  return std::any_of(first_mapping, last_mapping,
+                     [&](const auto& entry) { return may_map_file(entry.second, status); }) ||
          std::any_of(first, last, [&](const auto& descriptor) {
            struct stat open_status{};
            return ::stat(descriptor.second.c_str(), &open_status) == 0 &&
                   open_status.st_dev == status.st_dev && open_status.st_ino == status.st_ino;
          });
+}
+
+// Overlay mounts of one lower layer and Btrfs snapshots share inode numbers, so the path decides.
+// It is relative to the root of the process, unless that has called chroot(2).
+bool WriterSnapshot::may_map_file(const Mapping& mapping, const struct stat& status) {
+  for (const std::string& root : {fmt::format("/proc/{}/root", mapping.pid), std::string()}) {
+    if (struct stat mapped_status{};
+        ::stat((root + mapping.path.native()).c_str(), &mapped_status) == 0 &&
+        mapped_status.st_ino == status.st_ino) {
+      return mapped_status.st_dev == status.st_dev;
+    }
+  }
+  return true;
 }
 
 void WriterSnapshot::read_processes() const {
@@ -35,10 +53,18 @@ void WriterSnapshot::read_processes() const {
       descriptor_paths_.emplace(descriptor.file_name, descriptor.link_path);
     }
     const Bytes maps = read_process_file(std::to_string(pid), "maps");
-    for (const std::string_view line : split_trimmed_lines(maps)) {
-      if (line.find(kWritableSharedPermissions) == line.find(' ')) {
-        const std::vector<std::string> fields = absl::StrSplit(std::string(line), ' ');
-        mappings_.emplace(get_base_name(line), parse_unsigned(fields.at(kInodeField)).value_or(0));
+    // In a path, the kernel escapes only the line feed.
+    const std::vector<std::string> lines = absl::StrSplit(maps, '\n');
+    for (const std::string& line : lines) {
+      const size_t path_start = line.find('/');
+      const std::vector<std::string> fields =
+          absl::StrSplit(line.substr(0, path_start), ' ', absl::SkipEmpty());
+      if (path_start != std::string::npos && fields.size() > kInodeField &&
+          fields[kPermissionsField] == kWritableSharedPermissions) {
+        const Path path = absl::StrReplaceAll(line.substr(path_start), {{"\\012", "\n"}});
+        mappings_.emplace(
+            std::pair(path.filename().native(), parse_unsigned(fields[kInodeField]).value_or(0)),
+            Mapping{pid, path});
       }
     }
   }

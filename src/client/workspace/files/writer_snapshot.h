@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include <map>
@@ -19,12 +18,18 @@ class WriterSnapshot {
   bool has_writer(std::string_view path, const struct stat& status) const;
 
  private:
+  struct Mapping {
+    pid_t pid;
+    Path path;
+  };
+
+  static bool may_map_file(const Mapping& mapping, const struct stat& status);
   void read_processes() const;
 
   mutable std::once_flag read_flag_;
   mutable std::multimap<std::string, Path> descriptor_paths_;  // By base name.
-  // The base name and the inode. On Btrfs and overlayfs, a mapping's device is not that of stat(2).
-  mutable absl::flat_hash_set<std::pair<std::string, uint64_t>> mappings_;
+  // By base name and inode. On Btrfs and overlayfs, a mapping's device is not that of stat(2).
+  mutable std::multimap<std::pair<std::string, uint64_t>, Mapping> mappings_;
 };
 
 }  // namespace weir::client
