@@ -15,7 +15,7 @@ The removal ran before the workspace's lock was taken, and could hit the Git of 
 **Rejected.** Exit code 3 while the holder lives: a job that hangs in a hook would stop its agent for good, and `--force` promises to end at the commit whatever the last job left.
 Leaving something in place of the lock that makes the holder fail: any file there also blocks the next job's Git.
 
-**What remains.** A Git of another user, unless `weir` is root, or in a PID namespace that `/proc` does not show, cannot be told from a dead one. Its lock is removed as before. So is that of a library. The hook of a killed Git runs on.
+**What remains.** A Git of another user, unless `weir` is root, or in a PID namespace that `/proc` does not show, cannot be told from a dead one. Its lock is removed as before. So is that of a library. Later fixes cover [the hook of the killed Git](hook-of-killed-git-recreates-index-lock.md) and [a holder that cannot be identified](forced-sync-misses-holder-without-index-variable.md).
 
 **Cost.** Up to 3 s more if an index's lock exists while any Git runs in the repository.
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from support.mounts import get_git_directory
@@ -13,6 +14,7 @@ from support.workspaces import Workspace, make_link, make_submodule
 
 pytestmark = pytest.mark.usefixtures("daemon")
 
+EXIT_CONFLICT = 3
 CLEANING_SYNC = ("sync", "--force", "--clean", "--clean-ignored")
 
 
@@ -92,6 +94,78 @@ def test_a_forced_sync_spares_a_git_that_holds_no_lock(origin, tmp_path):
         (workspace.path / ".git/index.lock").touch()
         workspace.run_weir("sync", "--force")
     assert process.returncode == 0 and workspace.get_git_status() == []
+
+
+def test_a_forced_sync_is_refused_while_a_commit_waits_for_its_signature(origin, kind, tmp_path):
+    commit = origin.commit({"file": "1", "other": "1"})
+    workspace = origin.clone(*kind)
+    (workspace.path / "file").write_text("edit")
+    signer = f"gpg.program={get_git_directory(workspace)}/hooks/pre-commit"
+    arguments = ["-c", signer, "commit", "-Sx", "-nam", "Edit"]
+    with start_blocked_git(workspace, tmp_path, *arguments) as process:
+        result = workspace.run_weir("sync", "--force", check=False)
+        assert result.returncode == EXIT_CONFLICT and f"process {process.pid}" in result.stderr
+        assert (get_git_directory(workspace) / "index.lock").exists() and process.poll() is None
+    workspace.run_weir("sync", "--force")
+    assert workspace.resolve_revision() == commit and workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("location", ["same", "linked"])
+def test_a_commit_without_the_lock_does_not_stop_a_forced_sync(git, origin, tmp_path, location):
+    origin.commit({"file": "1"})
+    committer = workspace = origin.clone()
+    arguments = ["commit", "--allow-empty", "-m", "Edit"]
+    if location == "linked":
+        workspace.run("worktree", "add", "--detach", tmp_path / "linked")
+        workspace = Workspace(git, tmp_path / "linked")
+        signer = f"gpg.program={committer.path}/.git/hooks/pre-commit"
+        arguments = ["-c", signer, *arguments, "-nSx"]
+    with start_blocked_git(committer, tmp_path, *arguments) as process:
+        lock = Path(workspace.get_output("rev-parse", "--absolute-git-dir")) / "index.lock"
+        lock.touch()
+        workspace.run_weir("sync", "--force", "main" if location == "same" else "HEAD")
+        assert process.poll() is None and not lock.exists()
+
+
+@pytest.mark.parametrize("role", ["hook", "editor"])
+def test_a_forced_sync_kills_a_hook_but_no_daemon_or_editor(origin, tmp_path, role):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    (workspace.path / "file").write_text("edit")
+    wait = f"until [ -e {tmp_path}/released ]; do sleep .05; done; touch {tmp_path}/survived"
+    loop = f"until [ -e {tmp_path}/released ]; do echo >>file; git add file; done"
+    body = wait if role == "editor" else f"setsid sh -c '{wait}' & {loop}"
+    write_hook(workspace, f"touch {tmp_path}/started; {body}")
+    arguments = ["-c", "user.name=T", "-c", "user.email=t@example.com", "commit", "-a"]
+    with subprocess.Popen(
+        [workspace.git.program, *arguments, *(["-n"] if role == "editor" else [])],
+        cwd=workspace.path,
+        env={**make_environment(), "GIT_EDITOR": ".git/hooks/pre-commit"},
+        stdin=subprocess.PIPE,
+    ) as process:
+        try:
+            wait_until((tmp_path / "started").exists, "Git waits")
+            workspace.run_weir("sync", "--force")
+            assert not list((workspace.path / ".git").glob("*.lock"))
+            assert workspace.get_git_status() == []
+        finally:
+            (tmp_path / "released").touch()
+    assert process.returncode == -signal.SIGKILL
+    wait_until((tmp_path / "survived").exists, "the daemon or the editor ends normally")
+
+
+def test_a_forced_sync_removes_only_the_locks_of_git(origin):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    locks = ["ORIG_HEAD", "index.lock", "info/sparse-checkout", "objects/info/commit-graph"]
+    locks += ["refs/tags/a/b", "modules/a/b/HEAD", "modules/a/b/modules/c/config"]
+    others = ["Cargo", "hooks/yarn", "topic/index", "modules/a/b/weir-virtual/lost+found/Cargo"]
+    paths = {name: workspace.path / f".git/{name}.lock" for name in locks + others}
+    for path in paths.values():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    workspace.run_weir("sync", "--force")
+    assert [name for name, path in paths.items() if path.exists()] == others
 
 
 def test_a_forced_sync_in_the_hook_of_a_commit_is_refused(origin, tmp_path):

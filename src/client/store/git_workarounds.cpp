@@ -116,6 +116,10 @@ bool is_git_process(pid_t pid) {
          !name.starts_with("git-remote-");
 }
 
+bool is_git_commit_process(pid_t pid) {
+  return read_command_line(pid).command == "commit";
+}
+
 bool may_hold_lock(pid_t pid, std::string_view lock_name) {
   if (!is_git_process(pid)) {
     return false;

@@ -17,6 +17,8 @@ namespace weir::client {
 
 bool is_git_process(pid_t pid);
 
+bool is_git_commit_process(pid_t pid);
+
 // Whether `pid` is Git, and runs a command that may create a lock file with the name `lock_name`.
 // That is true of every command that is not known to create none.
 bool may_hold_lock(pid_t pid, std::string_view lock_name);

@@ -66,21 +66,76 @@ void remove_stale_locks_below(const Path& owners_directory, const Path& director
   }
 }
 
-// Skips other worktrees, and the large directories in which no lock blocks a command.
-void collect_git_locks(const Path& directory, std::vector<Path>& paths) {
-  constexpr std::string_view kSkippedDirectories[] = {"worktrees", "logs", "lfs", "weir"};
-  const bool is_git_directory = exists(directory / "objects" / "pack");
+// Whether Git locks a file of this name at the top of a Git directory. Root refs, such as HEAD and
+// AUTO_MERGE, have names in upper case.
+bool is_top_level_lock(const Path& path) {
+  constexpr std::string_view kLockedFiles[] = {"config",      "config.worktree", "gc.log",
+                                               "gc.pid",      "index",           "index.lock",
+                                               "packed-refs", "shallow"};
+  const std::string name = path.stem();
+  return std::ranges::count(kLockedFiles, name) > 0 || name.starts_with("index.stash.") ||
+         name.starts_with("next-index-") || std::ranges::all_of(name, [](char character) {
+           return (character >= 'A' && character <= 'Z') || character == '_';
+         });
+}
+
+bool is_regular_lock_file(const Path& path) {
+  std::error_code error;
+  return path.extension() == ".lock" &&
+         is_regular_file(std::filesystem::symlink_status(path, error));
+}
+
+bool is_real_directory(const Path& path) {
+  std::error_code error;
+  return is_directory(std::filesystem::symlink_status(path, error));
+}
+
+void collect_locks_below(const Path& directory, std::vector<Path>& paths) {
   for (const Path& path : list_directory(directory)) {
-    std::error_code error;
-    const std::filesystem::file_status status = std::filesystem::symlink_status(path, error);
-    const Path name = path.filename();
-    if (is_regular_file(status) && path.extension() == ".lock") {
+    if (is_regular_lock_file(path)) {
       paths.push_back(path);
-    } else if (is_git_directory && name == "objects") {
-      collect_git_locks(path / "info", paths);
-    } else if (is_directory(status) &&
-               !(is_git_directory && std::ranges::count(kSkippedDirectories, name.native()) > 0)) {
+    } else if (is_real_directory(path)) {
+      collect_locks_below(path, paths);
+    }
+  }
+}
+
+void collect_submodule_locks(const Path& directory, std::vector<Path>& paths);
+
+// Searches only where Git creates locks that block a command. A Git directory can also contain
+// users' files, such as Cargo.lock: in a linked worktree, or among the recovered edits of a mount.
+void collect_git_locks(const Path& directory, std::vector<Path>& paths) {
+  constexpr std::string_view kLockDirectories[] = {"objects/info", "rebase-apply", "rebase-merge",
+                                                   "refs",         "reftable",     "sequencer"};
+  std::ranges::copy_if(list_directory(directory), std::back_inserter(paths), [](const Path& path) {
+    return is_regular_lock_file(path) && is_top_level_lock(path);
+  });
+  if (const Path path = directory / "info/sparse-checkout.lock"; is_regular_lock_file(path)) {
+    paths.push_back(path);
+  }
+  for (const std::string_view name : kLockDirectories) {
+    if (is_real_directory(directory / name)) {
+      collect_locks_below(directory / name, paths);
+    }
+  }
+  if (is_real_directory(directory / "modules")) {
+    collect_submodule_locks(directory / "modules", paths);
+  }
+}
+
+// A submodule's name may contain slashes, and a killed `git init` may have created only HEAD.lock
+// or config.lock.
+void collect_submodule_locks(const Path& directory, std::vector<Path>& paths) {
+  for (const Path& path : list_directory(directory)) {
+    if (!is_real_directory(path)) {
+      continue;
+    }
+    std::error_code error;
+    if (is_directory(path / "objects/pack", error) || is_regular_file(path / "HEAD", error) ||
+        is_regular_lock_file(path / "HEAD.lock") || is_regular_lock_file(path / "config.lock")) {
       collect_git_locks(path, paths);
+    } else {
+      collect_submodule_locks(path, paths);
     }
   }
 }
@@ -118,10 +173,31 @@ void remove_unchanged_locks(const std::vector<Path>& paths,
   }
 }
 
-// Whether a Git process of this user that may hold `lock_path` runs in a worktree of `directory`,
-// or names one in its arguments or in GIT_DIR. Git closes a lock file that it holds, so its
-// descriptors prove nothing.
-bool is_git_running(const GitDirectory& directory, const Path& lock_path) {
+// The Git directories that the process names in its arguments or in GIT_DIR.
+std::vector<Path> list_named_git_directories(pid_t pid, const Path& current_directory) {
+  const std::string name = std::to_string(pid);
+  const std::vector<std::string> words =
+      absl::StrSplit(read_process_file(name, "cmdline") + read_process_file(name, "environ"), '\0');
+  std::vector<Path> paths;
+  for (size_t index = 0; index < words.size(); ++index) {
+    const std::string& word = words[index];
+    if (word == "--git-dir" && index + 1 < words.size()) {
+      paths.push_back(current_directory / words[index + 1]);
+    } else if (word.starts_with("--git-dir=") || word.starts_with("GIT_DIR=")) {
+      paths.push_back(current_directory / word.substr(word.find('=') + 1));
+    }
+  }
+  return paths;
+}
+
+Path read_current_directory(pid_t pid) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", pid), error);
+}
+
+// The Git processes of this user that may hold `lock_path`, and that run in a worktree of
+// `directory` or name one. Git closes a lock file that it holds, so its descriptors prove nothing.
+std::vector<pid_t> list_git_processes(const GitDirectory& directory, const Path& lock_path) {
   std::error_code error;
   std::vector<std::string> roots = {weakly_canonical(directory.work_tree, error),
                                     weakly_canonical(directory.common_dir, error)};
@@ -130,30 +206,71 @@ bool is_git_running(const GitDirectory& directory, const Path& lock_path) {
       roots.push_back(weakly_canonical((git_dir / *link).parent_path(), error));
     }
   }
-  return std::ranges::any_of(list_directory("/proc"), [&](const Path& process) {
-    const std::string name = process.filename();
-    const std::optional<uint64_t> pid = parse_unsigned(name);
-    if (!pid || !may_hold_lock(static_cast<pid_t>(*pid), lock_path.filename().native())) {
+  std::vector<pid_t> pids;
+  std::ranges::copy_if(list_process_ids(), std::back_inserter(pids), [&](pid_t pid) {
+    if (!may_hold_lock(pid, lock_path.filename().native())) {
       return false;
     }
-    const Path current_directory = read_symlink(process / "cwd", error);
-    std::vector<std::string> words = absl::StrSplit(
-        read_process_file(name, "cmdline") + read_process_file(name, "environ"), '\0');
-    std::vector<Path> paths = {current_directory};
-    for (size_t index = 0; index < words.size(); ++index) {
-      const std::string& word = words[index];
-      if (word == "--git-dir" && index + 1 < words.size()) {
-        paths.push_back(current_directory / words[index + 1]);
-      } else if (word.starts_with("--git-dir=") || word.starts_with("GIT_DIR=")) {
-        paths.push_back(current_directory / word.substr(word.find('=') + 1));
-      }
-    }
+    const Path current_directory = read_current_directory(pid);
+    std::vector<Path> paths = list_named_git_directories(pid, current_directory);
+    paths.push_back(current_directory);
     return std::ranges::any_of(paths, [&](const Path& path) {
       return std::ranges::any_of(roots, [&](const std::string& root) {
         return (path.lexically_normal().native() + '/').starts_with(root + '/');
       });
     });
   });
+  return pids;
+}
+
+bool is_git_running(const GitDirectory& directory, const Path& lock_path) {
+  return !list_git_processes(directory, lock_path).empty();
+}
+
+// Whether the `git commit` process `pid` may use the Git directory `git_dir`. Its current directory
+// is the root of its worktree.
+bool may_use_git_directory(pid_t pid, const Path& git_dir) {
+  const Path work_tree = read_current_directory(pid);
+  std::vector<Path> paths = list_named_git_directories(pid, work_tree);
+  if (paths.empty()) {
+    try {
+      paths.push_back(GitDirectory::open(work_tree).git_dir);
+    } catch (const Error&) {
+      return is_git_commit_process(pid);  // False if it has ended.
+    }
+  }
+  return std::ranges::any_of(paths, [&](const Path& path) {
+    std::error_code error;
+    return !is_directory(path, error) || equivalent(path, git_dir, error);  // Else a .git file.
+  });
+}
+
+// Waits until `deadline` for the holder of the index lock `path` to end, and then kills it. Throws
+// conflict if a `git commit` runs that is not known either to hold the lock or not to hold it.
+void end_index_lock_holders(const GitDirectory& directory, const Path& path, Deadline deadline,
+                            absl::FunctionRef<void(std::string_view)> warn) {
+  // `git commit PATH` holds two, and names only one to its hooks.
+  std::vector<Path> lock_paths = {path};
+  std::ranges::copy_if(list_directory(path.parent_path()), std::back_inserter(lock_paths),
+                       is_index_lock);
+  // A holder cannot be identified between two of its hooks, so any running Git gets time to end.
+  poll_until(
+      [&] {
+        return !exists(path) ||
+               (!is_git_running(directory, path) && list_lock_holders(lock_paths).empty());
+      },
+      deadline - Clock::now(), kProcessPollInterval);
+  if (!exists(path) || kill_lock_holders(lock_paths, warn)) {
+    return;
+  }
+  for (const pid_t pid : list_git_processes(directory, path)) {
+    if (is_git_commit_process(pid) && !has_child_with_other_index(pid) &&
+        may_use_git_directory(pid, path.parent_path())) {
+      throw Error(ErrorCode::conflict,
+                  "{} may be held by 'git commit' (process {}); wait for that process or end it",
+                  quote_text(path.native()), pid);
+    }
+  }
 }
 
 bool is_owned_by_user(const Path& path) {
@@ -228,27 +345,17 @@ void remove_abandoned_git_locks(const GitDirectory& directory) {
 
 void force_remove_git_locks(const GitDirectory& directory,
                             absl::FunctionRef<void(std::string_view)> warn) {
-  const std::vector<Path> paths = list_git_locks(directory);
   const Deadline deadline = get_deadline_after(kLockTimeout);
-  remove_unchanged_locks(paths, [&](const Path& path) {
-    if (!is_index_lock(path)) {
-      return true;  // Its holder fails, and changes nothing.
+  const auto end_holders = [&](const Path& path) {
+    // The holder of any other lock fails without it, and changes nothing.
+    if (is_index_lock(path)) {
+      end_index_lock_holders(directory, path, deadline, warn);
     }
-    // `git commit PATH` holds two, and names only one to its hooks.
-    std::vector<Path> lock_paths = {path};
-    std::ranges::copy_if(paths, std::back_inserter(lock_paths), [&](const Path& other_path) {
-      return is_index_lock(other_path) && other_path.parent_path() == path.parent_path();
-    });
-    // A holder cannot be identified between two of its hooks, so any running Git gets time to end.
-    poll_until(
-        [&] {
-          return !exists(path) ||
-                 (!is_git_running(directory, path) && list_lock_holders(lock_paths).empty());
-        },
-        deadline - Clock::now(), kProcessPollInterval);
-    kill_lock_holders(lock_paths, warn);
     return true;
-  });
+  };
+  // The locks are listed again, since a hook replaces them and creates others until it is killed.
+  std::ranges::for_each(list_git_locks(directory), end_holders);
+  remove_unchanged_locks(list_git_locks(directory), end_holders);
 }
 
 void remove_stale_locks(const GitDirectory& directory) {

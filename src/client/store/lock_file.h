@@ -45,7 +45,8 @@ void remove_stale_locks(const GitDirectory& directory);
 
 // Removes the lock files that Git has made in the repository and its submodules, and that do not
 // change within a second. If a Git process still holds that of an index after a few more seconds,
-// it is killed first (lock_holders.h). The locks that belong to another worktree stay.
+// it is killed first (lock_holders.h). Throws conflict if a `git commit` may hold it, but is not
+// known to. The locks that belong to another worktree stay.
 void force_remove_git_locks(const GitDirectory& directory,
                             absl::FunctionRef<void(std::string_view)> warn);
 

@@ -19,6 +19,7 @@ namespace weir::client {
 namespace {
 
 constexpr std::string_view kIndexVariablePrefix = "GIT_INDEX_FILE=";
+constexpr size_t kSessionField = 3;
 constexpr std::chrono::seconds kExitTimeout{10};
 constexpr Milliseconds kExitPollInterval{20};
 
@@ -30,18 +31,33 @@ bool is_lock_path(std::span<const Path> lock_paths, const Path& name, const Path
   });
 }
 
-bool has_lock_in_environment(pid_t pid, std::span<const Path> lock_paths) {
-  const std::string name = std::to_string(pid);
+// The value of GIT_INDEX_FILE, or an empty path.
+Path read_index_variable(pid_t pid) {
   const std::vector<std::string> variables =
-      absl::StrSplit(read_process_file(name, "environ"), '\0');
-  return std::ranges::any_of(variables, [&](const std::string& variable) {
-    if (!variable.starts_with(kIndexVariablePrefix)) {
-      return false;
+      absl::StrSplit(read_process_file(std::to_string(pid), "environ"), '\0');
+  for (const std::string& variable : variables) {
+    if (variable.starts_with(kIndexVariablePrefix)) {
+      return variable.substr(kIndexVariablePrefix.size());
     }
-    const Path path = variable.substr(kIndexVariablePrefix.size());
-    const Path base = Path("/proc") / name / (path.is_absolute() ? "root" : "cwd");
-    return is_lock_path(lock_paths, path.filename(), base / path.relative_path());
+  }
+  return {};
+}
+
+// Compares the directories, since each `git add` of a hook replaces the lock's inode.
+bool has_lock_in_environment(pid_t pid, std::span<const Path> lock_paths) {
+  const Path path = read_index_variable(pid);
+  const Path base = Path("/proc") / std::to_string(pid) / (path.is_absolute() ? "root" : "cwd");
+  return std::ranges::any_of(lock_paths, [&](const Path& lock_path) {
+    std::error_code absent;
+    return lock_path.filename() == path.filename() &&
+           equivalent(lock_path.parent_path(), base / path.relative_path().parent_path(), absent);
   });
+}
+
+std::vector<pid_t> list_children(pid_t parent) {
+  std::vector<pid_t> pids = list_process_ids();
+  std::erase_if(pids, [&](pid_t pid) { return read_parent_pid(std::to_string(pid)) != parent; });
+  return pids;
 }
 
 bool has_lock_open(pid_t pid, std::span<const Path> lock_paths) {
@@ -59,17 +75,37 @@ bool is_ancestor(pid_t pid) {
 }
 
 // kill(2) would take `pid` for one of this PID namespace, and /proc may show another.
-bool try_kill_process(pid_t pid) {
+bool try_signal_process(pid_t pid, int signal_number) {
   const FileDescriptor process(
       ::open(fmt::format("/proc/{}", pid).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return ::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) == 0;
+  return ::syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0) == 0;
+}
+
+// Stops the descendants of `parent` that use one of `lock_paths` as their index, and appends them
+// to `pids`. A stopped process cannot fork, so none is missed. A daemon only inherits the variable,
+// and has another session.
+void stop_hook_processes(pid_t parent, std::span<const Path> lock_paths, bool is_holder,
+                         std::vector<pid_t>& pids) {
+  const std::string session = read_process_status_field(std::to_string(parent), kSessionField);
+  for (const pid_t pid : list_children(parent)) {
+    // Git gives /dev/null to a hook as its standard input, and its own to an editor.
+    std::error_code error;
+    const bool is_editor =
+        is_holder &&
+        std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", pid), error) != "/dev/null";
+    if (!is_editor && read_process_status_field(std::to_string(pid), kSessionField) == session &&
+        has_lock_in_environment(pid, lock_paths) && try_signal_process(pid, SIGSTOP)) {
+      pids.push_back(pid);
+      stop_hook_processes(pid, lock_paths, /*is_holder=*/false, pids);
+    }
+  }
 }
 
 }  // namespace
 
 bool is_index_lock(const Path& path) {
   const std::string name = path.filename();
-  return name == "index.lock" || name.starts_with("next-index-");
+  return name == "index.lock" || (name.starts_with("next-index-") && name.ends_with(".lock"));
 }
 
 std::vector<pid_t> list_lock_holders(std::span<const Path> lock_paths) {
@@ -89,23 +125,45 @@ std::vector<pid_t> list_lock_holders(std::span<const Path> lock_paths) {
   return holders;
 }
 
-void kill_lock_holders(std::span<const Path> lock_paths,
+bool has_child_with_other_index(pid_t pid) {
+  return std::ranges::any_of(list_children(pid), [](pid_t child) {
+    const Path path = read_index_variable(child);
+    return !path.empty() && !is_index_lock(path);
+  });
+}
+
+bool kill_lock_holders(std::span<const Path> lock_paths,
                        absl::FunctionRef<void(std::string_view)> warn) {
   const std::string lock_name = quote_text(lock_paths.front().native());
-  for (const pid_t pid : list_lock_holders(lock_paths)) {
-    if (is_ancestor(pid)) {
-      throw Error(ErrorCode::conflict, "{} is held by the Git process that runs this command",
-                  lock_name);
+  const std::vector<pid_t> holders = list_lock_holders(lock_paths);
+  if (std::ranges::any_of(holders, is_ancestor)) {
+    throw Error(ErrorCode::conflict, "{} is held by the Git process that runs this command",
+                lock_name);
+  }
+  std::vector<pid_t> pids;
+  for (const pid_t pid : holders) {
+    // A hook that ran on would create the lock again with its next `git add`.
+    std::vector<pid_t> hook_pids;
+    stop_hook_processes(pid, lock_paths, /*is_holder=*/true, hook_pids);
+    const bool is_killed = try_signal_process(pid, SIGKILL);
+    for (const pid_t hook_pid : hook_pids) {
+      try_signal_process(hook_pid, SIGKILL);
+      pids.push_back(hook_pid);
     }
-    if (try_kill_process(pid)) {
+    if (is_killed) {
       warn(fmt::format("killed Git process {}, which held {}", pid, lock_name));
     }
   }
-  if (!poll_until([&] { return list_lock_holders(lock_paths).empty(); }, kExitTimeout,
-                  kExitPollInterval)) {
+  const auto have_ended = [&] {
+    return list_lock_holders(lock_paths).empty() && std::ranges::none_of(pids, [&](pid_t pid) {
+             return has_lock_in_environment(pid, lock_paths);
+           });
+  };
+  if (!poll_until(have_ended, kExitTimeout, kExitPollInterval)) {
     throw Error(ErrorCode::conflict, "{} is held by a Git process that cannot be killed",
                 lock_name);
   }
+  return !holders.empty();
 }
 
 }  // namespace weir::client

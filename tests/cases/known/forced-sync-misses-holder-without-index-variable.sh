@@ -1,0 +1,24 @@
+#!/bin/bash
+# Promise: a forced sync kills a Git process of the same user that still holds the lock of the index, and ends at the server's commit.
+# Trigger: the pre-commit hook of `git commit -a` unsets Git's variables, as githooks(5) advises, and executes a slow program.
+# Expected: the branch keeps its files. Failure: the sync removes index.lock, and Git commits the deletion of every file.
+# Control: the hook keeps the variables.
+. "$(dirname "$0")/lib.sh"
+start_cluster 1
+commit_file readme text
+git push -q $REMOTE main
+weir -q clone $REMOTE $WORK/workspace || fail_setup "no clone"
+cd $WORK/workspace || exit 2
+mkdir -p .git/hooks
+is_control && unset_command=true || unset_command="unset $(git rev-parse --local-env-vars | xargs)"
+printf '%s\n' '#!/bin/sh' "$unset_command" \
+  "exec sh -c 'touch $WORK/started; until [ -e $WORK/released ]; do sleep .05; done'" >.git/hooks/pre-commit
+chmod +x .git/hooks/pre-commit
+echo edit >readme
+start_process commit git commit -am edit
+wait_until 30 test -e $WORK/started || fail_setup "the hook did not start"
+weir -q sync --force
+touch $WORK/released
+wait_until 30 is_group_gone ${PID[commit]} || fail_setup "Git did not end"
+git cat-file -e HEAD:readme || report_wrong "the branch has lost its files"
+report_right "the branch has its files"
