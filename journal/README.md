@@ -171,9 +171,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [One ref that cannot be created fails the whole fetch](bugs/blocked-ref-fails-whole-fetch.md)
 - [A byte order mark in `ca.pem` kept a voter from ever being ready](bugs/byte-order-mark-in-certificate.md)
 - [A cancelled removal took effect again](bugs/cancelled-removal-takes-effect.md)
+- [A carriage return in the name of any mapped file failed a sync](bugs/carriage-return-in-mapped-name-fails-sync.md)
 - [A large chunked request never counted as received](bugs/chunked-request-never-received.md)
 - [A cleaning sync keeps repositories, pipes and directories outside the profile](bugs/clean-keeps-debris-outside-profile.md)
 - [A cleaning sync kept the conversions of an earlier job (fixed in part)](bugs/cleaning-sync-keeps-conversions.md)
+- [A cleaning sync removed `weir.skipFilter` from a mount, and kept its LFS pointers](bugs/cleaning-sync-keeps-pointers-in-mount.md)
 - [The cleanup after lost races starved a push of many refs](bugs/cleanup-starves-large-push.md)
 - [A clone fails if the node in its URL is dead and unknown, or removed](bugs/clone-from-removed-node.md)
 - [Garbage collection deleted the repaired base of a live delta](bugs/collection-deletes-repaired-base.md)
@@ -216,6 +218,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A kill during the backup of the configuration left a temporary file in a finished clone](bugs/finished-clone-keeps-temporary-file.md)
 - [A power loss after a successful sync lost work that Git had written](bugs/flush-omits-git-files.md)
 - [A forced clean failed on a nested repository with an unreadable `.git`](bugs/forced-clean-fails-on-unreadable-repository.md)
+- [A forced sync deleted users' files named `*.lock`](bugs/forced-sync-deletes-files-named-lock.md)
 - [A forced sync deletes a submodule's repository, or a submodule outside the profile](bugs/forced-sync-deletes-nested-repository.md)
 - [A forced sync deletes a repository inside a submodule, or a bare one](bugs/forced-sync-deletes-repository-inside-submodule.md)
 - [A forced sync does not flush the correct files that Git wrote](bugs/forced-sync-does-not-flush-kept-files.md)
@@ -223,6 +226,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Every forced sync fails on a socket or a long path that is in its way](bugs/forced-sync-fails-on-socket-or-long-path.md)
 - [A forced sync of a mount kept a wrong executable bit](bugs/forced-sync-keeps-executable-bit.md)
 - [A forced sync keeps Git LFS pointers](bugs/forced-sync-keeps-lfs-pointers.md)
+- [A forced sync removed the lock of a `git commit` that it could not identify (the loss is fixed; the sync is refused)](bugs/forced-sync-misses-holder-without-index-variable.md)
 - [A forced sync removed the lock of a running `git commit -a`](bugs/forced-sync-removes-lock-of-running-git.md)
 - [The status forgot a lost object when all voters restarted](bugs/forgotten-damage.md)
 - [A voter that had forked kept the position of its fork](bugs/forked-voter-keeps-position.md)
@@ -231,12 +235,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A full index met an unsafe name outside the profile](bugs/full-index-meets-unsafe-name.md)
 - [`git gc` deleted pushed or deepened history in a shallow workspace](bugs/gc-deletes-history-in-shallow-workspace.md)
 - [`git gc` deleted the only copy of committed or stashed files](bugs/gc-deletes-work-below-promisor-tree.md)
+- [The generated `.gitignore` of an output directory blocked a sync](bugs/generated-gitignore-blocks-sync.md)
 - [The generated index made clean files look changed](bugs/generated-index-lacks-stat-data.md)
 - [git clean deleted tracked files after a reverted rename, or with GIT_DIR](bugs/git-clean-after-move.md)
 - [git mv of a submodule committed the old .gitmodules](bugs/git-mv-omits-gitmodules.md)
 - [Stock Git's automatic resend was called rejected, or restored a deleted branch](bugs/git-resends-push.md)
 - [A Git command may skip files while its mount's process is killed](bugs/git-skips-files-when-mount-dies.md)
 - [A group got the lower of two grants](bugs/group-keeps-lower-grant.md)
+- [The hook of a killed Git created `index.lock` again](bugs/hook-of-killed-git-recreates-index-lock.md)
 - [libcurl sent a write again, unmarked](bugs/http-client-resends-writes.md)
 - [A voter whose disk hung held `weir push` with keepalives](bugs/hung-disk-holds-push.md)
 - [Hydrated content is absent offline](bugs/hydrated-content-is-absent.md)
@@ -285,6 +291,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Commits with very many parents exhausted the history index](bugs/many-parents-exhaust-history-index.md)
 - [Pushes of many refs exhausted every voter](bugs/many-refs-exhaust-voters.md)
 - [A store to a shared mapping was missed or lost in a mount](bugs/mapped-store-lost.md)
+- [A mapping in another overlay mount refused a sync](bugs/mapping-in-other-overlay-refuses-sync.md)
 - [`member add` accepted a node of another cluster](bugs/member-add-accepts-other-cluster.md)
 - [A shortage of memory truncated admitted packs](bugs/memory-shortage-truncates-fetches.md)
 - [A request that waited for memory did not notice that its client had left](bugs/memory-wait-ignores-departed-client.md)
@@ -378,6 +385,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A killed clone cannot be resumed while its changed-path filters are computed](bugs/resumed-clone-waits-for-path-filters.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
+- [A rewind that kept a merge and its revert brought the edit branch back](bugs/rewind-after-revert-revives-edit-branch.md)
 - [A merged edit branch is not protected again after the trunk is rewound](bugs/rewound-trunk-forgets-edit-branch.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [Returning the newest disks one at a time overwrites their logs (open)](bugs/rolling-return-of-newest-disks.md)
@@ -394,6 +402,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The advice after a failed driver in a submodule named no repository](bugs/skip-filter-advice-in-submodule.md)
 - [A sync failed on a base tree that the server had lost](bugs/slice-needs-lost-base-tree.md)
 - [One slow clock revived an expired token](bugs/slow-clock-revives-expired-token.md)
+- [Submodules did not fail over if connecting took over 3 s](bugs/slow-probe-prevents-submodule-failover.md)
 - [A slow object store refused changes of members](bugs/slow-store-refuses-member-changes.md)
 - [Slow syncs on every voter stopped ref reads](bugs/slow-syncs-stop-reads.md)
 - [A small push exhausted or stalled the history index on every voter](bugs/small-push-exhausts-history-index.md)
@@ -437,6 +446,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An unreadable block in the history index killed the voter at every start](bugs/unreadable-block-in-history-index.md)
 - [An unreadable block in the state database or etcd's log was never repaired](bugs/unreadable-block-in-replication-files.md)
 - [An object that the store cut or lost was never rebuilt](bugs/unreadable-store-objects.md)
+- [A rewind of an unrelated commit made submits call a shared fix removed](bugs/unrelated-rewind-refuses-shared-fix.md)
 - [Old voters that served nothing recorded a replacement as a clone](bugs/unserving-voters-record-clone.md)
 - [A forced sync fails on a read-only submodule directory](bugs/unwritable-submodule-directory.md)
 - [An upgrade stopped a recovered cluster for the token of an abandoned history](bugs/upgrade-obeys-abandoned-token.md)
@@ -453,5 +463,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A resumed watch of HEAD exited with 5 although it had missed nothing](bugs/watch-of-head-expires-by-former-branch.md)
 - [A resumed watch of HEAD skipped updates of the former default branch](bugs/watch-of-head-skips-updates.md)
 - [Limits of a workspace that were examined and stay (open)](bugs/workspace-limits-left-open.md)
+- [Another user's writable lockable file cannot be made read-only (fixed in part)](bugs/writable-lockable-file-of-other-user.md)
 - [`weir push` and `weir add` exit with the wrong code](bugs/wrong-exit-codes-of-push-and-add.md)
 - [A mount kept a wrong size](bugs/wrong-size-is-saved.md)
