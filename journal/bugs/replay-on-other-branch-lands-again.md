@@ -11,7 +11,7 @@ commits and the landing query use the same list.
 That works at every level, and on the records that exist, which an index would have missed.
 
 **Two replays of one commit** on two branches were at first not recognised as copies of each other. Format level 5 adds an index by landed id, which gives each new commit its *siblings*: its originals and their other copies.
-A sibling that was removed from the branch counts like a removed commit, [unless the branch reaches one](unrelated-rewind-refuses-shared-fix.md). One that the branch reaches causes a refusal if the branch has changed the commit's files since, and the submit changes them too. Replays from below level 5 have no index entry.
+A sibling that was removed from the branch counts like a removed commit, [unless the branch reaches one](unrelated-rewind-refuses-shared-fix.md). One that the branch reaches causes a refusal [if the submit would undo its revert](merge-back-into-team-branch-is-refused.md). Replays from below level 5 have no index entry.
 
 - Treating a sibling as a copy would be wrong. A landed commit stands for its ancestors, and a sibling has other ancestors, so the rest of the team's branch would be acknowledged and not land.
 - Refusing every sibling would stop the ordinary merge of a release branch that shares a fix with main.

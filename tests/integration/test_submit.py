@@ -476,3 +476,27 @@ def test_copy_that_was_reapplied_after_a_revert_lands(alice, bob):
     bob.switch("team", "origin/team")
     bob.push(SUBMIT)
     assert list_subjects(bob)[:2] == ["Edit", "Revert"]
+
+
+def test_edit_on_top_of_a_copy_does_not_undo_a_revert(alice, bob):
+    submit_to_both_branches(alice, bob)
+    land(bob, {HERO: "v1"}, "Revert")
+    bob.switch("team", "origin/team")
+    bob.clone.commit_files({HERO: "v2 and more"}, "Extend")
+    assert "was reverted there" in bob.get_push_error(SUBMIT)
+
+
+@pytest.mark.parametrize("team_versions", [["v2", "v3"], ["v2", "v1"], ["v2", "v1", "v3"]])
+@pytest.mark.parametrize("next_version", ["v2", "v4"])
+def test_team_branch_merges_its_replayed_commits_back(alice, bob, team_versions, next_version):
+    land(bob, {"other": "1"}, "Other")
+    for version in team_versions:
+        alice.clone.commit_files({HERO: version}, f"Edit {version}")
+    alice.push("HEAD:refs/heads/team")
+    alice.push(SUBMIT)
+    alice.clone.run("fetch", "-q")
+    alice.clone.run("merge", "-q", "--no-edit", "origin/main")
+    alice.clone.commit_files({HERO: next_version}, "Next")
+    alice.push("HEAD:refs/submit/team")
+    alice.clone.run("fetch", "-q")
+    assert alice.clone.run("log", "-1", "--format=%s", "origin/team").stdout == "Next\n"

@@ -225,32 +225,57 @@ absl::flat_hash_set<ObjectId> BatchBuilder::list_reached_siblings() const {
   return reached_ids;
 }
 
-// One fix on two branches is common, and their merge does no harm while the branch has left its
-// files alone, or keeps its own versions of them. A commit on top of its sibling was reapplied.
+PathSet BatchBuilder::list_reverted_paths(const ObjectId& id) const {
+  PathSet paths;
+  visit_commit_edits(
+      stored_, id, [](std::string_view /*path*/, bool /*is_directory*/) { return true; },
+      [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
+  erase_paths(paths, list_differing_paths(objects_, paths, list_parents(id).front(), tip_));
+  return paths;
+}
+
+// One fix on two branches is common, and so are later edits of its files on both. A second copy
+// repeats the change if the branch has reverted a file, and the submit's version of that file
+// descends from the copy. A commit on top of its sibling was reapplied.
 void BatchBuilder::check_siblings(const IdList& commits, const ObjectId& base,
                                   const ObjectId& tip) const {
   const absl::flat_hash_set<ObjectId> reached_ids = list_reached_siblings();
-  const auto can_undo_changes = [&](const ObjectId& id, const ObjectId& sibling) {
-    PathSet paths;
-    visit_commit_edits(
-        stored_, id, [](std::string_view /*path*/, bool /*is_directory*/) { return true; },
-        [&](std::string_view path, const FileVersion& /*version*/) { paths.emplace(path); });
-    paths = list_differing_paths(objects_, paths, sibling, tip_);
-    return !list_differing_paths(objects_, paths, tip, base).empty();
-  };
+  const auto is_reached = [&](const ObjectId& id) { return reached_ids.contains(id); };
+  absl::flat_hash_map<ObjectId, PathSet> reverted_paths;
+  PathSet all_paths;
   for (const ObjectId& id : commits) {
-    const auto entry = siblings_.find(id);
-    for (const ObjectId& sibling : entry == siblings_.end() ? IdList() : entry->second) {
+    if (const auto entry = siblings_.find(id);
+        entry != siblings_.end() && std::ranges::any_of(entry->second, is_reached)) {
+      const PathSet& paths = reverted_paths[id] = list_reverted_paths(id);
+      all_paths.insert(paths.begin(), paths.end());
+    }
+  }
+  if (all_paths.empty()) {
+    return;
+  }
+  // By commit: the paths that differ from `tip_` in each commit of some line from it to `tip`.
+  absl::flat_hash_map<ObjectId, PathSet> traced_paths;
+  traced_paths[tip] = list_differing_paths(objects_, all_paths, tip, base);
+  for (const ObjectId& id : list_commits(tip, {stored_tip_})) {
+    const auto node = traced_paths.extract(id);
+    if (node.empty() || node.mapped().empty()) {
+      continue;
+    }
+    const PathSet paths = list_differing_paths(objects_, node.mapped(), id, tip_);
+    for (const ObjectId& parent : list_parents(id)) {
+      traced_paths[parent].insert(paths.begin(), paths.end());
+    }
+    const PathSet repeated_paths = intersect_paths(paths, reverted_paths[id]);
+    for (const ObjectId& sibling : repeated_paths.empty() ? IdList() : siblings_.at(id)) {
       // The ancestry query is last, since its cost follows the length of both branches.
-      if (reached_ids.contains(sibling) && can_undo_changes(id, sibling) &&
-          !list_commits(sibling, {id}).empty()) {
-        throw Error(
-            ErrorCode::invalid_input,
-            "it would land commit {0:.12} a second time; it is on {1} as {2:.12}, and its "
-            "files have changed there since. Fetch, run 'git rebase -i origin/{1}', and drop "
-            "each commit that has landed. To land it too, use 'weir submit --{3}' or 'git "
-            "push -o {3}'",
-            id, format_branch(branch_), sibling, wire::kReapplyOption);
+      if (is_reached(sibling) && !list_commits(sibling, {id}).empty()) {
+        throw Error(ErrorCode::invalid_input,
+                    "it would land commit {0:.12} a second time; it is on {1} as {2:.12}, and its "
+                    "change of {3} was reverted there. Fetch, run 'git rebase -i origin/{1}', and "
+                    "drop each commit that has landed. To land it too, use 'weir submit --{4}' or "
+                    "'git push -o {4}'",
+                    id, format_branch(branch_), sibling, quote_text(*repeated_paths.begin()),
+                    wire::kReapplyOption);
       }
     }
   }

@@ -52,8 +52,10 @@ class BatchBuilder {
   void check_not_landed(const IdList& commits, uint64_t nonce) const;
   // The ids in the values of `siblings_` that `stored_tip_` reaches.
   absl::flat_hash_set<git::ObjectId> list_reached_siblings() const;
-  // Refuses a commit whose sibling the branch has, if the change from `base` to `tip` could undo
-  // what followed that.
+  // The paths that the replayed commit `id` edits, and that `tip_` has as in the parent of `id`.
+  PathSet list_reverted_paths(const git::ObjectId& id) const;
+  // Refuses a commit whose sibling the branch has, if the change from `base` to `tip` would undo a
+  // revert of that sibling.
   void check_siblings(const IdList& commits, const git::ObjectId& base,
                       const git::ObjectId& tip) const;
   // The first of `commits` that the branch has dropped, under its own id or a replayed one.
