@@ -38,3 +38,17 @@ within the last 10,000 ids of the state. Success would be wrong if that was anot
 `test_resent_push_succeeds_and_takes_effect_once` had asserted the rejection; it now asserts this answer, and the rejection of a different stale push. The cost is a scan of those changes for each stale push by stock Git.
 
 A deleted branch still comes back: `resent-push-behind-keepalive-proxy.sh` is expected to fail. The second request equals a deliberate one byte for byte, and Git returns no value that a server chooses, so no fix is known.
+
+## Through an edge, and after an error
+
+A model that had not written the code, testing the fixes of pushes and locks, found two gaps in that check. An edge gives each copy a new nonce, and the check ran only without one. And it saw only rejections,
+so a copy that met an error, such as a lost quorum, was answered "unpack failed" although the node's own state had the change. A resent submit had the second fault too.
+
+The check now runs where the report is written, for rejections and for every error, overload included. It reads the node's own state and needs no quorum. A node that generates a nonce says so in `Weir-Generated-Nonce`,
+which an older voter ignores. For a submit that fails, the record of landed commits stands for the ref change. The message includes the cause of this copy's failure.
+
+Rejected: checking every push. A nonce of `weir` is the same in all copies, so its refusals are exact already. Calling every failure of stock Git unknown would hide the cause of each plain refusal.
+
+Still called refused: a copy that fails on a node that has not applied the first one, and one through an edge of 0.4.0 or earlier. The cost is the same scan for a failed push whose old value is stale.
+
+Tests: `resent-push-through-edge-is-rejected.sh`, `resent-push-without-quorum-is-rejected.sh`, `resent-submit-without-quorum-is-rejected.sh`.

@@ -55,11 +55,15 @@ class ReportRelay {
 // Stock Git gives its push no identity, so it gets one here. `last_id` is from a current state.
 net::Headers make_identity_headers(const net::Headers& request_headers, uint64_t last_id) {
   replication::PushIdentity identity = read_push_identity(request_headers);
-  if (identity.nonce == 0) {
+  const bool generates_nonce = identity.nonce == 0;
+  if (generates_nonce) {
     identity = {.nonce = generate_nonce(), .min_change_id = last_id + 1};
   }
   net::Headers headers = {{wire::kPushNonceHeader, std::to_string(identity.nonce)},
                           {wire::kRefsVersionHeader, std::to_string(identity.min_change_id)}};
+  if (generates_nonce) {
+    headers.set(kGeneratedNonceHeader, "1");
+  }
   if (request_headers.find(wire::kRepeatedHeader)) {
     headers.set(wire::kRepeatedHeader, "1");
   }

@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "replication/model/refs.h"
 #include "replication/model/resent_pushes.h"
 #include "server/checks/loss_check.h"
 #include "server/checks/push_checks.h"
@@ -24,8 +23,6 @@ using replication::RefRejection;
 
 // Each attempt after the first follows a sweep, or a new lock or rule.
 constexpr int kMaxCommitAttempts = 8;
-// How far back, in ids of the state, a rejected push looks for an earlier copy of itself.
-constexpr uint64_t kResendWindowIdCount = 10'000;
 // A segment of this size is sent on while the push is still arriving. A smaller one waits for the
 // checks of the ref updates, so that a refused push leaves no file.
 constexpr uint64_t kMinEarlyTransferBytes = 16 * kMebibyte;
@@ -59,47 +56,10 @@ class Push {
   }
 
   std::vector<RefRejection> execute() {
-    std::vector<RefRejection> rejections =
-        request_.is_repeated ? execute_repetition() : execute_copy();
-    if (request_.identity.nonce == 0 && !rejections.empty()) {
-      check_not_resent(rejections);
-    }
-    return rejections;
+    return request_.is_repeated ? execute_repetition() : execute_copy();
   }
 
  private:
-  // Git sends a push again if a proxy closes its connection. Without a nonce, an equal change by
-  // the same author may be this push or another one.
-  void check_not_resent(const std::vector<RefRejection>& rejections) const {
-    const replication::StatePtr state = repository_.get_replica().get_state();
-    std::map<std::string_view, const replication::RefUpdate*> updates_by_name;
-    for (const RefRejection& rejection : rejections) {
-      const replication::RefUpdate& update = request_.updates[rejection.update_index];
-      // With the current old value it is a new push, whose refusal has a cause to report.
-      const auto ref = find_ref(*state, repository_.get_id(), update.name);
-      if (ref ? ref->value != update.old_value : !update.old_value.is_zero()) {
-        updates_by_name.emplace(update.name, &update);
-      }
-    }
-    if (updates_by_name.empty()) {
-      return;
-    }
-    const uint64_t last_id = state->get_last_id();
-    visit_ref_changes(
-        *state, repository_.get_id(), last_id - std::min(last_id, kResendWindowIdCount),
-        [&](const replication::RefChangeRecord& change) {
-          const auto entry = updates_by_name.find(change.name);
-          if (entry != updates_by_name.end() && change.author == request_.author &&
-              change.old_value == entry->second->old_value &&
-              change.new_value == entry->second->new_value) {
-            throw UnknownPushOutcome(fmt::format(
-                "you have made the same update of {} before, and the ref has changed since",
-                quote_text(change.name)));
-          }
-          return true;
-        });
-  }
-
   // A refusal of this copy says nothing about the others until the push is finalized.
   std::vector<RefRejection> execute_repetition() {
     try {

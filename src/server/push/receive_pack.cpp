@@ -6,6 +6,7 @@
 #include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
 #include "server/push/read_ahead_source.h"
+#include "server/push/resend_check.h"
 #include "server/push/submit_push.h"
 #include "server/repository/disk_probe.h"
 #include "server/repository/push_cancellation.h"
@@ -139,6 +140,24 @@ void warn_of_unset_default_branch(Repository& repository, PushReporter& reporter
   }
 }
 
+// Throws UnknownPushOutcome if an earlier copy of the push may have made a rejected update.
+void check_rejections_definite(Repository& repository, const PushRequest& push,
+                               std::span<const replication::RefRejection> rejections) {
+  // A submit is recognized by its commits, so the refusal of one speaks for all copies.
+  if (rejections.empty() || is_submit(push)) {
+    return;
+  }
+  std::vector<replication::RefUpdate> updates;
+  updates.reserve(rejections.size());
+  for (const replication::RefRejection& rejection : rejections) {
+    updates.push_back(push.updates[rejection.update_index]);
+  }
+  if (const auto outcome =
+          find_earlier_copy(repository, push.author, updates, rejections.front().reason)) {
+    throw UnknownPushOutcome(*outcome);
+  }
+}
+
 // The whole request is read before the commit, so nothing that the client does can fail a push that
 // has taken effect. Any exception but a definite Error leaves `response.may_have_effect` set.
 void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<SubmitService>& submits,
@@ -160,6 +179,13 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
   PushReporter reporter(commands, response, [disk_probe, can_fail_over] {
     return can_fail_over && disk_probe->is_stalled();
   });
+  // Only a nonce that the client has generated is the same in all copies.
+  const bool may_be_resent = !can_fail_over || request.headers.find(kGeneratedNonceHeader);
+  const auto report_unknown_outcome = [&](const UnknownPushOutcome& error) {
+    response.may_have_effect = true;
+    discard_rest_after_failure(reader);
+    reporter.report_unknown_outcome(error);
+  };
   std::vector<replication::RefRejection> rejections;
   try {
     ReadAheadSource pack(reader, parts.replica.get_options().data_directory, parts.disk);
@@ -184,12 +210,19 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
     rejections = is_submit(push)
                      ? execute_submit(parts.pushes, *submits, *repository, push, reporter)
                      : parts.pushes.execute_push(*repository, push);
+    if (may_be_resent) {
+      check_rejections_definite(*repository, push, rejections);
+    }
   } catch (const UnknownPushOutcome& error) {
-    response.may_have_effect = true;
-    discard_rest_after_failure(reader);
-    reporter.report_unknown_outcome(error);
+    report_unknown_outcome(error);
     return;
   } catch (const Error& error) {
+    if (const auto outcome = may_be_resent ? find_earlier_copy(*repository, request.identity,
+                                                               commands.updates, error.what())
+                                           : std::nullopt) {
+      report_unknown_outcome(*outcome);
+      return;
+    }
     response.may_have_effect = false;
     if (error.get_code() != ErrorCode::overloaded) {
       discard_rest(reader);

@@ -12,6 +12,8 @@ inline constexpr size_t kMaxUpdatesPerPush = 1'000'000;
 inline constexpr size_t kMaxPushOptions = 1000;
 // For all of the packets before the pack.
 inline constexpr uint64_t kMaxPushCommandBytes = 128 * kMebibyte;
+// Present if the node that forwards a push has generated its nonce, as for stock Git.
+inline constexpr std::string_view kGeneratedNonceHeader = "Weir-Generated-Nonce";
 
 struct ReceivePackRequest {
   std::vector<replication::RefUpdate> updates;  // Empty in Git's probe. The names are unchecked.
