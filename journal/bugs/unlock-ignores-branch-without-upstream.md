@@ -11,3 +11,11 @@
 **Cost.** An edit on a never-pushed branch off main now refuses an unlock of the same file on release too. `git branch -u origin/main` ends that.
 
 **Test:** `unlock-ignores-release-branch-without-upstream.sh`.
+
+## A remote branch of the same name
+
+A model that had not written the code, testing the fixes of pushes and locks, showed that a remote-tracking ref is no proof of a push: somebody else's `hotfix` put the local one into the default scope.
+Now the log of that ref needs an "update by push" entry whose value is in the log of the local branch. Ancestry would not do, since the unrelated branch may sit on a shared commit.
+Requiring an upstream would refuse more: a push without `-u` is common. Without reflogs the branch is in no scope, which only refuses. It costs one Git process for such a branch.
+
+**Tests:** `unlock-ignores-branch-with-name-of-remote-branch.sh`, and `unlock-is-refused-by-pushed-branch-without-upstream.sh` for what must still succeed.

@@ -9,6 +9,7 @@
 #include "client/promises/survey.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
+#include "client/store/reflog.h"
 #include "client/workspace/checkout/unnamed_tips.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/files/uncommitted_edits.h"
@@ -181,6 +182,22 @@ Paths list_uncopied_paths(LocalRepository& repository, ObjectFetcher& fetcher,
   return paths;
 }
 
+// Whether a value of the local ref `branch` was pushed to the remote's ref `upstream`. A
+// remote-tracking ref alone may be that of an unrelated branch with the same name.
+bool has_been_pushed(const LocalRepository& repository, const std::string& branch,
+                     const std::string& upstream) {
+  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), upstream);
+  if (!tracking_ref || !repository.get_refs().resolve(*tracking_ref)) {
+    return false;
+  }
+  const Bytes pushed_ids = run_git(
+      repository.get_directory(),
+      {{"rev-list", "--walk-reflogs", "--grep-reflog=^update by push", *tracking_ref, "--"}});
+  return std::ranges::any_of(
+      list_reflog_ids(repository.get_directory(), branch),
+      [&](const git::ObjectId& id) { return pushed_ids.find(id.to_hex()) != Bytes::npos; });
+}
+
 // Erases from `paths` those that the user has locked in the scope of the upstream of `tip`, if a
 // push of `refs` cannot release the locks of that scope.
 void erase_paths_of_other_scope(const LocalRepository& repository, Remote& remote, Paths& paths,
@@ -192,7 +209,7 @@ void erase_paths_of_other_scope(const LocalRepository& repository, Remote& remot
   }
   // A branch that exists only in this workspace may be meant for any scope.
   if (!get_branch_setting(repository, tip.name, "merge") &&
-      !resolve_upstream(repository, tip.name)) {
+      !has_been_pushed(repository, tip.name, *upstream)) {
     return;
   }
   ScopedPaths kept_locks = query_own_locks(remote, upstream);
