@@ -4,7 +4,7 @@
 
 **Cause.** Only the owner may change a file's mode.
 
-**Fix.** On EPERM the file is replaced with a writable copy, which is synced before the rename. The original is read-only, so nobody is expected to write it in place, and the copy is dropped if the entry has changed meanwhile. A kill during the copy leaves an untracked `tmp_weir_` file.
+**Fix.** On EPERM the file is replaced with a writable copy, which is synced before the rename. The original is read-only, so nobody is expected to write it in place, and the copy is dropped if the entry has changed meanwhile.
 
 **Not changed.** [Making another user's writable file read-only](writable-lockable-file-of-other-user.md) still fails with 9: a copy could miss a write through an open descriptor. Whoever locks a file now owns it, so the usual unlock does not meet that.
 

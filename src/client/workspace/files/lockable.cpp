@@ -4,9 +4,11 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include "client/large_files/unnamed_file.h"
 #include "client/store/lock_file.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
+#include "util/bytes.h"
 #include "util/environment.h"
 #include "util/text.h"
 
@@ -45,11 +47,35 @@ bool try_replace_with_copy(const Directory& directory, const std::string& name, 
                            mode_t mode) {
   const struct stat old_status = get_file_status(file);
   const Path directory_path = fmt::format("/proc/self/fd/{}", directory.get_descriptor());
+  const auto is_unchanged = [&] {
+    const std::optional<struct stat> status = directory.get_status(name.c_str());
+    return status && is_same_file_version(old_status, *status);
+  };
+  // It gets a name only when it is complete, so an interrupted copy leaves nothing.
+  std::shared_ptr<const File> unnamed_copy;
+  if (const auto stream = open_unnamed_file(directory_path, mode, unnamed_copy)) {
+    copy_stream(file, *stream);
+    stream->commit();
+    unnamed_copy->sync();
+    if (!is_unchanged()) {
+      return false;
+    }
+    const std::string staged_name = fmt::format("tmp_weir_{:016x}", compute_checksum(name));
+    directory.remove_file(staged_name.c_str());
+    if (!try_link_unnamed_file(*unnamed_copy, directory.get_descriptor(), staged_name.c_str())) {
+      throw_system_error("link a copy of", quote_text(name));
+    }
+    rename_file(directory_path / staged_name, directory_path / name);
+    return true;
+  }
+  // The file system has no O_TMPFILE, as NFS.
+  for (const Path& path : list_stale_staged_files(directory_path)) {
+    remove_file(path);
+  }
   StagedFile copy(directory_path, mode);
   copy_stream(file, copy.get_file());
   copy.get_file().sync();
-  const std::optional<struct stat> status = directory.get_status(name.c_str());
-  if (!status || !is_same_file_version(old_status, *status)) {
+  if (!is_unchanged()) {
     return false;
   }
   copy.rename_to(directory_path / name);
