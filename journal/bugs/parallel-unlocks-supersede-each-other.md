@@ -11,3 +11,10 @@ The first limit of that delay, one second, was too low. On an overloaded machine
 **Rejected.** A file lock for the workspace: a paused command would then block the others, and lock commands must work on a full disk.
 
 **Cost.** A superseded command waits up to 20 s for each attempt, but only after 12 collisions. **Test:** the case `parallel-unlocks-supersede-each-other`.
+
+## The longer delay starved them
+
+A model that had not written the code, testing the fixes of pushes and locks, found that 60 parallel unlocks then took minutes. The next request number was read from the clock before the delay,
+so each command that was answered meanwhile superseded it: a longer delay made a collision more likely. The number is now read after the delay. A repetition still keeps the locks that were granted after its command began.
+
+**Test:** `superseded-unlocks-starve.sh`.

@@ -151,15 +151,20 @@ proto::LockResponse change_locks(LocalRepository& repository, ObjectFetcher& fet
   RetrySchedule schedule({.max_attempt_count = kMaxSupersededCount,
                           .first_delay = Milliseconds(5),
                           .max_delay = std::chrono::seconds(20)});
+  uint64_t superseding_number = 0;
   do {
+    // The number is chosen after the delay, or each command answered meanwhile would supersede it.
+    if (superseding_number != 0) {
+      request.set_request_number(
+          std::max(superseding_number + 1, begin_lock_request().request_number()));
+      request.set_keeps_later_locks(true);
+    }
     proto::LockResponse response = send_lock_request(fetcher, request, repetition_count);
     if (response.superseding_number() == 0) {
       erase_unanswered_pushes(repository, cancelled_nonces);
       return response;
     }
-    request.set_request_number(
-        std::max(response.superseding_number() + 1, begin_lock_request().request_number()));
-    request.set_keeps_later_locks(true);
+    superseding_number = response.superseding_number();
   } while (schedule.wait_for_next_attempt());
   throw Error(ErrorCode::overloaded, "other lock commands in this workspace came first {} times",
               kMaxSupersededCount);
