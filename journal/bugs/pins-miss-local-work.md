@@ -20,6 +20,8 @@ Tags get at most 800 pins, newest commit first, so that they leave room for bran
 
 Git keeps no record of whether a tag was fetched or made here, and the ledger forgets a deleted one. So a user's tag on an old commit can lose against 800 newer ones.
 A test showed that with 900 build tags along one deleted branch, which one pin covers. Beyond 800, the commits that no other tag reaches now come first, and the others are not reported once all of those are pinned. Finding them reads the whole history at each such renewal.
+A model that had not written the code, testing the fixes of pushes and locks, then showed that 790 chained tags do the same beside 250 branches, since the quota ends first. The tags are now always ordered so,
+and the walk stops at the time of the oldest tagged commit. A wrong commit time can only make an ancestor count as unreached. Test: `tag-chain-displaces-tag-below-limit.sh`.
 More than 800 unrelated commits still pass the documented quota, and the command names them.
 
 ## Looked at and left

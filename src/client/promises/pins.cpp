@@ -263,15 +263,26 @@ void remove_reachable_bases(git::HashAlgorithm algorithm, Remote& remote, LocalW
 }
 
 // Moves those of `commits` to the end that another of them reaches, and returns the number of the
-// others. The order within each part stays.
+// others. The order within each part stays. It reads no history that is older than all `commits`.
 size_t move_ancestors_last(const ObjectStore& objects, IdList& commits) {
+  int64_t min_commit_time = INT64_MAX;
+  for (const git::ObjectId& id : commits) {
+    if (const std::optional<git::Object> object = objects.try_read(id)) {
+      min_commit_time =
+          std::min(min_commit_time,
+                   git::parse_commit(objects.get_algorithm(), object->data).get_commit_time());
+    }
+  }
   absl::flat_hash_set<git::ObjectId> ancestors;
   for (IdList pending = commits; !pending.empty();) {
-    const std::optional<git::Object> commit = objects.try_read(pending.back());
+    const std::optional<git::Object> object = objects.try_read(pending.back());
     pending.pop_back();
-    if (commit) {
-      std::ranges::copy_if(git::parse_commit(objects.get_algorithm(), commit->data).parents,
-                           std::back_inserter(pending),
+    if (!object) {
+      continue;
+    }
+    const git::Commit commit = git::parse_commit(objects.get_algorithm(), object->data);
+    if (commit.get_commit_time() >= min_commit_time) {
+      std::ranges::copy_if(commit.parents, std::back_inserter(pending),
                            [&](const git::ObjectId& id) { return ancestors.insert(id).second; });
     }
   }
@@ -279,11 +290,9 @@ size_t move_ancestors_last(const ObjectStore& objects, IdList& commits) {
   return std::ranges::stable_partition(commits, is_tip).begin() - commits.begin();
 }
 
-// A pin also keeps the ancestors of its commit, so those come last if not all `commits` fit.
+// A pin also keeps the ancestors of its commit, so those come last: the quota may end before them.
 PinOutcome pin_tagged_commits(const ObjectStore& objects, Remote& remote, IdList commits) {
-  const size_t tip_count = commits.size() > kMaxPinnedTagCommits
-                               ? move_ancestors_last(objects, commits)
-                               : commits.size();
+  const size_t tip_count = move_ancestors_last(objects, commits);
   const auto end = commits.begin() + std::ssize(commits | std::views::take(kMaxPinnedTagCommits));
   PinOutcome outcome = pin_within_quota(objects.get_algorithm(), remote, {commits.begin(), end});
   outcome.refused_ids.insert(outcome.refused_ids.end(), end, commits.end());
