@@ -279,6 +279,18 @@ def test_wrong_size_without_a_checksum_gives_no_wrong_content(
         with pytest.raises(OSError):
             access(path)
         assert workspace.get_git_status() == []
+        # The server still states the wrong size, which must not corrupt a later access.
+        if wrong_size == 1:  # The client refuses this size for the blob's id, at each lookup.
+            for later_access in (type(path).read_text, append_text, access):
+                with pytest.raises(OSError):
+                    later_access(path)
+        else:
+            assert path.read_text() == "x" * 17
+            append_text(path)
+            assert path.read_text() == "x" * 17 + "appended"
+            os.truncate(path, 17)
+            assert path.read_text() == "x" * 17
+        assert workspace.get_git_status() == []
 
 
 @pytest.mark.parametrize("encoded_size", [b"\x05", b"\x80\x80\x80\x08"], ids=["small", "large"])

@@ -101,6 +101,8 @@ def test_resent_push_succeeds_and_takes_effect_once(cluster, git, repository, ur
     )
     report = post_push(url, body).text
     assert "may or may not have taken effect" in report and f"ng {MAIN}" not in report
+    assert f"ok {MAIN}" not in report
+    assert git.list_remote_refs(url) == {MAIN: third[0].id}
     other = make_change(b"other", base)
     report = send_push(url, [(base, other[0].id, MAIN)], encode_pack(other))
     assert report[1].startswith(f"ng {MAIN} stale info")

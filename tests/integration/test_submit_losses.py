@@ -30,6 +30,8 @@ def test_lost_commit_of_a_protected_branch_leaves_a_way_to_submit(git, start_clu
     clone.commit_files({"new": "1"})
     clone.commit_files({"new": "2"})
     clone.run("push", "origin", "HEAD:refs/submit/main")
+    submitted_tip = clone.resolve_revision()
+    assert git.list_remote_refs(url)[MAIN] == submitted_tip
 
     # The damaged branch may reach a commit that was stored before its submit.
     clone.commit_files({"stored": "content"})
@@ -37,7 +39,9 @@ def test_lost_commit_of_a_protected_branch_leaves_a_way_to_submit(git, start_clu
     clone.commit_files({"submitted": "content"})
     result = clone.run("push", "origin", "HEAD:refs/submit/main", check=False)
     assert "'refs/heads/release' has an unreadable commit" in result.stderr
+    assert result.returncode != 0 and git.list_remote_refs(url)[MAIN] == submitted_tip
     clone.run("push", "-o", "reapply", "origin", "HEAD:refs/submit/main")
+    assert git.list_remote_refs(url)[MAIN] == clone.resolve_revision()
 
 
 def test_submit_that_needs_a_lost_tree_fails_no_other_of_its_batch(start_cluster):
