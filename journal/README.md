@@ -253,6 +253,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A configuration file inside a mount deadlocked it](bugs/included-config-deadlocks-mount.md)
 - [`init` overwrote the authority's key](bugs/init-overwrites-authority-key.md)
 - [`init` gave one port to two nodes](bugs/init-shares-etcd-client-port.md)
+- [An interrupted `weir lock` leaves a partial copy in the working tree](bugs/interrupted-lock-leaves-partial-copy.md)
 - [An interrupted update of one submodule blocks edits in all](bugs/interrupted-submodule-blocks-others.md)
 - [The repair of a damaged mount failed if HEAD was not pushed](bugs/journal-repair-needs-pushed-head.md)
 - [`--keep` deleted the files of a running restore](bugs/keep-deletes-files-of-running-restore.md)
@@ -295,6 +296,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`member add` accepted a node of another cluster](bugs/member-add-accepts-other-cluster.md)
 - [A shortage of memory truncated admitted packs](bugs/memory-shortage-truncates-fetches.md)
 - [A request that waited for memory did not notice that its client had left](bugs/memory-wait-ignores-departed-client.md)
+- [A merge of main into a team branch that had landed was refused](bugs/merge-back-into-team-branch-is-refused.md)
 - [Nobody else can merge the owner's case-only rename of a new locked file](bugs/merge-of-owners-case-rename-is-refused.md)
 - [A submitted merge returned a removed commit](bugs/merge-returns-removed-commit.md)
 - [A merged edit branch blocks locks again](bugs/merged-edit-branch-counts-again.md)
@@ -386,6 +388,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
 - [A rewind that kept a merge and its revert brought the edit branch back](bugs/rewind-after-revert-revives-edit-branch.md)
+- [A rewind of a squash and its revert does not protect the edit branch again (open)](bugs/rewind-of-merge-and-revert-forgets-edit-branch.md)
 - [A merged edit branch is not protected again after the trunk is rewound](bugs/rewound-trunk-forgets-edit-branch.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [Returning the newest disks one at a time overwrites their logs (open)](bugs/rolling-return-of-newest-disks.md)
