@@ -7,7 +7,7 @@ Known from [the fault runs](../fault-testing.md): once, an edge showed a push af
 **Cause.** An edge asks one voter at a time, and its timeout has grown during the outage, to as much as 4.8 s for each.
 
 **Fix.** While a round of `ReadBarrier` is later than its initial timeout, a second thread runs *hedged* rounds with a timeout of 7 s. On an edge such a round asks every voter, and takes the first answer. If that comes within 300 ms,
-the edge also follows that voter's log. A later answer may be due to its own link, where a new selection would only restart a transfer.
+the edge also follows that voter's log, [unless the selected one has answered](hedged-barriers-restart-log-transfer.md). A later answer may be due to its own link, where a new selection would only restart a transfer.
 Rounds of both threads are numbered as they start, and a caller still accepts only one that began after its call, so reads stay linearizable.
 
 **Rejected.** Shorter timeouts: slow disks need the long ones. Asking every voter always: each read of an edge would cost a proposal on every voter.

@@ -9,6 +9,8 @@ constexpr Milliseconds kInitialLagTimeout{500};
 // A later answer may be due to the edge's own link, where a new selection would only restart the
 // transfer of entries.
 constexpr Milliseconds kMaxPromptLatency{300};
+// How long a voter that has reported a head may take for the next, before hedging replaces it.
+constexpr Milliseconds kMaxHeadDelay{1'000};
 
 }  // namespace
 
@@ -26,6 +28,11 @@ typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadlin
   std::unique_lock lock(mutex_);
   const uint64_t selection = selection_;
   std::stop_source selection_ended = selection_ended_;
+  // A voter without a quorum answers a poll for entries too.
+  constexpr bool kIsHeadCall = std::is_same_v<Call, ReadHeadCall>;
+  if (kIsHeadCall) {
+    replaceable_time_ = std::min(replaceable_time_, get_deadline_after(kMaxHeadDelay));
+  }
   lock.unlock();
 
   const Member& voter = voters[selection % voters.size()];
@@ -35,7 +42,12 @@ typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadlin
   }
   const std::stop_callback forward_stop(stop_token, [&] { selection_ended.request_stop(); });
   try {
-    return peers_.call(voter, call, deadline, selection_ended.get_token());
+    auto response = peers_.call(voter, call, deadline, selection_ended.get_token());
+    const std::scoped_lock answer_lock(mutex_);
+    if (kIsHeadCall && selection_ == selection) {
+      replaceable_time_ = Deadline::max();
+    }
+    return response;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::expired) {
       end_selection(selection);
@@ -44,23 +56,28 @@ typename Call::Response RemoteLog::call_selected_voter(const Call& call, Deadlin
   }
 }
 
-void RemoteLog::end_selection(uint64_t selection, uint64_t step_count) {
+void RemoteLog::end_selection(uint64_t selection) {
   std::unique_lock lock(mutex_);
   if (selection_ == selection) {
-    selection_ += step_count;
-    std::stop_source ended = std::exchange(selection_ended_, {});
-    lock.unlock();
-    ended.request_stop();
+    replaceable_time_ = Deadline::min();
+    advance_selection(1, lock);
   }
+}
+
+void RemoteLog::advance_selection(uint64_t step_count, std::unique_lock<std::mutex>& lock) {
+  selection_ += step_count;
+  std::stop_source ended = std::exchange(selection_ended_, {});
+  lock.unlock();
+  ended.request_stop();
 }
 
 void RemoteLog::select_voter(size_t voter_index, size_t voter_count) {
   std::unique_lock lock(mutex_);
-  const uint64_t selection = selection_;
-  lock.unlock();
-  if (const uint64_t step_count =
-          (voter_index + voter_count - (selection % voter_count)) % voter_count) {
-    end_selection(selection, step_count);
+  const uint64_t step_count =
+      (voter_index + voter_count - (selection_ % voter_count)) % voter_count;
+  if (step_count != 0 && Clock::now() >= replaceable_time_) {
+    replaceable_time_ = Deadline::max();
+    advance_selection(step_count, lock);
   }
 }
 

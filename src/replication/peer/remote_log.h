@@ -17,7 +17,8 @@ class RemoteLog final : public Log {
   // Always throws permission_denied: an edge forwards the request, and a voter authorises it.
   void append(ByteView entry, Deadline deadline, const std::stop_token& stop_token) override;
   LogPosition read_head(Deadline deadline, const std::stop_token& stop_token) override;
-  // Asks every voter, and selects the first that answers if it does so promptly.
+  // Asks every voter. The first that answers, if it does so promptly, replaces a selected voter
+  // that reports no head. One that does is kept, since a change cancels the transfer of entries.
   LogPosition read_head_hedged(Deadline deadline, const std::stop_token& stop_token) override;
   bool can_hedge_reads() const override { return true; }
   void follow(const LogPosition& position, EntryVisitor visitor,
@@ -29,7 +30,9 @@ class RemoteLog final : public Log {
                                               const std::stop_token& stop_token);
 
   // Does nothing if `selection` has already ended.
-  void end_selection(uint64_t selection, uint64_t step_count = 1);
+  void end_selection(uint64_t selection);
+  // Cancels the calls to the selected voter, and releases `lock`, which holds `mutex_`.
+  void advance_selection(uint64_t step_count, std::unique_lock<std::mutex>& lock);
   void select_voter(size_t voter_index, size_t voter_count);
 
   VoterClient& peers_;
@@ -41,6 +44,9 @@ class RemoteLog final : public Log {
   Milliseconds lag_timeout_;
   uint64_t selection_;                // Modulo the voter count, the index of the selected voter.
   std::stop_source selection_ended_;  // Stopped when `selection_` changes.
+  // From when a hedged round may change the selection. The maximum once the voter has reported a
+  // head, until it is asked again.
+  Deadline replaceable_time_ = Deadline::min();
   VoterPoll hedge_poll_;
 };
 
