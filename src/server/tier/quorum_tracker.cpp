@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/etcd/etcd_process.h"
 #include "util/text.h"
@@ -16,6 +17,8 @@ constexpr uint64_t kStoreIntervalMs = 5'000;
 // If the first quorum comes this soon, its interval begins with the process. The result for an
 // original that is started before its clone then does not depend on the duration of an election.
 constexpr uint64_t kMaxStartupMs = 10'000;
+// Slow syncs take seconds. A longer barrier may include a pause of the process.
+constexpr uint64_t kMaxBarrierMs = 15'000;
 constexpr size_t kMaxIntervalCount = 1'000;
 
 // Unsigned, so it is false if the clock has gone back.
@@ -49,11 +52,24 @@ bool QuorumTracker::has_interval(uint64_t max_start_ms, uint64_t min_end_ms) con
   });
 }
 
+bool QuorumTracker::has_open_interval(uint64_t max_start_ms) const {
+  const std::scoped_lock lock(mutex_);
+  return last_barrier_end_ms_ != 0 &&
+         is_soon_after(get_unix_time_ms(), last_barrier_end_ms_, kMaxGapMs + kMaxBarrierMs) &&
+         intervals_.back().start_ms <= max_start_ms;
+}
+
 std::vector<QuorumTracker::Interval> QuorumTracker::read_intervals() const {
   try {
     if (const std::optional<Bytes> content = read_file_if_exists(path_)) {
       return replication::deserialize<std::vector<Interval>>(
           replication::unwrap_envelope(*content, "quorum intervals"));
+    }
+    // Release 0.4.0 stores only its latest quorum, in seconds, and takes each earlier recovery for
+    // a clone.
+    if (const std::optional<uint64_t> unix_time =
+            parse_unsigned(read_file_if_exists(path_.parent_path() / "quorum-time").value_or(""))) {
+      return {{.start_ms = 0, .end_ms = *unix_time * 1'000}};
     }
   } catch (const Error& error) {
     spdlog::warn("ignoring {}: {}", quote_text(path_.string()), error.what());
@@ -73,7 +89,11 @@ void QuorumTracker::sample_quorum() {
   }
   const std::scoped_lock lock(mutex_);
   const uint64_t after_ms = get_unix_time_ms();
-  if (last_sample_ms_ != 0 && is_soon_after(after_ms, last_sample_ms_, kMaxGapMs)) {
+  // Barriers of two threads can overlap.
+  const uint64_t previous_end_ms = std::exchange(last_barrier_end_ms_, after_ms);
+  if (previous_end_ms != 0 && previous_end_ms <= after_ms &&
+      before_ms <= previous_end_ms + kMaxGapMs &&
+      is_soon_after(after_ms, before_ms, kMaxBarrierMs)) {
     intervals_.back().end_ms = std::max(before_ms, last_sample_ms_);
   } else {
     const bool is_startup =

@@ -14,7 +14,7 @@ namespace weir::server {
 // Thread-safe.
 class QuorumTracker {
  public:
-  // A longer time between two barriers ends an interval.
+  // A longer time from the end of one barrier to the start of the next ends an interval.
   static constexpr uint64_t kMaxGapMs = 5'000;
 
   // `replica` must outlive the tracker.
@@ -26,6 +26,8 @@ class QuorumTracker {
   void sample_quorum();
   // Whether one interval began no later than `max_start_ms`, and lasted until `min_end_ms`.
   bool has_interval(uint64_t max_start_ms, uint64_t min_end_ms) const;
+  // Whether a barrier in progress may still extend an interval that began by `max_start_ms`.
+  bool has_open_interval(uint64_t max_start_ms) const;
 
  private:
   struct Interval {
@@ -46,6 +48,7 @@ class QuorumTracker {
   mutable std::mutex mutex_;         // Guards the fields up to the task.
   std::vector<Interval> intervals_;  // Oldest first.
   uint64_t last_sample_ms_ = 0;      // Zero until this process has had a quorum.
+  uint64_t last_barrier_end_ms_ = 0;
   uint64_t stored_sample_ms_ = 0;
 
   std::optional<PeriodicTask> sample_task_;

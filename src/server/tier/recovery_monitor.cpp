@@ -75,7 +75,7 @@ bool RecoveryMonitor::is_witness(const ForeignToken& token) {
 
 bool RecoveryMonitor::has_quorum_interval(uint64_t max_start_ms, uint64_t min_end_ms) {
   if (!quorum_tracker_.has_interval(max_start_ms, min_end_ms) &&
-      quorum_tracker_.has_interval(max_start_ms, get_unix_time_ms() - QuorumTracker::kMaxGapMs)) {
+      quorum_tracker_.has_open_interval(max_start_ms)) {
     quorum_tracker_.sample_quorum();
   }
   return quorum_tracker_.has_interval(max_start_ms, min_end_ms);
