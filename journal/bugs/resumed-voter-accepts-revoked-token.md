@@ -16,6 +16,6 @@ A barrier for every request would need no clock, but would put a sync on a major
 the case `stopped-clocks-accept-read-with-revoked-token`, which is expected to fail.
 
 In that window a revoked token could also push, or create another token (known from this entry). A voter now takes a barrier before it grants any request other than a GET that needs `write` or `admin` scope.
-An edge forwards those with the user's token, so it needs none. The cost is one more barrier for each such request; I did not measure it. The case is `stopped-clocks-accept-push-with-revoked-token`.
+For a push, [the handler takes it](token-check-delays-push-keepalives.md). An edge forwards those with the user's token, so it needs none. The cost is one more barrier for each such request; I did not measure it. The case is `stopped-clocks-accept-push-with-revoked-token`.
 
 Tests: the case `resumed-voter-accepts-revoked-token`, and `ClockEstimatorTest.SuspendedNodeCatchesUpWhileAVoterIsDown`.

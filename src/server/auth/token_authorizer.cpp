@@ -90,7 +90,8 @@ void TokenAuthorizer::authorize(net::Request& request, Access access, std::strin
     throw Error(ErrorCode::unauthenticated, "a token is required; send it as the password");
   }
   // No clock measures a suspension of a machine that stops them all. An edge forwards each change.
-  const bool needs_barrier = request.method != "GET" &&
+  const bool is_push = access == Access::write && request.path.ends_with("/git-receive-pack");
+  const bool needs_barrier = request.method != "GET" && !is_push &&
                              (access == Access::write || access == Access::admin) &&
                              replica_.get_options().self.role == replication::Role::voter;
   if (!needs_barrier && is_state_recent() &&
@@ -101,6 +102,21 @@ void TokenAuthorizer::authorize(net::Request& request, Access access, std::strin
   if (const std::optional<Error> refusal =
           check_token(*state, replica_, text, request, access, repository)) {
     throw Error(*refusal);
+  }
+}
+
+void TokenAuthorizer::confirm_push_token(const replication::State& state,
+                                         const net::Request& request,
+                                         replication::RepositoryId repository_id) {
+  const std::string text = parse_credentials(request.headers).secret;
+  if (text.empty()) {
+    return;  // A node's certificate has authorized it.
+  }
+  const std::optional<replication::Token> token = find_token_by_text(state, text);
+  const Scope scope = request.is_administrator ? Scope::admin : Scope::write;
+  if (!token || !has_scope(state, *token, repository_id, scope)) {
+    throw Error(ErrorCode::unauthenticated, "the token or its {} scope has been revoked",
+                to_string(scope));
   }
 }
 

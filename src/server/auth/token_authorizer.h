@@ -4,7 +4,8 @@
 // kMaxStateAge. So a revoked token stops working everywhere within that time, and a node that is
 // cut off from the quorum refuses token holders. A request is refused only from a state that is
 // current now, so a new token works on every node at once. A voter grants a change that needs write
-// or admin scope only from such a state too.
+// or admin scope only from such a state too. For a push, that is the handler's job
+// (confirm_push_token()), since it has to send keepalives while it waits for the state.
 
 #pragma once
 
@@ -27,6 +28,11 @@ class TokenAuthorizer {
 
   // Has the contract of Authorizer.
   void authorize(net::Request& request, Access access, std::string_view repository);
+
+  // Throws unauthenticated if the token of an authorized push has lost its scope in `state`. It
+  // ignores an expiry, since the push may have been queued.
+  static void confirm_push_token(const replication::State& state, const net::Request& request,
+                                 replication::RepositoryId repository_id);
 
  private:
   replication::StatePtr read_current_state(Milliseconds timeout);

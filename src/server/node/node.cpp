@@ -229,8 +229,9 @@ void Node::register_routes() {
   register_segment_routes(router_, repositories_, receiver_);
   register_upload_pack_routes(router_, {repositories_, admission_, edge_cache_.get()});
   register_native_routes(router_, repositories_, admission_, slice_caches_);
-  register_receive_pack_routes(router_, {replica_, repositories_, admission_, peers_, disk_,
-                                         replicator_, pushes_, forwarder_, metrics_});
+  register_receive_pack_routes(
+      router_, {replica_, repositories_, admission_, peers_, disk_, replicator_, pushes_,
+                forwarder_, metrics_, authorizer_ != nullptr});
   register_large_file_routes(router_, {repositories_, admission_, edge_cache_.get(), pushes_,
                                        config_.push_limits, forwarder_});
   register_swarm_routes(router_, {replica_, peers_, repositories_, admission_, metrics_});

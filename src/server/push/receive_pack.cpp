@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/model/refs.h"
+#include "server/auth/token_authorizer.h"
 #include "server/push/push_forwarder.h"
 #include "server/push/push_reporter.h"
 #include "server/push/read_ahead_source.h"
@@ -202,6 +203,10 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
           CostClass::push, {.deadline = Deadline::max(), .has_keepalives = commands.uses_sideband});
     });
     run_unfinalized_step(push, [&] {
+      if (parts.requires_tokens) {
+        TokenAuthorizer::confirm_push_token(*read_refs_for_push(*repository, push).state, request,
+                                            repository->get_id());
+      }
       if (!push.options.cancelled_nonces.empty()) {
         read_refs_for_push(*repository, push);  // Spools the pack while there is no quorum.
         cancel_pushes(*repository, push.author, push.options.cancelled_nonces);

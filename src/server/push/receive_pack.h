@@ -24,6 +24,7 @@ struct ReceivePackRouteParts {
   PushService& pushes;
   WriteForwarder& forwarder;
   Metrics& metrics;
+  bool requires_tokens;
 };
 
 // Adds Git's smart HTTP routes for pushes. Every client pushes with protocol version 0.
