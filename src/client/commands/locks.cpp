@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/commands/unsubmitted_edits.h"
+#include "client/daemon/workspace_registry.h"
 #include "client/location/workspace_id.h"
 #include "client/push/unanswered_pushes.h"
 #include "client/store/git_command.h"
@@ -55,7 +56,8 @@ std::vector<HeldLock> query_locks(ObjectFetcher& fetcher, const proto::LockQuery
   std::vector<HeldLock> locks;
   for (const proto::HeldLock& lock : response.locks()) {
     locks.push_back({lock.path(), lock.owner(), lock.owner() == response.caller(),
-                     static_cast<int64_t>(lock.unix_time()), lock.scope(), lock.id()});
+                     static_cast<int64_t>(lock.unix_time()), lock.scope(), lock.id(),
+                     lock.workspace_id()});
   }
   return locks;
 }
@@ -81,11 +83,15 @@ std::vector<git::ObjectId> list_bases(LocalRepository& repository) {
   return bases;
 }
 
-uint64_t get_workspace_id(const LocalRepository& repository) {
+// `file_id` is that of the Git directory.
+uint64_t compute_workspace_id(const std::string& file_id) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   ::gethostname(host_name.data(), HOST_NAME_MAX);
-  return compute_checksum(read_file_id(repository.get_directory().git_dir),
-                          compute_checksum(host_name.data()));
+  return compute_checksum(file_id, compute_checksum(host_name.data()));
+}
+
+uint64_t get_workspace_id(const LocalRepository& repository) {
+  return compute_workspace_id(read_file_id(repository.get_directory().git_dir));
 }
 
 // `branch`, or else the upstream of the current branch, or else its own name.
@@ -231,6 +237,50 @@ std::vector<std::string> record_release(LocalRepository& repository, ObjectFetch
   return paths;
 }
 
+// As find_unsubmitted_edits(), in the user's other workspaces on this machine that took `locks`.
+std::map<std::string, std::string> find_edits_in_other_workspaces(
+    const LocalRepository& repository, Progress& progress, const std::vector<HeldLock>& locks,
+    const std::string& server_branch) {
+  std::map<uint64_t, std::set<std::string>> paths_by_workspace;
+  for (const HeldLock& lock : locks) {
+    paths_by_workspace[lock.workspace_id].insert(lock.path);
+  }
+  paths_by_workspace.erase(0);
+  paths_by_workspace.erase(get_workspace_id(repository));
+  if (paths_by_workspace.empty()) {
+    return {};
+  }
+  const auto report_missing = [&](const Path& work_tree) {
+    progress.warn(
+        fmt::format("cannot find the workspace that was at {} to check it for edits; if you moved "
+                    "it, run 'weir fetch' in it, or its pins expire",
+                    quote_text(work_tree.native())));
+  };
+  std::map<std::string, std::string> locations;
+  try {
+    for (const RegisteredWorkspace& workspace :
+         WorkspaceRegistry::open_workspaces().list_workspaces(report_missing)) {
+      const auto entry =
+          paths_by_workspace.find(compute_workspace_id(read_workspace_id(workspace.work_tree)));
+      if (entry == paths_by_workspace.end()) {
+        continue;
+      }
+      LocalRepository other(GitDirectory::open(workspace.work_tree));
+      ObjectFetcher fetcher(other, progress);
+      for (const auto& [path, location] :
+           find_unsubmitted_edits(other, fetcher, entry->second, server_branch)) {
+        locations.emplace(path, fmt::format("{}, in the workspace {}", location,
+                                            quote_text(workspace.work_tree.native())));
+      }
+    }
+  } catch (const std::runtime_error& error) {
+    // An unlock from elsewhere is the remedy for a damaged workspace, so it must succeed.
+    progress.warn(
+        fmt::format("cannot check the workspace that took a lock for edits: {}", error.what()));
+  }
+  return locations;
+}
+
 // Checks the release of `locks`, and returns a line for each that is someone else's. One flag
 // forces two things, so a call that needs both is refused: the flag may be meant for only one.
 std::vector<std::string> check_release(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -248,9 +298,13 @@ std::vector<std::string> check_release(LocalRepository& repository, ObjectFetche
   if (own_paths.empty() || (options.is_forced && foreign_lines.empty())) {
     return foreign_lines;
   }
+  const std::string server_branch = get_server_branch(repository, options.branch);
+  auto locations = find_unsubmitted_edits(repository, fetcher, own_paths, server_branch);
+  locations.merge(
+      find_edits_in_other_workspaces(repository, fetcher.get_progress(), locks, server_branch));
   std::vector<std::string> edit_lines;
-  for (const auto& [path, location] : find_unsubmitted_edits(
-           repository, fetcher, own_paths, get_server_branch(repository, options.branch))) {
+  edit_lines.reserve(locations.size());
+  for (const auto& [path, location] : locations) {
     edit_lines.push_back(fmt::format("{} ({})", path, location));
   }
   if (edit_lines.empty()) {

@@ -13,6 +13,7 @@ struct HeldLock {
   int64_t unix_time = 0;
   std::string scope;  // Empty, or the full name of a branch that has locks of its own.
   uint64_t id = 0;
+  uint64_t workspace_id = 0;  // 0 if it is unknown.
 };
 
 struct LockOptions {

@@ -41,6 +41,7 @@ proto::LockResponse make_response(const LockExchange& exchange,
     held.set_unix_time(lock.unix_time);
     held.set_scope(lock.scope);
     held.set_id(lock.id);
+    held.set_workspace_id(lock.owner == exchange.request.identity ? lock.workspace_id : 0);
   }
   return response;
 }

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: ada locks and edits a file in one workspace, and unlocks it in another.
 # Expected: the unlock is refused, since the file has an unsubmitted edit.
 # Failure: the lock is released.
