@@ -25,3 +25,5 @@ One request, and often a connection, for each write. While the node in the URL i
 Test: `tests/cases/known/kc1-push-reaches-old-cluster-after-name-moves.sh`.
 
 `push-reaches-old-cluster-while-moved-name-is-down.sh` shows what remains, and is expected to fail.
+No change to the client or the servers can fix it and keep failover. In that script the name reaches the new cluster only after the push has ended. Until then the client and the old cluster see exactly what they see
+when the node in the URL is down and nothing has moved, where the push must succeed. Only the operator knows of the move, and tells it by stopping the old cluster.

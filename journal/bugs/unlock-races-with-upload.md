@@ -11,6 +11,10 @@ The push also names each locked file that has an unsent edit (`weir-keep-lock`, 
 client's list of paths would release files that only the trunk has edited.
 
 **Still open.** A save during the last small request cannot be told from one just after the command. It gets the warning.
+The release is decided on the server and the save happens on the client, so some last check always precedes the release. Two ways around that were considered, and neither was built:
+
+- Locking again instead of warning would pass the script, but not keep the promise: another user can take the lock in between. It would also undo a deliberate `weir unlock --force` during the push, which looks the same to the client.
+- Making the file read-only first does not stop an open descriptor, or an editor that renames a new file over it. Where it does stop a save, that save fails.
 
 **Cost.** A second check for each push that may release locks, and two more requests if its pack is large.
 
