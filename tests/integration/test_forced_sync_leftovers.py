@@ -127,6 +127,36 @@ def test_a_commit_without_the_lock_does_not_stop_a_forced_sync(git, origin, tmp_
         assert process.poll() is None and not lock.exists()
 
 
+@pytest.mark.parametrize(
+    "options, exit_code",
+    [
+        ("-qam Edit", EXIT_CONFLICT),
+        ("--message=Edit file", EXIT_CONFLICT),
+        ("-mEdit -- file", EXIT_CONFLICT),
+        ("--message Edit --inc file", EXIT_CONFLICT),
+        ("--allow-empty -qsm -a", 0),
+        ("--amend --message file --", 0),
+    ],
+)
+def test_only_the_arguments_of_a_commit_prove_that_it_holds_no_lock(
+    origin, tmp_path, options, exit_code
+):
+    origin.commit({"file": "1"})
+    workspace = origin.clone()
+    (workspace.path / "file").write_text("edit")
+    hook = tmp_path / "hooks/pre-commit"
+    hook.parent.mkdir()
+    hook.write_text("#!/bin/sh\nGIT_INDEX_FILE=.git/index exec .git/hooks/pre-commit\n")
+    hook.chmod(0o755)
+    arguments = ["-c", f"core.hooksPath={hook.parent}", "commit", *options.split()]
+    with start_blocked_git(workspace, tmp_path, *arguments) as process:
+        lock = workspace.path / ".git/index.lock"
+        lock.touch()
+        result = workspace.run_weir("sync", "--force", check=False)
+        assert result.returncode == exit_code and lock.exists() == (exit_code == EXIT_CONFLICT)
+        assert process.poll() is None
+
+
 @pytest.mark.parametrize("role", ["hook", "editor"])
 def test_a_forced_sync_kills_a_hook_but_no_daemon_or_editor(origin, tmp_path, role):
     origin.commit({"file": "1"})

@@ -120,6 +120,43 @@ bool is_git_commit_process(pid_t pid) {
   return read_command_line(pid).command == "commit";
 }
 
+bool may_commit_from_index_lock(pid_t pid) {
+  constexpr std::string_view kFlags[] = {"--allow-empty", "--allow-empty-message",
+                                         "--amend",       "--edit",
+                                         "--gpg-sign",    "--no-edit",
+                                         "--no-gpg-sign", "--no-verify",
+                                         "--quiet",       "--reset-author",
+                                         "--signoff",     "--verbose"};
+  constexpr std::string_view kValueOptions[] = {"--author",  "--cleanup",  "--date",   "--file",
+                                                "--message", "--template", "--trailer"};
+  constexpr std::string_view kShortFlags = "enqsv";
+  constexpr std::string_view kShortValueOptions = "CFcmt";
+  const GitCommandLine git = read_command_line(pid);
+  if (git.command != "commit") {
+    return false;
+  }
+  for (size_t index = 0; index < git.words.size(); ++index) {
+    const std::string_view word = git.words[index];
+    if (word.starts_with("--")) {
+      const std::string_view name = word.substr(0, word.find('='));
+      if (std::ranges::count(kValueOptions, name) > 0) {
+        index += name == word ? 1 : 0;
+      } else if (std::ranges::count(kFlags, name) == 0) {
+        return true;
+      }
+    } else if (word.size() < 2 || !word.starts_with('-')) {
+      return true;
+    } else if (const size_t offset = word.find_first_not_of(kShortFlags, 1);
+               offset != std::string_view::npos && word[offset] != 'S') {  // -S[KEY] ends a word.
+      if (kShortValueOptions.find(word[offset]) == std::string_view::npos) {
+        return true;
+      }
+      index += offset + 1 == word.size() ? 1 : 0;
+    }
+  }
+  return git.paths.size() > 1;
+}
+
 bool may_hold_lock(pid_t pid, std::string_view lock_name) {
   if (!is_git_process(pid)) {
     return false;

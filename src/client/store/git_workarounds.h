@@ -19,6 +19,10 @@ bool is_git_process(pid_t pid);
 
 bool is_git_commit_process(pid_t pid);
 
+// Whether `pid` is a `git commit` that may keep its index in a lock file, as with -a or a path.
+// False only if each argument is known to commit the index as it is.
+bool may_commit_from_index_lock(pid_t pid);
+
 // Whether `pid` is Git, and runs a command that may create a lock file with the name `lock_name`.
 // That is true of every command that is not known to create none.
 bool may_hold_lock(pid_t pid, std::string_view lock_name);

@@ -264,8 +264,7 @@ void end_index_lock_holders(const GitDirectory& directory, const Path& path, Dea
     return;
   }
   for (const pid_t pid : list_git_processes(directory, path)) {
-    if (is_git_commit_process(pid) && !has_child_with_other_index(pid) &&
-        may_use_git_directory(pid, path.parent_path())) {
+    if (may_commit_from_index_lock(pid) && may_use_git_directory(pid, path.parent_path())) {
       throw Error(ErrorCode::conflict,
                   "{} may be held by 'git commit' (process {}); wait for that process or end it",
                   quote_text(path.native()), pid);

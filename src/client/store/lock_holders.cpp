@@ -18,7 +18,6 @@
 namespace weir::client {
 namespace {
 
-constexpr std::string_view kIndexVariablePrefix = "GIT_INDEX_FILE=";
 constexpr size_t kSessionField = 3;
 constexpr std::chrono::seconds kExitTimeout{10};
 constexpr Milliseconds kExitPollInterval{20};
@@ -31,13 +30,14 @@ bool is_lock_path(std::span<const Path> lock_paths, const Path& name, const Path
   });
 }
 
-// The value of GIT_INDEX_FILE, or an empty path.
-Path read_index_variable(pid_t pid) {
+// The value of the environment variable `name`, or an empty string.
+std::string read_environment_variable(pid_t pid, std::string_view name) {
+  const std::string prefix = fmt::format("{}=", name);
   const std::vector<std::string> variables =
       absl::StrSplit(read_process_file(std::to_string(pid), "environ"), '\0');
   for (const std::string& variable : variables) {
-    if (variable.starts_with(kIndexVariablePrefix)) {
-      return variable.substr(kIndexVariablePrefix.size());
+    if (variable.starts_with(prefix)) {
+      return variable.substr(prefix.size());
     }
   }
   return {};
@@ -45,7 +45,7 @@ Path read_index_variable(pid_t pid) {
 
 // Compares the directories, since each `git add` of a hook replaces the lock's inode.
 bool has_lock_in_environment(pid_t pid, std::span<const Path> lock_paths) {
-  const Path path = read_index_variable(pid);
+  const Path path = read_environment_variable(pid, "GIT_INDEX_FILE");
   const Path base = Path("/proc") / std::to_string(pid) / (path.is_absolute() ? "root" : "cwd");
   return std::ranges::any_of(lock_paths, [&](const Path& lock_path) {
     std::error_code absent;
@@ -81,6 +81,20 @@ bool try_signal_process(pid_t pid, int signal_number) {
   return ::syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0) == 0;
 }
 
+// Whether the child `pid` of `git commit` is known to be a non-interactive hook. Any other child
+// may be the user's editor. Git sets GIT_EDITOR to ":" for the hooks of a commit that starts no
+// editor.
+bool is_known_hook(pid_t pid) {
+  std::error_code error;
+  if (std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", pid), error) != "/dev/null") {
+    return false;
+  }
+  return read_environment_variable(pid, "GIT_EDITOR") == ":" ||
+         std::ranges::any_of(read_process_arguments(std::to_string(pid)), [](const Path& argument) {
+           return argument.has_parent_path() && argument.filename() == "pre-commit";
+         });
+}
+
 // Stops the descendants of `parent` that use one of `lock_paths` as their index, and appends them
 // to `pids`. A stopped process cannot fork, so none is missed. A daemon only inherits the variable,
 // and has another session.
@@ -88,12 +102,8 @@ void stop_hook_processes(pid_t parent, std::span<const Path> lock_paths, bool is
                          std::vector<pid_t>& pids) {
   const std::string session = read_process_status_field(std::to_string(parent), kSessionField);
   for (const pid_t pid : list_children(parent)) {
-    // Git gives /dev/null to a hook as its standard input, and its own to an editor.
-    std::error_code error;
-    const bool is_editor =
-        is_holder &&
-        std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", pid), error) != "/dev/null";
-    if (!is_editor && read_process_status_field(std::to_string(pid), kSessionField) == session &&
+    if ((!is_holder || is_known_hook(pid)) &&
+        read_process_status_field(std::to_string(pid), kSessionField) == session &&
         has_lock_in_environment(pid, lock_paths) && try_signal_process(pid, SIGSTOP)) {
       pids.push_back(pid);
       stop_hook_processes(pid, lock_paths, /*is_holder=*/false, pids);
@@ -123,13 +133,6 @@ std::vector<pid_t> list_lock_holders(std::span<const Path> lock_paths) {
   }
   sort_and_deduplicate(holders);
   return holders;
-}
-
-bool has_child_with_other_index(pid_t pid) {
-  return std::ranges::any_of(list_children(pid), [](pid_t child) {
-    const Path path = read_index_variable(child);
-    return !path.empty() && !is_index_lock(path);
-  });
 }
 
 bool kill_lock_holders(std::span<const Path> lock_paths,

@@ -21,9 +21,6 @@ bool is_index_lock(const Path& path);
 // editor as GIT_INDEX_FILE. It misses those of other users and of other PID namespaces.
 std::vector<pid_t> list_lock_holders(std::span<const Path> lock_paths);
 
-// Whether a child of `pid` has a GIT_INDEX_FILE that is no lock. `git commit` then holds none.
-bool has_child_with_other_index(pid_t pid);
-
 // Kills those processes with a warning, and their running hooks, and waits for their end. Returns
 // whether there was one. Throws conflict if one is an ancestor of this process, or does not end.
 bool kill_lock_holders(std::span<const Path> lock_paths,
