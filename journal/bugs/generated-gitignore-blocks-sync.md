@@ -9,6 +9,6 @@ A forced checkout leaves it, since it overwrites anyway, and cleaning a submodul
 
 **Rejected.** An exception in the switch's comparison: it would need a second for directories, and a third for submodules. Undoing the generation would let `git add -A` stage outputs again.
 
-**Cost.** Where such a file exists, each sync runs a few more Git processes, and Git may list the outputs during the switch. After a sync that is killed or interrupted there, it does until the next sync or mount.
+**Cost.** Where such a file exists, each sync runs a few more Git processes. Removing it in every sync exposed the outputs, so [a later fix](interrupted-sync-exposes-outputs.md) removes it only if the commit replaces it.
 
 **Tests.** The case `generated-gitignore-blocks-sync`, and the last three of `test_output_directories.py`.

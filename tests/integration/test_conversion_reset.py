@@ -54,3 +54,15 @@ def test_settings_stay_while_another_worktree_shares_them(git, origin, tmp_path)
     workspace.run("worktree", "remove", linked.path)
     workspace.run_weir(*CLEANING_SYNC)
     assert (workspace.path / "file").read_bytes() == b"text\n"
+
+
+@pytest.mark.parametrize("path", ["../linked", ".git/linked"])
+def test_settings_stay_for_a_damaged_worktree_that_survives_the_clean(origin, path):
+    origin.commit({"file": "text\n"})
+    workspace = origin.clone()
+    workspace.run("config", "core.autocrlf", "true")
+    workspace.run("worktree", "add", "--detach", path)
+    (workspace.path / path / ".git").write_text("")
+    workspace.run_weir(*CLEANING_SYNC)
+    assert (workspace.path / path / "file").read_bytes() == b"text\r\n"
+    assert workspace.get_output("config", "core.autocrlf") == "true"

@@ -192,3 +192,30 @@ def test_sync_keeps_a_generated_edited_or_committed_gitignore(origin):
     origin.commit({"main.c": "3"})
     workspace.run_weir("sync")
     assert path.read_text() == generated_rules
+
+
+def test_sync_does_not_rewrite_a_generated_gitignore(origin, library):
+    gitlink = make_submodule(library.commit({".gitignore": NEGATED_RULES}))
+    origin.commit({".gitignore": NEGATED_RULES, "lib": gitlink})
+    options = ["--output-directory", "out", "--output-directory", "lib/out"]
+    workspace = origin.clone("--virtual", "--recurse-submodules", *options)
+    paths = [workspace.path / "out/.gitignore", workspace.path / "lib/out/.gitignore"]
+    for path in paths:
+        os.utime(path, (1, 1))
+    gitlink = make_submodule(library.commit({"out/tracked.c": "1"}))
+    origin.commit({"out/tracked.c": "1", "lib": gitlink})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert [path.stat().st_mtime for path in paths] == [1, 1]
+
+
+def test_clean_keeps_outputs_that_a_submodule_does_not_ignore(origin, library):
+    origin.commit({"lib": make_submodule(library.commit({".gitignore": NEGATED_RULES + "!.git*"}))})
+    workspace = origin.clone("--virtual", "--recurse-submodules", "--output-directory", "lib/out")
+    (workspace.path / "lib/out/.gitignore").unlink()
+    outputs = ["lib/out/generated.c", "lib/out/.gitattributes"]
+    write_files(workspace.path, *outputs, "lib/untracked.c")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert all((workspace.path / path).exists() for path in outputs)
+    assert not (workspace.path / "lib/untracked.c").exists()
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
+    assert os.listdir(workspace.path / "lib/out") == [".gitignore"]

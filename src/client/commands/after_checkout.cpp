@@ -50,15 +50,17 @@ void sync_submodules(const LocalRepository& repository, const CheckoutResult& re
   }
   if (follows_submodules(repository, recurses_submodules) ||
       (options.is_forced && recurses_submodules != false)) {
-    run_without_generated_ignore_files(repository, options.is_forced, [&] {
-      update_submodules(repository,
-                        {.initializes = recurses_submodules == true,
-                         .is_forced = options.is_forced,
-                         .clean_mode = options.clean_mode,
-                         .cone = result.sparse.cone,
-                         .gitlink_paths = result.gitlink_paths},
-                        progress);
-    });
+    update_submodules(repository,
+                      {.initializes = recurses_submodules == true,
+                       .is_forced = options.is_forced,
+                       .clean_mode = options.clean_mode,
+                       .cone = result.sparse.cone,
+                       .gitlink_paths = result.gitlink_paths,
+                       .list_output_directories =
+                           std::bind_front(list_output_directories_in, std::cref(repository)),
+                       .run_checkout = std::bind_front(run_without_generated_ignore_files,
+                                                       std::cref(repository))},
+                      progress);
   }
   if (recurses_submodules == true) {
     mark_clone_finished(repository.get_directory().git_dir);

@@ -1,5 +1,7 @@
 #include "client/location/worktrees.h"
 
+#include <algorithm>
+
 #include "client/location/virtual_workspace.h"
 #include "client/store/local_repository.h"
 
@@ -30,33 +32,66 @@ Path get_recorded_work_tree(const GitDirectory& directory, const Path& git_dir) 
   return git_dir / config.get_string("core.worktree").value_or("..");
 }
 
+// Returns the canonical path of the worktree of `git_dir`, unless that is `directory` or has no
+// .git.
+std::optional<Path> find_other_work_tree(const GitDirectory& directory, const Path& git_dir) {
+  std::error_code absent;
+  if (equivalent(git_dir, directory.git_dir, absent) || !is_directory(git_dir, absent)) {
+    return std::nullopt;
+  }
+  const Path work_tree = get_recorded_work_tree(directory, git_dir);
+  return exists(work_tree / ".git", absent) ? std::optional(canonical(work_tree)) : std::nullopt;
+}
+
+// Throws invalid_input if Git cannot read the .git of `work_tree`.
+std::optional<GitDirectory> try_open_worktree(const Path& work_tree, const Path& git_dir) {
+  try {
+    GitDirectory worktree = GitDirectory::open(work_tree);
+    if (std::error_code absent; equivalent(worktree.git_dir, git_dir, absent)) {
+      return worktree;
+    }
+  } catch (const Error& error) {
+    // The path has no repository now, or it is another user's.
+    if (error.get_code() != ErrorCode::not_found &&
+        error.get_code() != ErrorCode::permission_denied) {
+      throw;
+    }
+  }
+  return std::nullopt;
+}
+
+// A clean spares the Git directory.
+bool is_in_clean_scope(const GitDirectory& directory, const Path& work_tree) {
+  const Path path = work_tree.lexically_relative(directory.work_tree);
+  return !path.empty() && *path.begin() != ".." && *path.begin() != ".git";
+}
+
 }  // namespace
 
 std::vector<GitDirectory> list_other_worktrees(const GitDirectory& directory) {
   std::vector<GitDirectory> worktrees;
   for (const Path& git_dir : list_worktree_directories(directory)) {
-    std::error_code absent;
-    if (equivalent(git_dir, directory.git_dir, absent) || !is_directory(git_dir, absent)) {
-      continue;
-    }
-    const Path work_tree = get_recorded_work_tree(directory, git_dir);
-    if (!exists(work_tree / ".git", absent)) {
-      continue;
-    }
-    try {
-      GitDirectory worktree = GitDirectory::open(canonical(work_tree));
-      if (equivalent(worktree.git_dir, git_dir, absent)) {
-        worktrees.push_back(std::move(worktree));
-      }
-    } catch (const Error& error) {
-      // The path has no repository now, or it is another user's.
-      if (error.get_code() != ErrorCode::not_found &&
-          error.get_code() != ErrorCode::permission_denied) {
-        throw;
-      }
+    const std::optional<Path> work_tree = find_other_work_tree(directory, git_dir);
+    if (auto worktree = work_tree ? try_open_worktree(*work_tree, git_dir) : std::nullopt) {
+      worktrees.push_back(std::move(*worktree));
     }
   }
   return worktrees;
+}
+
+bool has_external_worktree(const GitDirectory& directory) {
+  return std::ranges::any_of(list_worktree_directories(directory), [&](const Path& git_dir) {
+    const std::optional<Path> work_tree = find_other_work_tree(directory, git_dir);
+    try {
+      return work_tree && !is_in_clean_scope(directory, *work_tree) &&
+             try_open_worktree(*work_tree, git_dir);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::invalid_input) {
+        throw;
+      }
+      return true;
+    }
+  });
 }
 
 }  // namespace weir::client

@@ -9,4 +9,8 @@ namespace weir::client {
 // name it.
 std::vector<GitDirectory> list_other_worktrees(const GitDirectory& directory);
 
+// Whether another worktree would survive the removal of all untracked files of `directory`. One
+// whose .git is damaged counts, since it can be repaired.
+bool has_external_worktree(const GitDirectory& directory);
+
 }  // namespace weir::client

@@ -38,9 +38,13 @@ void exclude_path(const GitDirectory& directory, const Path& path) {
   }
 }
 
-// Returns the line of `git ls-tree`, or "" if HEAD has no entry at `path`.
+// Returns the line of `git ls-tree`, or "" if `commit` has no entry at `path`.
+Bytes read_tree_entry(const GitDirectory& directory, const std::string& commit, const Path& path) {
+  return try_run_git(directory, {{"ls-tree", commit, "--", path}}).output;
+}
+
 Bytes read_head_entry(const GitDirectory& directory, const Path& path) {
-  return try_run_git(directory, {{"ls-tree", "HEAD", "--", path}}).output;
+  return read_tree_entry(directory, "HEAD", path);
 }
 
 bool is_submodule(const GitDirectory& directory, const Path& path) {
@@ -101,19 +105,31 @@ GitDirectory exclude_in_submodules(const GitDirectory& directory, const Path& pa
   return innermost.value_or(directory);
 }
 
-// Returns whether the output directory `path` had one. A committed one is the user's.
-bool remove_generated_ignore_file(const GitDirectory& directory, const Path& path) {
+// Whether the output directory `path` has one. A committed one is the user's.
+bool has_generated_ignore_file(const GitDirectory& directory, const Path& path) {
   const Path file = directory.work_tree / path / ".gitignore";
   std::error_code error;
-  if (canonical(file, error) != file || file_size(file, error) != kGeneratedRules.size() ||
-      read_file_if_exists(file) != kGeneratedRules) {
-    return false;
+  return canonical(file, error) == file && file_size(file, error) == kGeneratedRules.size() &&
+         read_file_if_exists(file) == kGeneratedRules &&
+         read_head_entry(directory, path / ".gitignore").empty();
+}
+
+// Whether `commit` has an entry at `file`, or another entry than a tree at one of its ancestors.
+// A populated submodule has a checkout of its own.
+bool is_replaced_by_commit(const GitDirectory& directory, const std::string& commit,
+                           const Path& file) {
+  Path path;
+  for (const Path& name : file) {
+    path /= name;
+    const Bytes entry = read_tree_entry(directory, commit, path);
+    if (std::error_code error;
+        entry.empty() || exists(directory.work_tree / path / ".git", error)) {
+      return false;
+    }
+    if (!entry.starts_with("040000")) {
+      break;
+    }
   }
-  const GitDirectory owner = exclude_in_submodules(directory, path);
-  if (!read_head_entry(owner, file.lexically_relative(owner.work_tree)).empty()) {
-    return false;
-  }
-  remove_file(file);
   return true;
 }
 
@@ -158,12 +174,30 @@ void create_output_directories(const LocalRepository& repository) {
   }
 }
 
-void run_without_generated_ignore_files(const LocalRepository& repository, bool is_forced,
+std::vector<Path> list_output_directories_in(const LocalRepository& workspace,
+                                             const GitDirectory& directory) {
+  std::vector<Path> paths;
+  if (is_virtual_workspace(workspace.get_directory())) {
+    for (const Path& configured_path : list_output_directories(workspace.get_config())) {
+      Path path = (workspace.get_directory().work_tree / configured_path)
+                      .lexically_relative(directory.work_tree);
+      if (!path.empty() && path != "." && *path.begin() != "..") {
+        paths.push_back(std::move(path));
+      }
+    }
+  }
+  return paths;
+}
+
+void run_without_generated_ignore_files(const LocalRepository& workspace,
+                                        const GitDirectory& directory, const std::string& commit,
                                         absl::FunctionRef<void()> check_out) {
-  bool has_removed_file = false;
-  if (!is_forced && is_virtual_workspace(repository.get_directory())) {
-    for (const Path& path : list_output_directories(repository.get_config())) {
-      has_removed_file |= remove_generated_ignore_file(repository.get_directory(), path);
+  std::vector<Path> exposed_paths;
+  for (const Path& path : list_output_directories_in(workspace, directory)) {
+    if (has_generated_ignore_file(directory, path) &&
+        is_replaced_by_commit(directory, commit, path / ".gitignore")) {
+      remove_file(directory.work_tree / path / ".gitignore");
+      exposed_paths.push_back(path);
     }
   }
   std::exception_ptr failure;
@@ -173,8 +207,8 @@ void run_without_generated_ignore_files(const LocalRepository& repository, bool 
     failure = std::current_exception();
   }
   try {
-    if (has_removed_file) {
-      create_output_directories(repository);
+    for (const Path& path : exposed_paths) {
+      override_negated_patterns(directory, path);
     }
   } catch (...) {
     failure = failure ? failure : std::current_exception();

@@ -17,9 +17,16 @@ std::vector<Path> list_output_directories(const Config& config);
 // Creates those that are absent, and has Git ignore them. It leaves a name that is taken.
 void create_output_directories(const LocalRepository& repository);
 
-// Calls `check_out`. Unless it `is_forced`, it would take a .gitignore that
-// create_output_directories() has written for local work, so those files are absent meanwhile.
-void run_without_generated_ignore_files(const LocalRepository& repository, bool is_forced,
+// Returns those below `directory`, which is `workspace` or one of its submodules, relative to it.
+// Only a virtual workspace has any.
+std::vector<Path> list_output_directories_in(const LocalRepository& workspace,
+                                             const GitDirectory& directory);
+
+// Calls `check_out`, an unforced checkout of `commit` in `directory`. It would take a .gitignore
+// that create_output_directories() has written for local work, so one that `commit` replaces is
+// removed first.
+void run_without_generated_ignore_files(const LocalRepository& workspace,
+                                        const GitDirectory& directory, const std::string& commit,
                                         absl::FunctionRef<void()> check_out);
 
 }  // namespace weir::client

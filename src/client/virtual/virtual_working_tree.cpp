@@ -447,7 +447,7 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
   fetcher_.get_progress().finish_phase("plan");
 
   proto::SwitchResponse response;
-  run_without_generated_ignore_files(repository_, options.is_forced, [&] {
+  const auto switch_tree = [&] {
     const DeferredSignals deferred_signals;
     LockSet index_lock(directory);
     index_lock.acquire(repository_.get_index_path());
@@ -460,7 +460,13 @@ CheckoutResult VirtualWorkingTree::check_out(const CheckoutTarget& target,
     }
     finish_head_move(repository_, intent);
     call_mount_process(directory.git_dir, kFinishHeadMoveMethod);
-  });
+  };
+  if (options.is_forced) {
+    switch_tree();
+  } else {
+    run_without_generated_ignore_files(repository_, directory, target.head.commit->to_hex(),
+                                       switch_tree);
+  }
   if (!response.uses_older_trees()) {
     keep_only_mounted_commit(repository_, *target.head.commit);
   }

@@ -89,7 +89,7 @@ bool reset_conversion_settings(const GitDirectory& directory, bool is_virtual, P
       list_conversion_keys(is_virtual, has_changed ? Config::load(directory) : config, own_config);
   const Path attributes_path = directory.git_dir / kAttributesPath;
   const std::optional<Bytes> attributes = read_file_if_exists(attributes_path);
-  if ((keys.empty() && !attributes) || !list_other_worktrees(directory).empty()) {
+  if ((keys.empty() && !attributes) || has_external_worktree(directory)) {
     return has_changed;
   }
 

@@ -413,7 +413,7 @@ std::vector<std::string> list_unreadable_directories(const GitDirectory& directo
 
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone, const EncodedIndex& index,
-                            FlushMode flush_mode) {
+                            FlushMode flush_mode, std::span<const Path> ignored_directories) {
   const std::vector<std::string_view> prefixes = list_tracked_prefixes(index);
   // Git reads every directory twice, so it runs only if there is something to remove.
   std::vector<std::string> paths = list_unindexed_paths(directory.work_tree, index, prefixes);
@@ -423,7 +423,9 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
   if (paths.empty()) {
     return;
   }
-  const CleanScope scope{.mode = mode, .syncs_removals = flush_mode != FlushMode::defer};
+  const CleanScope scope{.mode = mode,
+                         .ignored_directories = ignored_directories,
+                         .syncs_removals = flush_mode != FlushMode::defer};
   clean_scope(directory, cone, scope);
   paths = list_unindexed_paths(directory.work_tree, index, prefixes);
   std::erase_if(paths, [&](const std::string& path) { return index.find(path) != nullptr; });

@@ -27,14 +27,14 @@ std::vector<std::string> list_unreadable_directories(const GitDirectory& directo
                                                      const EncodedIndex& index);
 
 // `mode` is not `none`. The removals are durable, unless `flush_mode` leaves them to the flusher.
-// Throws io_failure.
+// `ignored_directories` count as ignored, whatever a .gitignore says. Throws io_failure.
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             const git::SparseProfile& cone, const EncodedIndex& index,
-                            FlushMode flush_mode = FlushMode::wait);
+                            FlushMode flush_mode = FlushMode::wait,
+                            std::span<const Path> ignored_directories = {});
 
 // The same, for a caller that knows the topmost paths that hold no tracked file, ignored or not.
-// It then usually reads no other directory, and not the index. `ignored_directories` count as
-// ignored, whatever a .gitignore says.
+// It then usually reads no other directory, and not the index.
 void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
                             std::span<const Path> ignored_directories,
                             const git::SparseProfile& cone,
