@@ -226,6 +226,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Every forced sync fails on a socket or a long path that is in its way](bugs/forced-sync-fails-on-socket-or-long-path.md)
 - [A forced sync of a mount kept a wrong executable bit](bugs/forced-sync-keeps-executable-bit.md)
 - [A forced sync keeps Git LFS pointers](bugs/forced-sync-keeps-lfs-pointers.md)
+- [A forced sync killed the user's editor](bugs/forced-sync-kills-editor-of-git-without-input.md)
+- [A forced sync removed the lock of a `git commit` whose hook used another index](bugs/forced-sync-misses-holder-whose-hook-has-other-index.md)
 - [A forced sync removed the lock of a `git commit` that it could not identify (the loss is fixed; the sync is refused)](bugs/forced-sync-misses-holder-without-index-variable.md)
 - [A forced sync removed the lock of a running `git commit -a`](bugs/forced-sync-removes-lock-of-running-git.md)
 - [The status forgot a lost object when all voters restarted](bugs/forgotten-damage.md)
@@ -242,6 +244,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Stock Git's automatic resend was called rejected, or restored a deleted branch](bugs/git-resends-push.md)
 - [A Git command may skip files while its mount's process is killed](bugs/git-skips-files-when-mount-dies.md)
 - [A group got the lower of two grants](bugs/group-keeps-lower-grant.md)
+- [Hedged barriers kept restarting an edge's log transfer](bugs/hedged-barriers-restart-log-transfer.md)
 - [The hook of a killed Git created `index.lock` again](bugs/hook-of-killed-git-recreates-index-lock.md)
 - [libcurl sent a write again, unmarked](bugs/http-client-resends-writes.md)
 - [A voter whose disk hung held `weir push` with keepalives](bugs/hung-disk-holds-push.md)
@@ -255,6 +258,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`init` gave one port to two nodes](bugs/init-shares-etcd-client-port.md)
 - [An interrupted `weir lock` leaves a partial copy in the working tree](bugs/interrupted-lock-leaves-partial-copy.md)
 - [An interrupted update of one submodule blocks edits in all](bugs/interrupted-submodule-blocks-others.md)
+- [An interrupted sync left an output directory without its generated `.gitignore`](bugs/interrupted-sync-exposes-outputs.md)
 - [The repair of a damaged mount failed if HEAD was not pushed](bugs/journal-repair-needs-pushed-head.md)
 - [`--keep` deleted the files of a running restore](bugs/keep-deletes-files-of-running-restore.md)
 - [`--keep` removed the last copy of a lost object while its repository was replaced](bugs/keep-removes-last-copy-of-replaced-repository.md)
@@ -308,6 +312,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A mount inside a mount needs root, and the error said to install fuse3](bugs/mount-inside-mount-gives-wrong-advice.md)
 - [A negated pattern made Git list a mount's outputs](bugs/negated-pattern-exposes-outputs.md)
 - [Nested JSON in a request crashed a voter](bugs/nested-json-crashes-voters.md)
+- [A worktree that a cleaning sync removes stopped that sync, or kept an earlier job's settings](bugs/nested-worktree-affects-cleaning-sync.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
 - [Locks of other files made a large push fail](bugs/new-locks-starve-large-push.md)
 - [A new annotated tag made a clone from an edge wait for an unrelated download](bugs/new-tag-delays-clone-from-edge.md)
@@ -404,6 +409,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A silent server held a read far beyond weir.retryTimeout](bugs/silent-server-exceeds-retry-timeout.md)
 - [The advice after a failed driver in a submodule named no repository](bugs/skip-filter-advice-in-submodule.md)
 - [A sync failed on a base tree that the server had lost](bugs/slice-needs-lost-base-tree.md)
+- [A clone that was made during slow syncs suspended production](bugs/slow-barriers-leave-no-quorum-interval.md)
 - [One slow clock revived an expired token](bugs/slow-clock-revives-expired-token.md)
 - [Submodules did not fail over if connecting took over 3 s](bugs/slow-probe-prevents-submodule-failover.md)
 - [A slow object store refused changes of members](bugs/slow-store-refuses-member-changes.md)
@@ -424,6 +430,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A stop during git gc prevented the next mount](bugs/stray-git-directory-blocks-mount.md)
 - [`weir submit` acknowledged a commit that it never sent](bugs/submit-acknowledged-without-push.md)
 - [A submit is refused for an imported path that a push may carry](bugs/submit-refuses-published-unportable-path.md)
+- [Cleaning a submodule deleted outputs that a new negated pattern exposed](bugs/submodule-clean-deletes-outputs.md)
 - [A filter driver in a submodule got no credential from `WEIR_TOKEN`](bugs/submodule-driver-lacks-token.md)
 - [A sync fails when a submodule replaces a directory with a file](bugs/submodule-file-replaces-directory.md)
 - [The repair of a submodule's object sent `WEIR_TOKEN` to another cluster](bugs/submodule-repair-leaks-token.md)
@@ -433,6 +440,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)
 - [An unforced sync replaces a submodule's mirror URL](bugs/sync-replaces-submodule-mirror-url.md)
 - [Thread stacks exhausted the memory limit, and a failed thread start aborted the node](bugs/thread-stacks-exhaust-memory-limit.md)
+- [With tokens, a push that waited for a quorum got no keepalive](bugs/token-check-delays-push-keepalives.md)
 - [`recover` and the service used different membership files](bugs/two-membership-files.md)
 - [A submit with no answer lands after a later command](bugs/unanswered-submit-lands-later.md)
 - [Refs went backwards after a majority was restored from disk images](bugs/undeclared-rollback-of-majority.md)
@@ -452,6 +460,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A rewind of an unrelated commit made submits call a shared fix removed](bugs/unrelated-rewind-refuses-shared-fix.md)
 - [Old voters that served nothing recorded a replacement as a clone](bugs/unserving-voters-record-clone.md)
 - [A forced sync fails on a read-only submodule directory](bugs/unwritable-submodule-directory.md)
+- [An upgrade before a clone's first token suspended production](bugs/upgrade-discards-quorum-time.md)
 - [An upgrade stopped a recovered cluster for the token of an abandoned history](bugs/upgrade-obeys-abandoned-token.md)
 - [`weir verify` reports a store to a mapping as damage](bugs/verify-calls-mapped-store-damage.md)
 - [`verify --clean` passes on Git LFS pointers](bugs/verify-passes-on-lfs-pointers.md)
