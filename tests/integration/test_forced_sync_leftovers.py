@@ -134,6 +134,13 @@ def test_a_commit_without_the_lock_does_not_stop_a_forced_sync(git, origin, tmp_
         ("--message=Edit file", EXIT_CONFLICT),
         ("-mEdit -- file", EXIT_CONFLICT),
         ("--message Edit --inc file", EXIT_CONFLICT),
+        ("--fixup=reword:HEAD", EXIT_CONFLICT),
+        ("--fixup reword:HEAD", EXIT_CONFLICT),
+        ("--fixup=amend:HEAD -a", EXIT_CONFLICT),
+        ("--fixup=amend file", EXIT_CONFLICT),
+        ("-u -am Edit", EXIT_CONFLICT),
+        ("--fixup amend:HEAD --no-status -unormal", 0),
+        ("--squash HEAD --untracked-files", 0),
         ("--allow-empty -qsm -a", 0),
         ("--amend --message file --", 0),
     ],
@@ -148,7 +155,8 @@ def test_only_the_arguments_of_a_commit_prove_that_it_holds_no_lock(
     hook.parent.mkdir()
     hook.write_text("#!/bin/sh\nGIT_INDEX_FILE=.git/index exec .git/hooks/pre-commit\n")
     hook.chmod(0o755)
-    arguments = ["-c", f"core.hooksPath={hook.parent}", "commit", *options.split()]
+    settings = ["-c", f"core.hooksPath={hook.parent}", "-c", "core.editor=true"]
+    arguments = [*settings, "commit", *options.split()]
     with start_blocked_git(workspace, tmp_path, *arguments) as process:
         lock = workspace.path / ".git/index.lock"
         lock.touch()

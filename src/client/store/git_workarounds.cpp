@@ -121,15 +121,18 @@ bool is_git_commit_process(pid_t pid) {
 }
 
 bool may_commit_from_index_lock(pid_t pid) {
-  constexpr std::string_view kFlags[] = {"--allow-empty", "--allow-empty-message",
-                                         "--amend",       "--edit",
-                                         "--gpg-sign",    "--no-edit",
-                                         "--no-gpg-sign", "--no-verify",
-                                         "--quiet",       "--reset-author",
-                                         "--signoff",     "--verbose"};
-  constexpr std::string_view kValueOptions[] = {"--author",  "--cleanup",  "--date",   "--file",
-                                                "--message", "--template", "--trailer"};
-  constexpr std::string_view kShortFlags = "enqsv";
+  constexpr std::string_view kFlags[] = {
+      "--ahead-behind", "--allow-empty",  "--allow-empty-message",
+      "--amend",        "--branch",       "--dry-run",
+      "--edit",         "--gpg-sign",     "--long",
+      "--null",         "--porcelain",    "--post-rewrite",
+      "--quiet",        "--reset-author", "--short",
+      "--signoff",      "--status",       "--untracked-files",
+      "--verbose",      "--verify"};
+  constexpr std::string_view kValueOptions[] = {
+      "--author",         "--cleanup",       "--date",   "--file",     "--fixup",  "--message",
+      "--reedit-message", "--reuse-message", "--squash", "--template", "--trailer"};
+  constexpr std::string_view kShortFlags = "enqsvz";
   constexpr std::string_view kShortValueOptions = "CFcmt";
   const GitCommandLine git = read_command_line(pid);
   if (git.command != "commit") {
@@ -141,13 +144,27 @@ bool may_commit_from_index_lock(pid_t pid) {
       const std::string_view name = word.substr(0, word.find('='));
       if (std::ranges::count(kValueOptions, name) > 0) {
         index += name == word ? 1 : 0;
-      } else if (std::ranges::count(kFlags, name) == 0) {
+        if (name == "--fixup" && index < git.words.size()) {
+          // Git overwrites the colon of "amend:COMMIT" and "reword:COMMIT" with NUL, which splits
+          // the word. "reword:" implies --only.
+          const std::string_view value =
+              name == word ? std::string_view(git.words[index]) : word.substr(name.size() + 1);
+          if (value == "reword" || value.starts_with("reword:")) {
+            return true;
+          }
+          if (value == "amend" && index + 1 < git.words.size() &&
+              !git.words[index + 1].starts_with('-')) {
+            ++index;
+          }
+        }
+      } else if (!name.starts_with("--no-") && std::ranges::count(kFlags, name) == 0) {
         return true;
       }
     } else if (word.size() < 2 || !word.starts_with('-')) {
       return true;
     } else if (const size_t offset = word.find_first_not_of(kShortFlags, 1);
-               offset != std::string_view::npos && word[offset] != 'S') {  // -S[KEY] ends a word.
+               // -S[KEY] and -u[MODE] end a word.
+               offset != std::string_view::npos && word[offset] != 'S' && word[offset] != 'u') {
       if (kShortValueOptions.find(word[offset]) == std::string_view::npos) {
         return true;
       }

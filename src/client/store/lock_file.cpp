@@ -264,7 +264,11 @@ void end_index_lock_holders(const GitDirectory& directory, const Path& path, Dea
     return;
   }
   for (const pid_t pid : list_git_processes(directory, path)) {
-    if (may_commit_from_index_lock(pid) && may_use_git_directory(pid, path.parent_path())) {
+    // The arguments `--fixup=amend PATH` look like `--fixup=amend:COMMIT`.
+    const bool is_partial_commit =
+        exists(path.parent_path() / fmt::format("next-index-{}.lock", pid));
+    if ((is_partial_commit || may_commit_from_index_lock(pid)) &&
+        may_use_git_directory(pid, path.parent_path())) {
       throw Error(ErrorCode::conflict,
                   "{} may be held by 'git commit' (process {}); wait for that process or end it",
                   quote_text(path.native()), pid);
