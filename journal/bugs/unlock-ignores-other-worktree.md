@@ -25,3 +25,5 @@ Not covered: a lock that was taken in a linked worktree of the other clone or by
 so only a refusal of every such unlock would cover that.
 
 **Tests:** `unlock-ignores-edit-in-other-workspace.sh`, and `unlock-is-refused-by-other-workspace-without-edit.sh` for what must still succeed. `unlock-ignores-edit-on-other-machine.sh` shows what is open, and is expected to fail.
+
+Testing of this check found [five more bugs](unlock-check-of-other-workspace.md).

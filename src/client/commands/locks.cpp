@@ -7,12 +7,14 @@
 #include <set>
 
 #include "client/commands/unsubmitted_edits.h"
+#include "client/commands/workspace_lock.h"
 #include "client/daemon/workspace_registry.h"
 #include "client/location/workspace_id.h"
 #include "client/push/unanswered_pushes.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
 #include "client/workspace/files/lockable.h"
+#include "client/workspace/history/tracking.h"
 #include "git/commit.h"
 #include "git/object_walk.h"
 #include "git/patterns.h"
@@ -31,6 +33,8 @@ namespace {
 constexpr size_t kMaxBaseCount = 1000;
 constexpr int kMaxSupersededCount = 40;
 constexpr Milliseconds kRelockQueryTimeout{5000};
+constexpr Milliseconds kOtherWorkspaceTimeout{5000};
+constexpr Milliseconds kOtherWorkspacePollInterval{10};
 constexpr std::string_view kGlobCharacters = "*?[";
 
 proto::LockResponse send_message(ObjectFetcher& fetcher, std::string_view endpoint,
@@ -237,6 +241,32 @@ std::vector<std::string> record_release(LocalRepository& repository, ObjectFetch
   return paths;
 }
 
+// As find_unsubmitted_edits(), in another workspace. It uses no WorkspaceLock, which would wait
+// without a timeout and complete an interrupted checkout there.
+std::map<std::string, std::string> find_edits_in_workspace(const Path& work_tree,
+                                                           Progress& progress,
+                                                           const std::set<std::string>& paths,
+                                                           const std::string& server_branch) {
+  const GitDirectory directory = GitDirectory::open(work_tree);
+  std::optional<File> lock;
+  const auto try_lock = [&] {
+    lock = try_lock_workspace(directory);
+    return lock.has_value();
+  };
+  if (!poll_until(try_lock, kOtherWorkspaceTimeout, kOtherWorkspacePollInterval)) {
+    progress.warn(
+        fmt::format("another weir command is running in the workspace {}; checking it for edits in "
+                    "its current state",
+                    quote_text(work_tree.native())));
+  }
+  LocalRepository repository(directory);
+  ObjectFetcher fetcher(repository, progress);
+  // `server_branch` is from the calling workspace, and may be unknown in this one.
+  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), server_branch);
+  const bool is_fetched = tracking_ref && repository.get_refs().resolve(*tracking_ref);
+  return find_unsubmitted_edits(repository, fetcher, paths, is_fetched ? server_branch : "");
+}
+
 // As find_unsubmitted_edits(), in the user's other workspaces on this machine that took `locks`.
 std::map<std::string, std::string> find_edits_in_other_workspaces(
     const LocalRepository& repository, Progress& progress, const std::vector<HeldLock>& locks,
@@ -256,27 +286,31 @@ std::map<std::string, std::string> find_edits_in_other_workspaces(
                     "it, run 'weir fetch' in it, or its pins expire",
                     quote_text(work_tree.native())));
   };
-  std::map<std::string, std::string> locations;
+  // An unlock from elsewhere is the remedy for a damaged workspace, so errors are only warnings.
+  std::vector<RegisteredWorkspace> workspaces;
   try {
-    for (const RegisteredWorkspace& workspace :
-         WorkspaceRegistry::open_workspaces().list_workspaces(report_missing)) {
-      const auto entry =
-          paths_by_workspace.find(compute_workspace_id(read_workspace_id(workspace.work_tree)));
-      if (entry == paths_by_workspace.end()) {
-        continue;
-      }
-      LocalRepository other(GitDirectory::open(workspace.work_tree));
-      ObjectFetcher fetcher(other, progress);
-      for (const auto& [path, location] :
-           find_unsubmitted_edits(other, fetcher, entry->second, server_branch)) {
-        locations.emplace(path, fmt::format("{}, in the workspace {}", location,
-                                            quote_text(workspace.work_tree.native())));
-      }
-    }
+    workspaces = WorkspaceRegistry::open_workspaces().list_workspaces(report_missing);
   } catch (const std::runtime_error& error) {
-    // An unlock from elsewhere is the remedy for a damaged workspace, so it must succeed.
     progress.warn(
         fmt::format("cannot check the workspace that took a lock for edits: {}", error.what()));
+  }
+  std::map<std::string, std::string> locations;
+  for (const RegisteredWorkspace& workspace : workspaces) {
+    const auto entry =
+        paths_by_workspace.find(compute_workspace_id(read_workspace_id(workspace.work_tree)));
+    if (entry == paths_by_workspace.end()) {
+      continue;
+    }
+    const std::string name = quote_text(workspace.work_tree.native());
+    try {
+      for (const auto& [path, location] :
+           find_edits_in_workspace(workspace.work_tree, progress, entry->second, server_branch)) {
+        locations.emplace(path, fmt::format("{}, in the workspace {}", location, name));
+      }
+    } catch (const std::runtime_error& error) {
+      progress.warn(fmt::format("cannot check the workspace {}, which took a lock, for edits: {}",
+                                name, error.what()));
+    }
   }
   return locations;
 }
@@ -299,7 +333,11 @@ std::vector<std::string> check_release(LocalRepository& repository, ObjectFetche
     return foreign_lines;
   }
   const std::string server_branch = get_server_branch(repository, options.branch);
-  auto locations = find_unsubmitted_edits(repository, fetcher, own_paths, server_branch);
+  std::map<std::string, std::string> locations;
+  {
+    const WorkspaceLock lock(repository, fetcher, LockPurpose::inspect);
+    locations = find_unsubmitted_edits(repository, fetcher, own_paths, server_branch);
+  }
   locations.merge(
       find_edits_in_other_workspaces(repository, fetcher.get_progress(), locks, server_branch));
   std::vector<std::string> edit_lines;
@@ -445,6 +483,10 @@ std::vector<std::string> expand_lock_patterns(LocalRepository& repository, Objec
 void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
                 const std::vector<std::string>& paths, const LockOptions& options) {
   fetcher.get_remote().verify_entry_history();
+  // An unlock in another workspace finds this one in the registry.
+  if (const Path& work_tree = repository.get_directory().work_tree; !work_tree.empty()) {
+    WorkspaceRegistry::open_workspaces().add_workspace(work_tree);
+  }
   proto::LockRequest request = begin_lock_request();
   request.mutable_acquired_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced);

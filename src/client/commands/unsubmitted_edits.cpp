@@ -1,6 +1,5 @@
 #include "client/commands/unsubmitted_edits.h"
 
-#include "client/commands/workspace_lock.h"
 #include "client/promises/expiring_bases.h"
 #include "client/promises/survey.h"
 #include "client/workspace/checkout/unnamed_tips.h"
@@ -48,7 +47,6 @@ std::map<std::string, std::string> find_unsubmitted_edits(LocalRepository& repos
                                                           ObjectFetcher& fetcher,
                                                           const std::set<std::string>& paths,
                                                           const std::string& server_branch) {
-  const WorkspaceLock lock(repository, fetcher, LockPurpose::inspect);
   std::map<std::string, std::string> locations;
   for (const auto& [path, root] : find_uncommitted_edits(repository, fetcher, paths)) {
     locations.emplace(path,
