@@ -173,6 +173,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A cancelled removal took effect again](bugs/cancelled-removal-takes-effect.md)
 - [A carriage return in the name of any mapped file failed a sync](bugs/carriage-return-in-mapped-name-fails-sync.md)
 - [A large chunked request never counted as received](bugs/chunked-request-never-received.md)
+- [A clean deletes the outputs if the output directory is itself a submodule](bugs/clean-deletes-outputs-that-are-submodule.md)
 - [A cleaning sync keeps repositories, pipes and directories outside the profile](bugs/clean-keeps-debris-outside-profile.md)
 - [A cleaning sync kept the conversions of an earlier job (fixed in part)](bugs/cleaning-sync-keeps-conversions.md)
 - [A cleaning sync removed `weir.skipFilter` from a mount, and kept its LFS pointers](bugs/cleaning-sync-keeps-pointers-in-mount.md)
@@ -181,6 +182,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Garbage collection deleted the repaired base of a live delta](bugs/collection-deletes-repaired-base.md)
 - [A combined filter omitted a moved directory](bugs/combined-filter-moved-directory.md)
 - [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
+- [A `git commit --fixup` without the lock stopped a forced sync](bugs/commit-with-fixup-stops-forced-sync.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
 - [The backup of the configuration keeps a proxy's password](bugs/config-backup-keeps-proxy-password.md)
 - [The configuration accepted values that cannot work](bugs/configuration-accepts-unusable-values.md)
@@ -198,6 +200,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Dropping a voter silently shortened retention](bugs/dropped-voter-shortens-retention.md)
 - [A push relied on a damaged duplicate, and collection deleted the intact one](bugs/duplicate-copies.md)
 - [An edge delayed a small push behind a large one](bugs/edge-delays-small-push.md)
+- [After a slow transfer, an edge follows a paused voter for over 5 s (open)](bugs/edge-follows-paused-voter.md)
 - [An edge waited for a congested voter while others served](bugs/edge-waits-for-congested-voter.md)
 - [A boot with empty disks founded a new cluster, and erased the position files](bugs/empty-disks-erase-position-files.md)
 - [An empty `SessionToken` stopped all access to the object store](bugs/empty-session-token.md)
@@ -220,6 +223,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A forced clean failed on a nested repository with an unreadable `.git`](bugs/forced-clean-fails-on-unreadable-repository.md)
 - [A forced sync deleted users' files named `*.lock`](bugs/forced-sync-deletes-files-named-lock.md)
 - [A forced sync deletes a submodule's repository, or a submodule outside the profile](bugs/forced-sync-deletes-nested-repository.md)
+- [A forced sync deletes the outputs in a submodule that the commit removes](bugs/forced-sync-deletes-outputs-in-removed-submodule.md)
 - [A forced sync deletes a repository inside a submodule, or a bare one](bugs/forced-sync-deletes-repository-inside-submodule.md)
 - [A forced sync does not flush the correct files that Git wrote](bugs/forced-sync-does-not-flush-kept-files.md)
 - [A forced sync fails on an edited assume-unchanged file of a submodule](bugs/forced-sync-fails-on-assume-unchanged-submodule-file.md)
@@ -315,6 +319,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A worktree that a cleaning sync removes stopped that sync, or kept an earlier job's settings](bugs/nested-worktree-affects-cleaning-sync.md)
 - [A new group passed the rule of a restored repository](bugs/new-group-passes-restored-rule.md)
 - [Locks of other files made a large push fail](bugs/new-locks-starve-large-push.md)
+- [A new submodule above an output directory stops an unforced sync](bugs/new-submodule-above-output-directory-stops-sync.md)
 - [A new annotated tag made a clone from an edge wait for an unrelated download](bugs/new-tag-delays-clone-from-edge.md)
 - [A delta or a tag that Git cannot parse was accepted](bugs/objects-that-git-cannot-parse.md)
 - [A voter with an image from before a recovery kept a rebooted cluster down](bugs/old-image-blocks-rejoin.md)
@@ -392,6 +397,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A killed clone cannot be resumed while its changed-path filters are computed](bugs/resumed-clone-waits-for-path-filters.md)
 - [A resumed voter accepted a revoked token](bugs/resumed-voter-accepts-revoked-token.md)
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
+- [A merge is refused although both branches have reverted a commit (open)](bugs/revert-on-both-branches-refuses-merge.md)
 - [A rewind that kept a merge and its revert brought the edit branch back](bugs/rewind-after-revert-revives-edit-branch.md)
 - [A rewind of a squash and its revert does not protect the edit branch again (open)](bugs/rewind-of-merge-and-revert-forgets-edit-branch.md)
 - [A merged edit branch is not protected again after the trunk is rewound](bugs/rewound-trunk-forgets-edit-branch.md)
@@ -446,6 +452,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Refs went backwards after a majority was restored from disk images](bugs/undeclared-rollback-of-majority.md)
 - [An undone forced sync deletes Git LFS pointers](bugs/undone-forced-sync-deletes-lfs-pointers.md)
 - [An undone sync discards staged changes](bugs/undone-sync-discards-staged-changes.md)
+- [An unlock's check of another workspace hangs, refuses wrongly or misses an edit](bugs/unlock-check-of-other-workspace.md)
 - [An unlocking submit ignores an edit on a branch with no upstream](bugs/unlock-ignores-branch-without-upstream.md)
 - [A lock is released although another worktree or branch has an edit](bugs/unlock-ignores-other-worktree.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)

@@ -151,7 +151,7 @@ With seed 105 again, the store sent 0.48 GB for 351 MB of evicted segments, and 
 not repeated after the fixes; seed 106 was, with no violation.
 
 The last runs were built with Clang, and ran beside other work at a load average near 90. The local ones had
-`--clients 30 --interval 0.5 --hold 5 --duration 330`. [guarantees.md](../docs/guarantees.md#the-last-run) has the counts.
+`--clients 30 --interval 0.5 --hold 5 --duration 330`. The counts are in that release's docs/guarantees.md.
 
 | Commit | Seed, duration | Faults | Violations |
 |---|---|---|---|
@@ -306,7 +306,7 @@ Both mutations were in one build for that run. The unchanged build passes both f
 ## The last runs of 0.3.0
 
 All on `a896e8a`, the last change to the code, with the options above. The local runs shared the machine with the test suite.
-[guarantees.md](../docs/guarantees.md#the-last-run) has the counts.
+The counts are in that release's docs/guarantees.md.
 
 | Faults | Seed, duration, faults | Violations |
 |---|---|---|

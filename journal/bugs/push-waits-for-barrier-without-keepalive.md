@@ -16,6 +16,7 @@ after the barrier, so no check has changed. A submit's first barrier had the sam
 Rejected: verifying against the local state first. A node that lags would refuse a pack whose bases it has not applied yet, and could not read the pack again.
 
 Not covered: the barrier that checks a token, when the node has had none for seconds. A node does not spool the body of an unauthenticated request.
+A model that had not written the code reproduced that: `push-after-slow-hook-gets-no-keepalive.sh` is expected to fail. Release 0.4.0 fails it too. No fix was tried.
 
 Cost: such a push is written to disk twice. Other pushes take no further barrier.
 
