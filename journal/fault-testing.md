@@ -424,3 +424,8 @@ I did not change it: the growing timeout is what lets reads succeed on [slow dis
 - Stock Git rarely won a race for a shared ref on the loaded machine, so its drops took up to a minute. It has its own ref now.
 - Dropping the first four responses of each type hid the bug of 0.3.0 in one run, since the answer to the resent copy was dropped too. An identical request is now dropped once.
 - A congested leader hands over before the injector can ask it to, so `handover-slow` only waits for that.
+
+## Stock Git outlived `timeout`
+
+In one suite run, `sparse-filter-runs-on-after-client-leaves.sh` waited for over 7 minutes for a `timeout 8 git clone`. Git 2.39 had survived the SIGTERM: its two children had ended, and it still read from a pipe.
+No program of Weir was among its processes. Why Git survived was not traced. Cases that let a background clone or fetch expire now add `--kill-after`, so the client leaves as the trigger says.

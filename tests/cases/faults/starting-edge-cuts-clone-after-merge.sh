@@ -19,7 +19,7 @@ find $WORK/cluster/voter1/data/repositories -name '*.segment' >$WORK/segments
 limit_download_rate edge1 20mbit
 start_node edge1
 wait_until 90 is_ready edge1 || fail_setup "the edge is not ready"
-timeout 200 git clone -q --bare --single-branch ${URL[edge1]}/game.git $WORK/clone.git >$WORK/clone.out 2>&1 &
+timeout --kill-after=2 200 git clone -q --bare --single-branch ${URL[edge1]}/game.git $WORK/clone.git >$WORK/clone.out 2>&1 &
 clone_pid=$!
 has_received_pack_bytes() { [ -n "$(find $WORK/clone.git/objects/pack -size +3M)" ]; }
 wait_until 60 has_received_pack_bytes || fail_setup "the clone did not begin: $(cat $WORK/clone.out)"

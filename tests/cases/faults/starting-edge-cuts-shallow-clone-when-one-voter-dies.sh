@@ -27,7 +27,7 @@ limit_download_rate edge1 30mbit
 start_node edge1
 wait_until 60 is_ready edge1 || fail_setup "the edge is not ready"
 is_control && options=() || options=(--depth 1 --no-single-branch)
-timeout 100 git clone -q --bare "${options[@]}" ${URL[edge1]}/game.git $WORK/clone.git >$WORK/clone.out 2>&1 &
+timeout --kill-after=2 100 git clone -q --bare "${options[@]}" ${URL[edge1]}/game.git $WORK/clone.git >$WORK/clone.out 2>&1 &
 clone_pid=$!
 has_received_pack_bytes() { [ -n "$(find $WORK/clone.git/objects/pack -size +3M)" ]; }
 wait_until 60 has_received_pack_bytes && kill -0 $clone_pid || fail_setup "the clone is not running: $(cat $WORK/clone.out)"

@@ -25,7 +25,7 @@ echo down >"$WORK/store/mode"
 has_begun() { [ -n "$(find "$WORK/clone$1/objects/pack" -size +1000k)" ]; }
 clone_pids=()
 for index in $(seq "$(is_control && echo 2 || echo 3)"); do
-  timeout 60 git clone -q --bare "$REMOTE" "$WORK/clone$index" 2>>"$WORK/clone.log" &
+  timeout --kill-after=2 60 git clone -q --bare "$REMOTE" "$WORK/clone$index" 2>>"$WORK/clone.log" &
   clone_pids+=($!)
   wait_until 15 has_begun "$index" || fail_setup "clone $index did not begin: $(cat "$WORK/clone.log")"
 done

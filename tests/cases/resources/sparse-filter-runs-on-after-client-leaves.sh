@@ -21,7 +21,7 @@ root_id = pack.add_tree([("40000", f"d{index:03}", directory_id) for index in ra
 sys.exit(not send_push(sys.argv[1], [(ZERO_ID, pack.add_commit(root_id), "refs/heads/main")], pack)[0])
 END
 for index in $(seq 16); do
-  timeout 8 git clone -q --bare --filter=sparse:oid=main:list.txt $REMOTE $WORK/clone$index 2>/dev/null &
+  timeout --kill-after=2 8 git clone -q --bare --filter=sparse:oid=main:list.txt $REMOTE $WORK/clone$index 2>/dev/null &
   sleep .3
 done
 wait
