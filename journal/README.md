@@ -162,6 +162,7 @@ later one supersedes says so at its top.
 One file for each bug: who found it, how it showed, its cause, the fix, the failed attempts and the test.
 
 - [After a recovery, acknowledged bytes were only in files that no command read](bugs/abandoned-merge-loses-segment.md)
+- [After an abandoned recovery, no voter may become ready (open)](bugs/abandoned-recovery-blocks-quorum.md)
 - [An optional process driver that is not installed fails the sync](bugs/absent-process-driver-fails-sync.md)
 - [`weir adopt` overwrote the clone's own `gc.pruneExpire`](bugs/adopt-overwrites-prune-expiry.md)
 - [`weir adopt --undo` leaves most settings](bugs/adopt-undo-leaves-settings.md)

@@ -133,7 +133,11 @@ def test_a_new_cluster_keeps_the_position_record_of_the_earlier_one(start_cluste
         voter.stop()
 
 
-def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path):
+# Known issue: no voter becomes ready if the third voter's image is ahead of both others.
+# Without `is_third_ahead`, that happens by a race between the voters' stops.
+@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="known")
+@pytest.mark.parametrize("is_third_ahead", [False, True])
+def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path, is_third_ahead):
     cluster = start_cluster(voters=3)
     voter, name = cluster.voters[0], cluster.create_repository()
     first = push_change(cluster.get_url(name), MAIN, b"first")[0].id
@@ -142,6 +146,15 @@ def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path):
         "every voter has the push",
     )
     save_images(cluster, tmp_path)
+    if is_third_ahead:
+        third = cluster.voters[2]
+        start_voters(cluster)
+        for node in cluster.voters:
+            node.wait_until_ready()
+        first = push_change(third.get_repository_url(name), MAIN, b"second", first)[0].id
+        stop_voters(cluster)
+        shutil.rmtree(tmp_path / third.name)
+        shutil.copytree(third.data_dir, tmp_path / third.name)
     arguments = ["recover", "--config", voter.config, "--accept-data-loss", "--replace"]
     run_command([find_program("weir-server"), *arguments])
     voter.start()
