@@ -9,6 +9,7 @@ from typing import Any, Mapping, Optional, Sequence, Union
 Argument = Union[str, Path]
 
 COMMAND_TIMEOUT_SECONDS = 180.0
+TERMINATION_TIMEOUT_SECONDS = 20.0
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -81,6 +82,16 @@ def list_children(pid: int) -> list[int]:
     return children
 
 
+def _stop_process(process: subprocess.Popen) -> None:
+    """Sends SIGTERM before SIGKILL, so that a benchmark can stop the servers that it started."""
+    process.terminate()
+    try:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(TERMINATION_TIMEOUT_SECONDS)
+    finally:
+        process.kill()
+
+
 def run_command(
     arguments: Sequence[Argument],
     cwd: Optional[Path] = None,
@@ -94,13 +105,22 @@ def run_command(
     With `check`, a non-zero exit status raises AssertionError with the output.
     """
     command = [str(argument) for argument in arguments]
-    result: subprocess.CompletedProcess = subprocess.run(
+    content = stdin.encode(errors="surrogateescape") if isinstance(stdin, str) else stdin
+    with subprocess.Popen(
         command,
         cwd=cwd,
         env=make_environment(env),
-        input=stdin.encode(errors="surrogateescape") if isinstance(stdin, str) else stdin,
-        capture_output=True,
-        timeout=COMMAND_TIMEOUT_SECONDS,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    ) as process:
+        try:
+            outputs = process.communicate(content, timeout=COMMAND_TIMEOUT_SECONDS)
+        except BaseException:
+            _stop_process(process)
+            raise
+    result: subprocess.CompletedProcess = subprocess.CompletedProcess(
+        command, process.returncode, *outputs
     )
     result.stderr = result.stderr.decode(errors="replace")
     if not binary:
