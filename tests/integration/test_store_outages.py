@@ -7,6 +7,7 @@ import random
 import re
 import socket
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from urllib.parse import urlsplit
 
@@ -15,10 +16,11 @@ from support import run_weir, wait_until
 from support.http import send_request
 from support.tiered_project import FILE_BYTES, MEBIBYTE
 from support.upload_pack import encode_command, parse_reply, post_upload_pack
-from support.voters import start_new_voter
+from support.voters import start_new_voter, wait_for_log_line
 from test_security import append_checksum
 
 WAITING_METRIC = "weir_outage_waiting_requests"
+SCRUBBED_METRIC = "weir_object_store_scrubbed_bytes_total"
 KEEPALIVE = b"0005\x01"
 SLOT_COUNT = 8
 FEW_SLOTS = [f"admission.{name}.max_admitted={SLOT_COUNT}" for name in ("small", "bulk")]
@@ -264,6 +266,65 @@ def test_archived_objects_are_reported_until_they_are_restored(start_project):
     project.proxy.is_archived = False
     wait_until_healthy(project)
     project.clone_and_check()
+
+
+@contextlib.contextmanager
+def delay_responses(proxy, is_delayed):
+    """Delays responses that match `is_delayed(path, status)`. Yields a list of their paths."""
+    paths, is_released = [], threading.Event()
+
+    def delay_response(path, status):
+        if is_delayed(path, status):
+            paths.append(path)
+            is_released.wait()
+
+    proxy.on_response = delay_response
+    try:
+        yield paths
+    finally:
+        is_released.set()
+
+
+def test_a_read_that_precedes_a_failure_does_not_clear_its_report(start_project):
+    project = start_project(voters=1)
+    blob = project.offload_file()[2]
+    node, url = project.cluster.nodes[0], project.cluster.get_url(project.name)
+    # After this, the proxy has no read left that could be mistaken for one of the next process.
+    wait_until(lambda: node.get_metric(SCRUBBED_METRIC), "the first scrub has its response")
+    node.kill()
+    offset = node.log.stat().st_size
+
+    with delay_responses(project.proxy, lambda _, status: status == 206) as paths:
+        node.start()
+        wait_until(lambda: paths, "the store has answered the scrubber")
+        project.proxy.is_archived = True
+        assert "archive storage class" in post_upload_pack(url, encode_fetch(blob.id)).text
+        wait_for_log_line(node, "was not scrubbed", offset)  # The last read that the fetch causes.
+    wait_until(lambda: node.get_metric(SCRUBBED_METRIC), "the scrubber has the delayed response")
+
+    assert node.get_metric("weir_object_store_unreadable_objects") == 1
+    assert node.get_metric("weir_object_store_problem") == 1
+
+
+def test_a_probe_that_precedes_an_outage_does_not_end_it(start_project):
+    project = start_project(voters=1)
+    blob = project.offload_file()[2]
+    node, url = project.cluster.nodes[0], project.cluster.get_url(project.name)
+
+    with ThreadPoolExecutor() as pool:
+        with delay_responses(project.proxy, lambda path, _: "health-probe" in path) as paths:
+            # This command probes the store.
+            pool.submit(project.run_admin, "object-store", "enable", "--redundant", check=False)
+            wait_until(lambda: paths, "the store has answered a probe")
+            project.proxy.is_down = True
+            client = start_fetch(url, blob.id)
+            wait_for_status(project, "UNAVAILABLE")
+        wait_until(lambda: len(paths) > 1, "the voter sends its next probe")
+    client.close()
+
+    assert "available again" not in node.log.read_text()
+    project.proxy.is_down = False
+    wait_until_healthy(project)
 
 
 def test_a_slow_or_absent_store_is_reported_without_any_client(start_project):

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import Container, Iterator
+from typing import Callable, Container, Iterator
 from urllib.parse import urlsplit
 
 from support.cluster import Cluster
@@ -119,6 +119,8 @@ class StoreProxy:
         self.delay_seconds = 0.0
         self.damages_reads = False
         self.damages_writes = False
+        # Called with the path and the status of each response, before the response is sent.
+        self.on_response: Callable[[str, int], None] = lambda path, status: None
         self.read_bytes = 0
         self.write_count = 0
         self._server = _Server((host, 0), self._make_handler())
@@ -185,6 +187,7 @@ class StoreProxy:
 
             def do_GET(self) -> None:
                 status, etag, content = forward(self)
+                proxy.on_response(self.path, status)
                 self.send_response_only(status)
                 self.send_header("ETag", etag)
                 self.send_header("Date", self.date_time_string())

@@ -245,9 +245,10 @@ std::unique_ptr<Source> S3Bucket::open_object(const std::string& key, uint64_t o
 S3Bucket::ResponsePointer S3Bucket::open_range(const std::string& key, uint64_t offset,
                                                uint64_t length) {
   const net::ClientRequest request = make_range_request(key, offset, length);
+  const Clock::time_point start_time = Clock::now();
   Attempt attempt = send_with_retries(request);
   if (attempt.is_answered()) {
-    health_.record_readable(key);
+    health_.record_readable(key, start_time);
   } else {
     health_.record_unreadable(key, attempt.cause);
   }
@@ -400,7 +401,7 @@ bool S3Bucket::update_health() {
   const Clock::time_point start_time = Clock::now();
   const Attempt attempt = send_once(make_range_request(kProbeKey, 0, 1));
   if (attempt.is_answered()) {
-    health_.record_successful_probe(Clock::now() - start_time);
+    health_.record_successful_probe(start_time);
     return true;
   }
   // A skewed clock has just been corrected, and a stop is no fault of the store.
@@ -425,10 +426,11 @@ void S3Bucket::recheck_unreadable_objects() {
     last_rechecked_key_ = *key;
     net::ClientRequest request = make_range_request(*key, 0, 1);
     request.deadline = deadline;
+    const Clock::time_point start_time = Clock::now();
     if (!send_once(std::move(request)).is_answered()) {
       return;
     }
-    health_.record_readable(*key);
+    health_.record_readable(*key, start_time);
   }
 }
 

@@ -58,26 +58,29 @@ void StoreHealth::record_outage(std::string_view cause) {
   outage_->cause = cause;
 }
 
-void StoreHealth::record_successful_probe(Clock::duration latency) {
+void StoreHealth::record_successful_probe(Clock::time_point request_start_time) {
   const std::scoped_lock lock(mutex_);
-  if (outage_) {
+  if (outage_ && outage_->start_time <= request_start_time) {
     spdlog::info("the object store is available again after {:.1f} s",
                  get_seconds_since(outage_->start_time));
+    outage_.reset();
   }
-  outage_.reset();
-  probe_latency_ = std::chrono::floor<Milliseconds>(latency);
+  probe_latency_ = std::chrono::floor<Milliseconds>(Clock::now() - request_start_time);
 }
 
 void StoreHealth::record_unreadable(const std::string& key, std::string_view cause) {
   const std::scoped_lock lock(mutex_);
-  if (unreadable_objects_.size() < kMaxUnreadableObjectCount) {
-    unreadable_objects_[key] = cause;
+  if (unreadable_objects_.size() < kMaxUnreadableObjectCount || unreadable_objects_.contains(key)) {
+    unreadable_objects_[key] = {Clock::now(), std::string(cause)};
   }
 }
 
-void StoreHealth::record_readable(const std::string& key) {
+void StoreHealth::record_readable(const std::string& key, Clock::time_point request_start_time) {
   const std::scoped_lock lock(mutex_);
-  unreadable_objects_.erase(key);
+  const auto entry = unreadable_objects_.find(key);
+  if (entry != unreadable_objects_.end() && entry->second.time <= request_start_time) {
+    unreadable_objects_.erase(entry);
+  }
 }
 
 bool StoreHealth::has_outage() const {
@@ -100,9 +103,9 @@ std::string StoreHealth::describe_problem() const {
                        get_seconds_since(outage_->start_time), outage_->cause);
   }
   if (!unreadable_objects_.empty()) {
-    const auto& [key, cause] = *unreadable_objects_.begin();
+    const auto& [key, failure] = *unreadable_objects_.begin();
     return fmt::format("{} objects of the object store are UNREADABLE, such as {}: {}",
-                       unreadable_objects_.size(), key, cause);
+                       unreadable_objects_.size(), key, failure.cause);
   }
   if (probe_latency_ >= kMinSlowLatency) {
     return fmt::format("the object store is SLOW: a probe took {} ms", probe_latency_.count());

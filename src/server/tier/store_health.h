@@ -14,6 +14,9 @@ namespace weir::server {
 //
 // It is also a circuit breaker. A failed read begins an outage, during which requests fail at once.
 // Only a probe ends it, so a store that hangs occupies no further threads of requests.
+//
+// Responses arrive in any order, so a success clears only a failure that precedes
+// `request_start_time`, the time at which the successful request began.
 class StoreHealth {
  public:
   explicit StoreHealth(Metrics& metrics);
@@ -25,10 +28,10 @@ class StoreHealth {
 
   void record_outage(std::string_view cause);
   // Ends an outage.
-  void record_successful_probe(Clock::duration latency);
+  void record_successful_probe(Clock::time_point request_start_time);
   // Between this and record_readable(), the object counts as unreadable.
   void record_unreadable(const std::string& key, std::string_view cause);
-  void record_readable(const std::string& key);
+  void record_readable(const std::string& key, Clock::time_point request_start_time);
 
   bool has_outage() const;
   // The first unreadable object after `previous_key`, or else the first of all.
@@ -41,15 +44,17 @@ class StoreHealth {
     Clock::time_point start_time;
     std::string cause;
   };
-  // The cause of the last failure, by object key.
-  using CauseMap = std::map<std::string, std::string>;
+  struct ReadFailure {
+    Clock::time_point time;
+    std::string cause;
+  };
 
   std::optional<Outage> get_outage() const;
 
   mutable std::mutex mutex_;  // Guards the fields below.
   std::optional<Outage> outage_;
   Milliseconds probe_latency_{0};
-  CauseMap unreadable_objects_;
+  std::map<std::string, ReadFailure> unreadable_objects_;  // The last failure, by object key.
 };
 
 }  // namespace weir::server
