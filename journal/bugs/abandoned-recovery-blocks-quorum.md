@@ -1,14 +1,21 @@
-# After an abandoned recovery, no voter may become ready (open)
+# After an abandoned recovery, no voter became ready
 
-Found by a run of the suite, in which `test_a_voter_rejoins_after_an_abandoned_recovery` timed out once. It passed in the 20 runs that followed.
+Found by a run of the suite, in which `test_a_voter_rejoins_after_an_abandoned_recovery` timed out once in about 20 runs. Release 0.4.0 has it too.
 
-**How it shows.** The first voter is recovered, and all data disks are then restored from images. The third voter's image is ahead of both others. No voter becomes ready. No old ref is served, and nothing is lost.
+**How it showed.** The first voter was recovered, and all data disks were then restored from images. The first and third voters formed a quorum of etcd, and the second was behind. No voter became ready. No old ref was served, and nothing was lost.
 
-**Cause,** from the logs and the code. The first voter helps the third to form a quorum of etcd. Its position file names a later history, so it confirms no read barrier until the others have.
-The second voter starts its member only after a barrier, which needs two confirmations. Each waits for the other.
+**Cause.** The first voter's [position file names a later history](image-from-before-recovery.md), so it gave its head to no read barrier until both others had answered in the old history. Only a voter with a running etcd member could answer.
+The second voter gets a new member only after a barrier on another voter, which needs two heads. Each waited for the other.
 
-**Reproduction.** Making only the second voter's image older passed 3 of 3 runs, since that voter was then the helper. With a newer image of the third voter, 2 of 3 runs hung, and 1 of 3 with release 0.4.0. So it is no regression.
+**Fix.** A voter whose member has a quorum, and whose record is of a later history, asks the others every 2 s whether they are in its history (`ConfirmHistoryCall`). They answer with or without a running member.
+It drops the record after as many confirmations as it needed heads before: a majority without itself, or all others in a cluster of two.
 
-**No fix was tried.** A voter whose position file names a later history could decline to help, so that the next one does. The remedy in the README was not run.
+**Why it is sound.** A head counted as evidence only because its voter was in the old history, had no later record, and was not stopped by a recovery. The call checks those three directly, and also that the voter knows no later membership.
+A voter with an empty disk confirms only if its position file is of that history. Read barriers still need a majority of heads, and are still checked against the position files.
 
-**Test.** Both variants of that test may fail with a timeout, and are marked so. Remove the mark with the fix, since it also hides a lasting failure to rejoin.
+**Rejected.** Letting that voter decline to help, so that the next one does. If its log is the latest, the first quorum must include it, and a voter with an empty disk cannot help.
+
+**What remains.** A lagging voter of release 0.4.0 lacks the route, and still blocks the others until it is upgraded.
+
+**Tests.** `test_a_lagging_voter_rejoins_after_an_abandoned_recovery` fixes the order of the three logs, and both variants time out without the fix. Its first version left two logs equal, and passed without the fix, since the lagging voter then helped.
+`test_a_voter_rejoins_after_an_abandoned_recovery` is no longer expected to fail.

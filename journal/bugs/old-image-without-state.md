@@ -11,6 +11,6 @@ later than any of the new history, so it started etcd on that log, and etcd igno
 
 A voter with no continuity marker and no stored membership asks for a new etcd member if the cluster has been recovered and the others have a quorum. That is the ordinary rejoin of a voter that is behind.
 
-Treating such a log as one of an earlier history was rejected: the recovered voter itself would stop for good after the loss of its `state/`. If the others have no quorum, the positions are still compared.
+Treating such a log as one of an earlier history was rejected: the recovered voter itself would stop for good after the loss of its `state/`. For a cluster without a quorum, see [the later fix](old-image-without-state-after-reboot.md).
 
 Test: `test_a_voter_rejoins_from_an_image_that_predates_a_recovery[False]`.

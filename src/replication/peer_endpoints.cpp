@@ -40,6 +40,12 @@ LogPosition answer_call(const PeerContext& context, const ReadRecordedPositionCa
   return context.position_file.get_recorded_position({call.history_id});
 }
 
+bool answer_call(const PeerContext& context, const ConfirmHistoryCall& call) {
+  context.supervisor.get_history_fence().check_not_superseded();
+  return count_recoveries(context.peers.get_membership()) <= call.recovery_number &&
+         context.position_file.is_latest_history({call.history_id});
+}
+
 Empty answer_call(const PeerContext& context, const ConfirmEntriesCall& call) {
   context.majority_log.confirm_entries(call.entries);
   return {};
@@ -61,6 +67,10 @@ VoterStatus answer_call(const PeerContext& context, const ReadVoterStatusCall& /
 
 uint64_t answer_call(const PeerContext& context, const ReadClusterIdCall& /*call*/) {
   return context.supervisor.get_trusted_cluster_id();
+}
+
+uint64_t answer_call(const PeerContext& context, const ReadLogClusterIdCall& call) {
+  return context.supervisor.get_log_cluster_id(call.recovery_number);
 }
 
 uint64_t answer_call(const PeerContext& /*context*/, const ReadClockCall& /*call*/) {
@@ -134,8 +144,10 @@ std::vector<PeerEndpoint> make_voter_endpoints(const PeerContext& context) {
           make_endpoint<ReadClockCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterTimeCall>(context, kOpenToEdges),
           make_endpoint<ReadClusterIdCall>(context),
+          make_endpoint<ReadLogClusterIdCall>(context),
           make_endpoint<ReadMemberHeadCall>(context),
           make_endpoint<ReadRecordedPositionCall>(context),
+          make_endpoint<ConfirmHistoryCall>(context),
           make_endpoint<ConfirmEntriesCall>(context),
           make_endpoint<ReadLatencyCall>(context),
           make_endpoint<ReadReachableCountCall>(context),

@@ -674,7 +674,7 @@ def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_
     push_change(cluster.get_url(name), "refs/heads/recovered", b"second")
 
 
-@pytest.mark.parametrize("fault", ["none", "no state", "reboot of all"])
+@pytest.mark.parametrize("fault", ["none", "no state", "reboot of all", "no state, reboot of all"])
 def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, tmp_path, fault):
     """The image's Raft position is later than any of the new history."""
     cluster = start_cluster()
@@ -690,10 +690,10 @@ def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, t
         assert add_former_voter(survivor, node).returncode == 0
     others[0].kill()
     replace_data_directory(others[0], image)
-    if fault == "no state":
+    if "no state" in fault:
         shutil.rmtree(others[0].data_dir / "state")
     tip = push_change(cluster.get_url(name), MAIN, b"second", tip)[0].id
-    if fault == "reboot of all":
+    if "reboot of all" in fault:
         for node in (survivor, others[1]):
             node.kill()
         delete_markers(cluster)

@@ -133,9 +133,6 @@ def test_a_new_cluster_keeps_the_position_record_of_the_earlier_one(start_cluste
         voter.stop()
 
 
-# Known issue: no voter becomes ready if the third voter's image is ahead of both others.
-# Without `is_third_ahead`, that happens by a race between the voters' stops.
-@pytest.mark.xfail(raises=TimeoutError, strict=False, reason="known")
 @pytest.mark.parametrize("is_third_ahead", [False, True])
 def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path, is_third_ahead):
     cluster = start_cluster(voters=3)
@@ -165,3 +162,34 @@ def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path, is
     for node in cluster.voters:
         node.wait_until_ready()
     assert read_ref(voter, name, MAIN) == first
+
+
+@pytest.mark.parametrize("lagging_disk", ["image", "empty"])
+def test_a_lagging_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path, lagging_disk):
+    """The recovered voter's log is ahead of the second voter's, so it joins the first quorum."""
+    cluster = start_cluster(voters=3)
+    (voter, lagging, third), name = cluster.voters, cluster.create_repository()
+    first = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_until(lambda: read_ref(lagging, name, MAIN) == first, "the second voter is current")
+    lagging.stop()
+    second = push_change(cluster.get_url(name), MAIN, b"second", first)[0].id
+    voter.stop()
+    image = shutil.copytree(voter.data_dir, tmp_path / "image")
+    voter.start()
+    tip = push_change(cluster.get_url(name), MAIN, b"third", second)[0].id
+    third.stop()
+    voter.stop()
+    arguments = ["recover", "--config", voter.config, "--accept-data-loss", "--replace"]
+    run_command([find_program("weir-server"), *arguments])
+    voter.start()
+    voter.stop()
+
+    replace_data_directory(voter, image)
+    if lagging_disk == "empty":
+        replace_data_directory(lagging, None)
+    delete_markers(cluster)
+    start_voters(cluster)
+
+    for node in cluster.voters:
+        node.wait_until_ready()
+    assert [read_ref(node, name, MAIN) for node in cluster.voters] == [tip] * 3

@@ -156,12 +156,32 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
   }
 }
 
+// poll_heads() hears only from voters whose etcd members run. A lagging voter starts its member
+// after a read barrier of another, which may need this voter's head.
+void MajorityLog::confirm_history(std::vector<Member> voters, const std::stop_token& stop_token) {
+  const size_t majority = get_majority(voters.size());
+  std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
+  const StatePtr state = applied_state_.get();
+  const ConfirmHistoryCall call{get_history_id(*state).value,
+                                count_recoveries(get_membership(*state))};
+  const size_t confirmation_count = std::ranges::count_if(voters, [&](const Member& voter) {
+    return peers_.try_call(voter, call, get_deadline_after(kComparisonTimeout), stop_token)
+        .value_or(false);
+  });
+  if (!voters.empty() && confirmation_count >= std::min(majority, voters.size())) {
+    position_file_.dismiss_later_history();
+  }
+}
+
 // Heads are linearizable, so in one log each voter's is between the two reads of the own.
 void MajorityLog::compare_heads(const std::stop_token& stop_token) {
   const std::vector<Member> voters = list_confirming_voters();
   try {
     const LogPosition earlier =
         member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);
+    if (position_file_.has_later_history()) {
+      confirm_history(voters, stop_token);
+    }
     std::vector<std::optional<LogPosition>> heads(voters.size());
     run_on_threads(voters.size(), voters.size(), [&](size_t index) {
       if (voters[index].name != voter_name_) {

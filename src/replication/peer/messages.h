@@ -54,6 +54,19 @@ struct ReadRecordedPositionCall {
   static auto get_fields(auto& self) { return std::tie(self.history_id); }
 };
 
+// Whether the voter is in history `history_id`, whose count_recoveries() is `recovery_number`, and
+// has no evidence of a later one. Works while its etcd member is stopped. Release 0.4.0 lacks the
+// route.
+struct ConfirmHistoryCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/confirm-history";
+  using Response = bool;
+
+  uint64_t history_id = 0;
+  uint64_t recovery_number = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.history_id, self.recovery_number); }
+};
+
 // Succeeds once the voter has the same entries (peer/majority_log.h), and fails with conflict if it
 // has others. Release 0.3.0 lacks the route.
 struct ConfirmEntriesCall {
@@ -91,6 +104,16 @@ struct ReadVoterStatusCall : Empty {
 struct ReadClusterIdCall : Empty {
   static constexpr std::string_view kPath = "/peer/v1/replication/cluster-id";
   using Response = uint64_t;
+};
+
+// EtcdSupervisor::get_log_cluster_id(). Release 0.4.0 lacks the route.
+struct ReadLogClusterIdCall {
+  static constexpr std::string_view kPath = "/peer/v1/replication/log-cluster-id";
+  using Response = uint64_t;
+
+  uint64_t recovery_number = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.recovery_number); }
 };
 
 // The voter's wall clock, in milliseconds since 1970.

@@ -58,6 +58,14 @@ bool PositionFile::has_later_history() const {
          record.recovery_number > count_recoveries(get_membership(*state));
 }
 
+bool PositionFile::is_latest_history(HistoryId history_id) const {
+  const HistoryId state_history_id = get_history_id(*applied_state_.get());
+  if (state_history_id == HistoryId{}) {
+    return history_id != HistoryId{} && get_initial_record().history_id == history_id;
+  }
+  return state_history_id == history_id && !has_later_history();
+}
+
 LogPosition PositionFile::get_recorded_position(HistoryId history_id) const {
   const Record record = get_initial_record();
   return record.history_id == history_id ? record.position : LogPosition{};

@@ -81,6 +81,16 @@ uint64_t EtcdSupervisor::get_trusted_cluster_id() const {
   return wal_reader_ && controller_.get_marker() ? wal_reader_->get_cluster_id() : 0;
 }
 
+uint64_t EtcdSupervisor::get_log_cluster_id(uint64_t recovery_number) const {
+  const std::scoped_lock lock(mutex_);
+  if (!wal_reader_) {
+    throw Error(ErrorCode::unavailable, "{}", problem_);
+  }
+  return history_fence_.read_log_recovery_number() == recovery_number
+             ? wal_reader_->get_cluster_id()
+             : 0;
+}
+
 std::string EtcdSupervisor::get_problem() const {
   const std::scoped_lock lock(mutex_);
   return problem_;
@@ -141,7 +151,8 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
   }
   lock.unlock();
   const VoterSurvey survey = survey_voters(stop_token);
-  if (history_fence_.has_log_of_earlier_history(membership_)) {
+  if (history_fence_.has_log_of_earlier_history(membership_) ||
+      has_log_of_other_cluster(survey, stop_token)) {
     history_fence_.inspect_membership(membership_, "the membership of the other voters");
     history_fence_.check_not_superseded();
     if (std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
@@ -229,6 +240,33 @@ VoterSurvey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
       });
   survey.majority = get_majority(voter_count);
   return survey;
+}
+
+bool EtcdSupervisor::has_log_of_other_cluster(const VoterSurvey& survey,
+                                              const std::stop_token& stop_token) {
+  const ReadLogClusterIdCall call{count_recoveries(membership_)};
+  if (get_membership(*applied_state_.get()).version > 0 ||
+      history_fence_.read_log_recovery_number() >= call.recovery_number ||
+      !has_same_addresses(*membership_.find_member(options_.self.name), options_.self)) {
+    return false;
+  }
+  const uint64_t own_id = get_log_cluster_id(history_fence_.read_log_recovery_number());
+  const auto is_in_other_cluster = [&](const VoterReport& report) {
+    const Member* voter = membership_.find_member(report.name);
+    try {
+      const uint64_t other_id =
+          voter == nullptr
+              ? 0
+              : peers_.call(*voter, call, get_deadline_after(kProbeTimeout), stop_token);
+      return other_id != 0 && other_id != own_id;
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::not_found) {
+        throw;
+      }
+      return false;
+    }
+  };
+  return own_id != 0 && std::ranges::any_of(survey.reports, is_in_other_cluster);
 }
 
 // After a restore of all disks, the position files of a minority may be the only evidence. Each

@@ -36,6 +36,9 @@ class EtcdSupervisor {
   // The id of the member's etcd cluster, which each recovery draws anew. Zero unless is_trusted(),
   // and zero if the membership that this voter reports is of a later history than its state.
   uint64_t get_trusted_cluster_id() const;
+  // The etcd cluster id in the member's log, whether or not the member runs. Zero if the log is
+  // empty, or is not known to be of the history whose count_recoveries() is `recovery_number`.
+  uint64_t get_log_cluster_id(uint64_t recovery_number) const;
 
   // Why the member is not running. Empty while it runs.
   std::string get_problem() const;
@@ -57,6 +60,10 @@ class EtcdSupervisor {
   // Returns nullopt if the member may not start yet.
   std::optional<EtcdBootstrap> try_rejoin(const std::stop_token& stop_token);
   VoterSurvey survey_voters(const std::stop_token& stop_token);
+  // For a state without a membership, which does not show the log's history: whether a voter of the
+  // recovered cluster has a log of another etcd cluster. Throws unless each of `survey.reports`
+  // answers.
+  bool has_log_of_other_cluster(const VoterSurvey& survey, const std::stop_token& stop_token);
   // Throws unless every other voter answers.
   void copy_recorded_positions(const std::stop_token& stop_token);
   EtcdBootstrap replace_member(const VoterSurvey& survey, const std::stop_token& stop_token);

@@ -100,8 +100,13 @@ bool HistoryFence::is_in_other_etcd_cluster(const Member& voter,
 bool HistoryFence::has_log_of_earlier_history(const Membership& membership) const {
   return is_successor(membership, get_membership(*applied_state_.get())) &&
          !WalReader(get_etcd_directory(options_)).refresh().is_empty() &&
-         parse_unsigned(read_file_if_exists(get_join_record_path(options_)).value_or("")) <
-             count_recoveries(membership);
+         read_log_recovery_number() < count_recoveries(membership);
+}
+
+uint64_t HistoryFence::read_log_recovery_number() const {
+  const Bytes join_record = read_file_if_exists(get_join_record_path(options_)).value_or("");
+  return std::max(count_recoveries(get_membership(*applied_state_.get())),
+                  parse_unsigned(join_record).value_or(0));
 }
 
 void HistoryFence::inspect_membership(const Membership& membership, std::string_view source) {

@@ -46,6 +46,10 @@ class HistoryFence {
   // its voters must then not be compared with this voter's.
   bool has_log_of_earlier_history(const Membership& membership) const;
 
+  // count_recoveries() of the history of this voter's etcd log, by its state and its join record.
+  // It is a lower bound if the state has no membership.
+  uint64_t read_log_recovery_number() const;
+
   // Suspends this voter if `membership` is of a later history, unless it has learnt of that
   // history from a peer. Otherwise, as for an empty membership, it ends the suspension.
   void update_suspension(const Membership& membership, std::string_view source);
