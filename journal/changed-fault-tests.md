@@ -48,3 +48,9 @@ By a model that had made neither.
 
 I tried to see whether the final clone of the receipts test detects the defect alone. That run ended in the set-up, after 90 s of waiting for "an early copy", at a load average of about 460.
 The set-up needs an early copy on every voter, and a failed one is not repeated until the push ends. That may be the cause; the logs do not say.
+
+## A set-up that did not wait for a lagging voter
+
+Found by a model that read the tests for races; no run is known to have failed for it. Several set-ups waited for `under_replicated_bytes` to be 0 before they damaged or copied
+every voter's files. A voter counts a segment as missing only after it has applied the entry that adds it, so one that lags by an entry reports 0 without having the file.
+`Node.wait_for_replication` has the same condition, and also waits until each voter has applied the latest entry. The faults and the checks are unchanged.

@@ -30,7 +30,7 @@ class DamagedProject:
         source.run("push", "-q", self.url, "main")
         run_weir("clone", self.url, path / "workspace", env={"XDG_CACHE_HOME": str(path / "cache")})
         self.workspace = git.open(path / "workspace")
-        wait_until(lambda: self.count_missing_bytes() == 0, "every voter has the file")
+        cluster.nodes[0].wait_for_replication()
         for node in cluster.voters:
             self.segment = find_largest_file(node.list_segment_files())
             flip_bit(self.segment, size // 2)
@@ -99,7 +99,7 @@ def test_repair_of_a_delta_base_makes_its_deltas_readable(git, start_cluster, tm
     def try_clone():
         return git.run("clone", url, tmp_path / "clone", check=False).returncode == 0
 
-    wait_until(lambda: count_missing_bytes() == 0, "every voter has the segment")
+    cluster.nodes[0].wait_for_replication()
     cluster.stop()
     for node in cluster.voters:
         segment = find_largest_file(node.list_segment_files())

@@ -132,7 +132,7 @@ def test_an_interrupted_backup_and_restore_are_repeated(start_site, git, tmp_pat
 def test_a_lost_object_is_repaired_from_a_restored_copy(start_site, git, tmp_path):
     site, directory = start_site(), tmp_path / "backup"
     tip = push_change(site.url, MAIN, random.Random(1).randbytes(6 * MEBIBYTE))[0].id
-    wait_until(lambda: site.get_status()["under_replicated_bytes"] == 0, "every voter has it")
+    site.cluster.nodes[0].wait_for_replication()
     with site.traffic.run_in_background():
         site.run_admin("backup", "create", directory)
         for node in site.cluster.voters:

@@ -10,7 +10,6 @@ import urllib.parse
 import pytest
 from support.programs import find_program, make_environment, run_command
 from support.relay_proxy import relay_bytes
-from support.waiting import wait_until
 from support.workspaces import Origin
 
 FETCH_COUNT = 40
@@ -130,10 +129,7 @@ def test_a_workspace_follows_the_recovery_of_a_remembered_node(
     workspace = origin.clone()
     origin.url = cluster.get_url("game", 1)
     origin.commit({"file": "through the survivor"})
-    wait_until(
-        lambda: survivor.call_admin("GET", "status")["under_replicated_bytes"] == 0,
-        "every voter has every segment",
-    )
+    survivor.wait_for_replication()
     for node in (entry, third, survivor):
         node.kill()
     arguments = ["recover", "--config", survivor.config, "--accept-data-loss"]

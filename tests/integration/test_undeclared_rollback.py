@@ -47,10 +47,7 @@ def test_voters_refuse_a_log_that_went_back(start_cluster, tmp_path, voter_count
     cluster = start_cluster(voters=voter_count)
     first_voter, name = cluster.voters[0], cluster.create_repository()
     first = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_until(
-        lambda: first_voter.call_admin("GET", "status")["under_replicated_bytes"] == 0,
-        "every voter has the push",
-    )
+    first_voter.wait_for_replication()
     save_images(cluster, tmp_path / "old")
     start_voters(cluster)
     for node in cluster.voters:
@@ -138,10 +135,7 @@ def test_a_voter_rejoins_after_an_abandoned_recovery(start_cluster, tmp_path, is
     cluster = start_cluster(voters=3)
     voter, name = cluster.voters[0], cluster.create_repository()
     first = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_until(
-        lambda: voter.call_admin("GET", "status")["under_replicated_bytes"] == 0,
-        "every voter has the push",
-    )
+    voter.wait_for_replication()
     save_images(cluster, tmp_path)
     if is_third_ahead:
         third = cluster.voters[2]

@@ -89,6 +89,25 @@ class Node:
     def wait_until_ready(self) -> None:
         wait_until(self.is_ready, f"{self.name} is ready (log: {self.log})")
 
+    def wait_for_replication(self) -> None:
+        """Waits until each voter that this node reaches has every segment of the earlier writes.
+
+        A voter counts a segment as missing only after it has applied the entry that adds it.
+        """
+
+        def list_voter_rows() -> list[Any]:
+            rows = self.call_admin("GET", "status")["nodes"]
+            return [row for row in rows if row["role"] == "voter" and "applied_sequence" in row]
+
+        sequence = max(row["applied_sequence"] for row in list_voter_rows())
+        wait_until(
+            lambda: all(
+                row["applied_sequence"] >= sequence and row["missing_bytes"] == 0
+                for row in list_voter_rows()
+            ),
+            f"every voter has applied entry {sequence} and has every segment",
+        )
+
     def send_signal(self, number: int) -> None:
         if self.pid is not None:
             with contextlib.suppress(ProcessLookupError):
