@@ -82,7 +82,7 @@ std::vector<QuorumTracker::Interval> QuorumTracker::read_intervals() const {
 void QuorumTracker::sample_quorum() {
   const uint64_t before_ms = get_unix_time_ms();
   try {
-    replica_.read_current_state(Milliseconds(kMaxGapMs));
+    replica_.read_current_state(Milliseconds(kMaxBarrierMs));
   } catch (const Error& error) {
     spdlog::debug("no quorum sample: {}", error.what());
     return;
