@@ -304,8 +304,10 @@ class Collector {
                   repository_.get_name(), snapshot.record.epoch);
     }
     const std::vector<replication::SegmentRecord> segments = take_new_segments(snapshot);
-    checkpoint_.roots = list_roots(snapshot);
-    live_.add_roots(snapshot.objects, checkpoint_.roots);
+    const ObjectSet roots = list_roots(snapshot);
+    live_.add_roots(snapshot.objects, roots);
+    // `live_` keeps the closure of an expired root, so the next mark must see that root go.
+    checkpoint_.roots |= roots;
     find_unreached_objects(snapshot, segments);
     mark_replacement_bases(snapshot);
     checkpoint_.live_objects = live_.get_objects();
