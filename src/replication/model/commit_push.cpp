@@ -10,6 +10,8 @@
 namespace weir::replication {
 namespace {
 
+constexpr FormatLevel kChangedEditBranchFormatLevel = 5;
+
 // Records those of `edits` whose branch has changed after `last_id`. One edit may name the branch
 // of another as obsolete, by its value before the push, so all removals precede all additions.
 void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last_id,
@@ -46,24 +48,27 @@ void record_locked_edits(State& state, RepositoryId repository_id, uint64_t last
   });
 }
 
-// The merged edits of `command`, without the branches that have changed since its checks.
-google::protobuf::RepeatedPtrField<proto::LockedEdit> list_merged_edits(const State& state,
-                                                                        const CommitPush& command) {
-  google::protobuf::RepeatedPtrField<proto::LockedEdit> edits;
-  if (get_format_level(state) < kMergedEditBranchFormatLevel) {
-    return edits;
-  }
-  for (const proto::LockedEdit& merged_edit : command.details.merged_edits()) {
-    proto::LockedEdit& edit = *edits.Add() = merged_edit;
-    edit.clear_obsolete_branches();
-    for (const std::string& branch : merged_edit.obsolete_branches()) {
+// Returns `edits` without the obsolete branches that have changed since the checks of `command`.
+google::protobuf::RepeatedPtrField<proto::LockedEdit> remove_changed_branches(
+    const State& state, const CommitPush& command,
+    google::protobuf::RepeatedPtrField<proto::LockedEdit> edits) {
+  for (proto::LockedEdit& edit : edits) {
+    auto& branches = *edit.mutable_obsolete_branches();
+    const auto has_changed = [&](const std::string& branch) {
       const auto change = find_latest_ref_change(state, command.push.repository_id, branch);
-      if (!change || change->id <= command.push.lock_fence.last_checked_id) {
-        edit.add_obsolete_branches(branch);
-      }
-    }
+      return change && change->id > command.push.lock_fence.last_checked_id;
+    };
+    branches.erase(std::remove_if(branches.begin(), branches.end(), has_changed), branches.end());
   }
   return edits;
+}
+
+google::protobuf::RepeatedPtrField<proto::LockedEdit> list_merged_edits(const State& state,
+                                                                        const CommitPush& command) {
+  if (get_format_level(state) < kMergedEditBranchFormatLevel) {
+    return {};
+  }
+  return remove_changed_branches(state, command, command.details.merged_edits());
 }
 
 // Remembers the branches of those of `edits` that have taken effect since `old_state`.
@@ -99,13 +104,16 @@ UpdateRefsResult CommitPush::apply(State& state) const {
   }
   const uint64_t last_id = state.get_last_id();
   const auto merged_edits = list_merged_edits(state, *this);
+  const auto locked_edits = get_format_level(state) < kChangedEditBranchFormatLevel
+                                ? details.locked_edits()
+                                : remove_changed_branches(state, *this, details.locked_edits());
   const State old_state = merged_edits.empty() ? State() : state;
   UpdateRefsResult result = push.apply(state);
   if (get_format_level(state) >= kMergedBranchListFormatLevel) {
     record_merged_branches(state, old_state, repository.id, merged_edits);
   }
   record_locked_edits(state, repository.id, last_id, merged_edits);
-  record_locked_edits(state, repository.id, last_id, details.locked_edits());
+  record_locked_edits(state, repository.id, last_id, locked_edits);
   return result;
 }
 

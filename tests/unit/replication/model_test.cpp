@@ -192,6 +192,30 @@ TEST_F(Model, CommitsNoPushThatWasCheckedBeforeItsRefWasProtected) {
   EXPECT_EQ(get_ref("refs/heads/a"), 0);
 }
 
+TEST_F(Model, KeepsAnEditBranchThatChangedAfterThePushWasChecked) {
+  const std::vector<std::string> branches = {"refs/heads/changed", "refs/heads/unchanged"};
+  push({make_update(branches[0], 0, 1), make_update(branches[1], 0, 1)});
+  CommitPush command{make_push(game, {make_update("refs/heads/main", 0, 1)})};
+  command.details.set_policy_checksum(compute_policy_checksum(state, game, command.push.author));
+  command.push.lock_fence.last_checked_id = state.get_last_id();
+  proto::LockedEdit& edit = *command.details.add_locked_edits();
+  edit.set_path("hero.psd");
+  edit.set_branch("refs/heads/main");
+  edit.set_is_scope_branch(true);
+  edit.mutable_obsolete_branches()->Assign(branches.begin(), branches.end());
+  push({make_update(branches[0], 1, 2)});
+  const auto list_kept_branches = [&](FormatLevel level) {
+    State copy = state;
+    RaiseFormatLevel{.level = level}.apply(copy);
+    set_edit_branches(copy, game.id, "", "hero.psd", branches);
+    command.apply(copy);
+    return list_edit_branches(copy, game.id, "", "hero.psd");
+  };
+
+  EXPECT_THAT(list_kept_branches(4), IsEmpty());  // A released level keeps its effect.
+  EXPECT_THAT(list_kept_branches(5), ElementsAre(branches[0]));
+}
+
 TEST_F(Model, AppliesNoCopyOfAFinalizedPush) {
   push({make_update("refs/heads/b", 0, 2)});
   UpdateRefs copy =
