@@ -17,6 +17,7 @@ constexpr std::string_view kForwardedHeader = "Weir-Forwarded-By";
 constexpr Milliseconds kBarrierTimeout = 1500ms;
 // A forwarded request may be queued, or may run a garbage collection, with no byte in between.
 constexpr PeerTimeouts kForwardTimeouts{.silent = 10s, .busy = 1h};
+constexpr PeerTimeouts kProbeTimeouts{.silent = 2s, .busy = 4s};
 constexpr size_t kRelayBufferBytes = 64 * kKibibyte;
 
 constexpr std::array kRequestHeaders = {"Authorization", "Content-Type", "Accept", "Git-Protocol"};
@@ -144,6 +145,21 @@ WritableVoter WriteForwarder::choose_voter(const net::Request& request, bool nee
     }
   }
   return chosen_voter.value();
+}
+
+bool WriteForwarder::is_isolated(const Peer& voter) {
+  const auto has_quorum = [&](const Peer& peer) {
+    try {
+      const std::string target = fmt::format("{}?{}", kWritablePath, kAnyDiskParameter);
+      peers_.send(peer, peers_.make_request(peer, "GET", target, kProbeTimeouts));
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  return !has_quorum(voter) && std::ranges::any_of(peers_.list_voters(), [&](const Peer& peer) {
+    return peer.name != voter.name && has_quorum(peer);
+  });
 }
 
 void WriteForwarder::record_refusal(const Peer& voter) {

@@ -41,6 +41,8 @@ class WriteForwarder {
   // Makes choose_voter() ask `voter` last, until another has refused. A voter can have a quorum and
   // disk space, and yet be unable to load a repository.
   void record_refusal(const Peer& voter);
+  // Whether `voter` confirms no quorum now, and another voter does.
+  bool is_isolated(const Peer& voter);
 
   // Sends `request` to `voter`, with `body` as its body and with `added_headers`. The response may
   // have any status. The call is cancelled if it stalls and `is_still_needed` returns false.

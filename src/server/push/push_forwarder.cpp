@@ -89,10 +89,15 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
       const auto is_still_needed = [&] {
         return !schedule.is_first_attempt() || !body.can_rewind() || !peers.is_slow(voter.peer);
       };
+      // A voter that has lost the quorum, or was removed, fails a push that another can take.
+      const auto can_change_voter = [&] {
+        return schedule.is_first_attempt() && body.can_rewind() &&
+               forwarder.is_isolated(voter.peer);
+      };
       const auto input =
           forwarder.send(voter.peer, request, body, headers, kTimeouts, is_still_needed);
       if (input->get_status() != 200) {
-        is_refused = true;
+        is_refused = input->get_status() != 503 || !can_change_voter();
         is_copy_void = net::is_refusal_status(input->get_status());
         throw net::make_response_error(input->get_status(), input->get_headers(),
                                        read_all(*input, kMaxReportBytes, "an error response"));
@@ -101,6 +106,9 @@ void send_copies(WriteForwarder& forwarder, const PeerClient& peers, ReplayableS
       // The report has no error code, so a client's invalid pack counts too.
       if (report.find("unpack ok\n") == Bytes::npos) {
         forwarder.record_refusal(voter.peer);
+        if (can_change_voter()) {
+          throw Error(ErrorCode::unavailable, "voter {} has lost the quorum", voter.peer.name);
+        }
       }
       relay.get_output().write(report);
       return;
