@@ -5,7 +5,7 @@ Found by a model that had not written the code, testing the fixes of unlocks. Al
 **It waited without a timeout** for a stopped `weir sync` in that workspace. The check took a `WorkspaceLock` there, which also completes an interrupted checkout, in a workspace that the user had not named.
 It now takes the bare lock, with no cleanup. After 5 s it warns, with the workspace's path, and checks without the lock. Skipping a busy workspace was rejected, since that releases a lock beside an edit.
 The cost: a locked file that an incomplete checkout has already written may count as an edit, until a `weir sync` there completes it. That only refuses.
-Test: `unlock-waits-for-paused-command-in-other-workspace.sh`. The interrupted checkout is known from reading the code, and has no test.
+Test: `unlock-waits-for-paused-command-in-other-workspace.sh`. `test_unlock_does_not_complete_an_interrupted_checkout` was added later, and fails if the check takes a `WorkspaceLock` again.
 
 **A squashed edit refused the unlock** if the caller was on a new branch. Local commits were compared with the tracking ref of the caller's branch, which the other workspace lacks.
 In that case they are now compared with the default branch, as for a detached `HEAD`. Always using the default branch was rejected: an edit for a release branch can equal the version on `main`.
@@ -17,8 +17,16 @@ Test: `damaged-workspace-ends-unlock-check-of-others.sh`.
 **An unregistered workspace was not checked.** Only a clone, a fetch and a mount registered one, so an adopted clone or a copy that had not fetched was unknown. `weir lock` now registers its workspace before it sends the request.
 Test: `unlock-ignores-edit-in-unregistered-workspace.sh`.
 
-## Still open: an unmounted virtual workspace
+## An unmounted virtual workspace
 
-`GitDirectory::open` throws for it, so the unlock warns and releases the lock. The check needs the mount to tell which files are edited. No fix was attempted.
-A refusal for every unmounted workspace would also refuse unlocks with no edit, and mounting it would undo the user's `weir unmount`. A sound fix reads the mount's journal without a mount.
-`unlock-ignores-edit-in-unmounted-workspace.sh` shows it, and is expected to fail.
+`GitDirectory::open` throws for it, so the unlock warned and released the lock beside an edit. The same held for a mount whose process had died.
+
+**Fix.** The unlock mounts that workspace, runs the usual check, and unmounts it (`run_while_mounted`). The registry of mounts is not touched, so `weir daemon restore-mounts` does what it would have done. A dead mount is replaced, and stays mounted.
+If the mount fails, as without FUSE, the unlock warns and goes on, as for any damaged workspace.
+
+**Rejected.** A refusal for every unmounted workspace would also refuse unlocks with no edit. Reading the mount's journal would be a second implementation of the status, with conversions, the index and the commits since the last sync.
+
+**Cost.** One mount and unmount, and a start of the daemon. As at any mount, files that were written to the unmounted directory are moved aside, with a warning.
+The workspace stays mounted if the unlock is killed, or, with a warning, if a process enters it meanwhile. A `weir mount` that starts and ends during the check is undone.
+
+**Tests.** `unlock-ignores-edit-in-unmounted-workspace.sh`, `test_unlock_checks_an_unmounted_workspace` and `test_unlock_finds_a_commit_in_a_dead_mount`. All fail without the fix.

@@ -13,6 +13,7 @@
 #include "client/push/unanswered_pushes.h"
 #include "client/store/git_command.h"
 #include "client/store/paths.h"
+#include "client/virtual/mount_client.h"
 #include "client/workspace/files/lockable.h"
 #include "client/workspace/history/tracking.h"
 #include "git/commit.h"
@@ -302,10 +303,17 @@ std::map<std::string, std::string> find_edits_in_other_workspaces(
       continue;
     }
     const std::string name = quote_text(workspace.work_tree.native());
-    try {
+    const auto add_locations = [&] {
       for (const auto& [path, location] :
            find_edits_in_workspace(workspace.work_tree, progress, entry->second, server_branch)) {
         locations.emplace(path, fmt::format("{}, in the workspace {}", location, name));
+      }
+    };
+    try {
+      if (const auto virtual_workspace = VirtualWorkspace::find_at(workspace.work_tree)) {
+        run_while_mounted(*virtual_workspace, add_locations);
+      } else {
+        add_locations();
       }
     } catch (const std::runtime_error& error) {
       progress.warn(fmt::format("cannot check the workspace {}, which took a lock, for edits: {}",

@@ -1,5 +1,6 @@
 #include "client/virtual/mount_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -90,6 +91,36 @@ void warn_of_unmounted_writes(const VirtualWorkspace& workspace) {
   }
 }
 
+// As mount_workspace(), but it does not register the workspace.
+bool start_mount(const VirtualWorkspace& workspace) {
+  restore_damaged_config(workspace.find_git_directory());
+  const std::vector<std::string> origins = read_token_origins(workspace);
+  const std::optional<Bytes> response = offer_token(workspace, origins);
+  if (!response) {
+    check_fuse_available();
+    call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree, origins));
+    repair_submodule_links(workspace.work_tree, workspace.get_outer_git_directory());
+  } else if (!response->empty()) {
+    pass_token_to_daemon(workspace, origins);
+  }
+  return !response;
+}
+
+// As unmount_workspace(), but it keeps the workspace registered.
+void stop_mount(const VirtualWorkspace& workspace, bool is_forced) {
+  // A dead mount may hide an inner Git directory, or may have none any more.
+  if (is_mount_dead(workspace.work_tree) && !exists(workspace.get_outer_git_directory())) {
+    remove_mount(workspace.work_tree, is_forced);
+  }
+  if (try_call_mount(workspace, kOfferTokenMethod)) {
+    if (is_mount_live(workspace.work_tree)) {
+      flush_mapped_files(workspace.work_tree);
+    }
+    try_call_mount(workspace, is_forced ? kDetachMethod : kUnmountMethod);
+  }
+  finish_unmount(workspace);
+}
+
 }  // namespace
 
 std::optional<Bytes> try_call_mount(const VirtualWorkspace& workspace, std::string_view method,
@@ -139,35 +170,43 @@ Config load_mount_config(const VirtualWorkspace& workspace) {
 }
 
 bool mount_workspace(const VirtualWorkspace& workspace) {
-  restore_damaged_config(workspace.find_git_directory());
-  const std::vector<std::string> origins = read_token_origins(workspace);
-  const std::optional<Bytes> response = offer_token(workspace, origins);
-  if (!response) {
-    check_fuse_available();
-    call_daemon(kMountMethod, encode_workspace_request(workspace.work_tree, origins));
-    repair_submodule_links(workspace.work_tree, workspace.get_outer_git_directory());
+  const bool has_mounted = start_mount(workspace);
+  if (has_mounted) {
     WorkspaceRegistry::open_mounts().add_workspace(workspace.work_tree);
     WorkspaceRegistry::open_workspaces().add_workspace(workspace.work_tree);
-  } else if (!response->empty()) {
-    pass_token_to_daemon(workspace, origins);
   }
   warn_of_unmounted_writes(workspace);
-  return !response;
+  return has_mounted;
 }
 
 void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced) {
-  // A dead mount may hide an inner Git directory, or may have none any more.
-  if (is_mount_dead(workspace.work_tree) && !exists(workspace.get_outer_git_directory())) {
-    remove_mount(workspace.work_tree, is_forced);
-  }
-  if (try_call_mount(workspace, kOfferTokenMethod)) {
-    if (is_mount_live(workspace.work_tree)) {
-      flush_mapped_files(workspace.work_tree);
-    }
-    try_call_mount(workspace, is_forced ? kDetachMethod : kUnmountMethod);
-  }
-  finish_unmount(workspace);
+  stop_mount(workspace, is_forced);
   WorkspaceRegistry::open_mounts().remove_workspace(workspace.work_tree);
+}
+
+void run_while_mounted(const VirtualWorkspace& workspace, absl::FunctionRef<void()> operation) {
+  const bool was_dead = is_mount_dead(workspace.work_tree);
+  // start_mount() would pass WEIR_TOKEN to a live mount.
+  const bool must_unmount =
+      !is_mount_live(workspace.work_tree) && start_mount(workspace) && !was_dead;
+  const absl::Cleanup unmount = [&] {
+    try {
+      if (must_unmount) {
+        // The daemon's renewal of pins opens the root for a moment.
+        retry_on_error(
+            {.timeout = kUnmountTimeout},
+            [](const Error& error) { return error.get_code() == ErrorCode::conflict; },
+            [&] { stop_mount(workspace, /*is_forced=*/false); });
+      }
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "weir: warning: cannot unmount {} again: {}\n",
+                 quote_text(workspace.work_tree.native()), error.what());
+    }
+  };
+  warn_of_unmounted_writes(workspace);
+  // It makes the unmount of a concurrent call fail during `operation`.
+  const File root = File::open(workspace.work_tree, O_RDONLY | O_DIRECTORY);
+  operation();
 }
 
 bool recover_workspace(const Path& path) {

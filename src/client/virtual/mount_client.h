@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "client/store/config.h"
 #include "client/virtual/state/layout.h"
 
@@ -16,6 +18,10 @@ bool mount_workspace(const VirtualWorkspace& workspace);
 
 // Throws conflict if a process uses the mount, unless `is_forced`.
 void unmount_workspace(const VirtualWorkspace& workspace, bool is_forced);
+
+// Calls `operation` while `workspace` is mounted. If it was unmounted, it is unmounted afterwards,
+// unless another process has entered it. Throws as mount_workspace() does.
+void run_while_mounted(const VirtualWorkspace& workspace, absl::FunctionRef<void()> operation);
 
 // If the absolute `path` is in a workspace that is unmounted or whose process has died, mounts that
 // and returns true. For any other path it costs a few system calls. Throws an Error with the remedy

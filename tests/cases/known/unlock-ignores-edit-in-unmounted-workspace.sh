@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: an unlock also checks the workspace that took the lock, if that is one of the user's clones on this machine.
 # Trigger: that workspace is virtual, and is not mounted, as after `weir unmount` or `weir daemon stop`. It is intact.
 # Expected: the unlock from another workspace is refused.
