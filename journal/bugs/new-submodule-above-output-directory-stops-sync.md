@@ -1,11 +1,12 @@
 # A new submodule above an output directory stops an unforced sync
 
-Open. Found by a model that had not written the code, testing the fixes of forced syncs.
+Found by a model that had not written the code, testing the fixes of forced syncs.
 
-**How it shows.** The output directory `lib/out` exists, even empty, and the new commit adds the submodule `lib`. `weir sync --recurse-submodules` moves HEAD and exits with 3: "its directory has untracked files". With `--force` the sync succeeds.
+**How it showed.** The output directory `lib/out` exists, even empty, and the new commit adds the submodule `lib`. `weir sync --recurse-submodules` moved HEAD and exited with 3: "its directory has untracked files". With `--force` the sync succeeded.
 
-**Cause.** An unforced sync populates a submodule only in an empty directory, and the output directory is an entry of it.
+**Cause.** An unforced sync populated a submodule only in an empty directory, and the output directory is an entry of it.
 
-**Why it is open.** No fix was tried. Nothing is lost, and the error says what to move.
+**Fix.** That check skips [output directories](forced-sync-deletes-outputs-in-removed-submodule.md) and the directories above them. Any other entry still refuses. The clone needs no empty directory, since it runs in a working tree of its own.
+The first checkout uses `--no-overwrite-ignore`, so an output at the path of a file of the submodule refuses too, unless it has that file's content.
 
-**Test.** `new-submodule-above-output-directory-stops-sync`, expected to fail.
+**Tests.** The case `new-submodule-above-output-directory-stops-sync`, and `test_new_submodule_above_outputs_overwrites_no_file`. Both fail without the fix.

@@ -219,3 +219,111 @@ def test_clean_keeps_outputs_that_a_submodule_does_not_ignore(origin, library):
     assert not (workspace.path / "lib/untracked.c").exists()
     workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
     assert os.listdir(workspace.path / "lib/out") == [".gitignore"]
+
+
+def clone_with_outputs(origin, output_directory, *options):
+    """Returns a mount with its submodules, and with main.o in `output_directory`."""
+    arguments = ["--virtual", "--recurse-submodules", "--output-directory", output_directory]
+    workspace = origin.clone(*arguments, *options)
+    write_files(workspace.path, f"{output_directory}/main.o")
+    return workspace
+
+
+@pytest.mark.parametrize("options", [[], ["--clean"]], ids=["force", "clean"])
+@pytest.mark.parametrize("new_files", [{}, {"lib/new": "2"}], ids=["absent", "tree"])
+def test_forced_removal_of_a_submodule_keeps_only_outputs(origin, library, options, new_files):
+    first = origin.commit({"lib": make_submodule(library.commit({"out/tracked": "1"}))})
+    workspace = clone_with_outputs(origin, "lib/out/debug")
+    write_files(workspace.path, "lib/untracked", "lib/out/untracked")
+    workspace.run("init", "-q", "lib/out/debug/dependency")
+    outputs = read_working_tree(workspace.path / "lib/out/debug")
+    expected = {"out", "out/debug", *(f"out/debug/{path}" for path in outputs)}
+    origin.commit({"lib": None, **new_files})
+    workspace.run_weir("sync", "--force", *options)
+    assert set(read_working_tree(workspace.path / "lib")) - {"new"} == expected
+    assert (workspace.path / "lib/new").exists() == bool(new_files)
+    assert not (workspace.path / "lib/.git").exists()
+    assert workspace.get_git_status() == []
+
+    workspace.run_weir("sync", "--recurse-submodules", first)
+    assert (workspace.path / "lib/out/tracked").read_text() == "1"
+    assert (workspace.path / "lib/out/debug/main.o").exists()
+    assert workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("new_files", [{}, {"lib/file": "2"}], ids=["absent", "tree"])
+def test_submodule_that_is_an_output_directory_keeps_outputs(origin, library, new_files):
+    workspace = clone_with_outputs(origin, "lib")
+    (workspace.path / "lib/file").write_text("edit")
+    workspace.run_weir("sync", "--force", "--clean")
+    assert (workspace.path / "lib/file").read_text() == "1"
+    workspace.run_weir("sync", "--force", "--clean", "--clean-ignored")
+    assert not (workspace.path / "lib/main.o").exists()
+
+    write_files(workspace.path, "lib/main.o")
+    origin.commit({"lib": None, **new_files})
+    workspace.run_weir("sync", "--force", "--clean")
+    assert (workspace.path / "lib/main.o").exists()
+    assert (workspace.path / "lib/.git").exists() != bool(new_files)
+    assert (workspace.path / "lib/file").read_text() == new_files.get("lib/file", "1")
+    assert workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("trigger", ["clean-ignored", "blob"])
+def test_forced_sync_removes_a_submodule_with_its_outputs(origin, library, trigger):
+    workspace = clone_with_outputs(origin, "lib/out")
+    origin.commit({"lib": "blob" if trigger == "blob" else None})
+    options = ["--clean-ignored"] if trigger == "clean-ignored" else []
+    workspace.run_weir("sync", "--force", "--clean", *options)
+    assert not (workspace.path / "lib/out/main.o").exists()
+    assert workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("is_ignored", [False, True])
+def test_clean_keeps_outputs_in_a_former_submodule(origin, library, is_ignored):
+    workspace = clone_with_outputs(origin, "lib/out")
+    origin.commit({"lib": None, ".gitignore": "/lib\n" if is_ignored else ""})
+    workspace.run_weir("sync")
+    assert (workspace.path / "lib/.git").exists()
+    workspace.run_weir("sync", "--force", "--clean")
+    expected = {"out", ".git", "file"} if is_ignored else {"out"}
+    assert set(os.listdir(workspace.path / "lib")) == expected
+    assert (workspace.path / "lib/out/main.o").exists()
+
+
+def test_clean_keeps_outputs_in_a_removed_nested_submodule(origin, library):
+    modules = f'[submodule "inner"]\npath = inner\nurl = {library.url}\n'
+    inner = make_submodule(library.commit({"file": "2"}))
+    origin.commit({"lib": make_submodule(library.commit({".gitmodules": modules, "inner": inner}))})
+    workspace = clone_with_outputs(origin, "lib/inner/out")
+    origin.commit({"lib": make_submodule(library.commit({".gitmodules": None, "inner": None}))})
+    workspace.run_weir("sync", "--force", "--clean")
+    assert os.listdir(workspace.path / "lib/inner") == ["out"]
+    assert (workspace.path / "lib/inner/out/main.o").exists()
+    assert workspace.get_git_status() == []
+
+
+def test_clean_keeps_outputs_in_a_submodule_that_leaves_the_profile(origin, library):
+    modules = f'[submodule "lib"]\npath = third/lib\nurl = {library.url}\n'
+    gitlink = make_submodule(library.commit({"file": "2"}))
+    origin.commit({".gitmodules": modules, "lib": None, "third/lib": gitlink, "src/main.c": "1"})
+    workspace = clone_with_outputs(origin, "third/lib/out")
+    workspace.run("sparse-checkout", "set", "src")
+    for _ in range(2):
+        workspace.run_weir("sync", "--force", "--clean")
+        assert set(read_working_tree(workspace.path / "third/lib")) == {"out", "out/main.o"}
+
+
+@pytest.mark.parametrize("obstacle", ["lib/untracked", "lib/out/tracked"])
+def test_new_submodule_above_outputs_overwrites_no_file(origin, library, obstacle):
+    origin.commit({"lib": None})
+    workspace = clone_with_outputs(origin, "lib/out")
+    write_files(workspace.path, obstacle)
+    origin.commit({"lib": make_submodule(library.commit({"out/tracked": "1"}))})
+    assert workspace.run_weir("sync", "--recurse-submodules", check=False).returncode == 3
+    assert (workspace.path / obstacle).read_text() == obstacle
+    (workspace.path / obstacle).unlink()
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (workspace.path / "lib/out/tracked").read_text() == "1"
+    assert (workspace.path / "lib/out/main.o").exists()
+    assert workspace.get_git_status() == []

@@ -6,6 +6,9 @@
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "client/virtual/state/layout.h"
+#include "client/workspace/checkout/nested_repositories.h"
+#include "client/workspace/files/directory.h"
+#include "client/workspace/files/untracked_files.h"
 #include "git/object_check.h"
 #include "git/tree.h"
 #include "util/text.h"
@@ -181,12 +184,54 @@ std::vector<Path> list_output_directories_in(const LocalRepository& workspace,
     for (const Path& configured_path : list_output_directories(workspace.get_config())) {
       Path path = (workspace.get_directory().work_tree / configured_path)
                       .lexically_relative(directory.work_tree);
-      if (!path.empty() && path != "." && *path.begin() != "..") {
+      if (path == "." || path.filename() == "..") {
+        return {"."};
+      }
+      if (!path.empty() && *path.begin() != "..") {
         paths.push_back(std::move(path));
       }
     }
   }
   return paths;
+}
+
+bool try_remove_submodule_except_outputs(const LocalRepository& workspace, const std::string& path,
+                                         const SubmoduleRemoval& removal, Progress& progress) {
+  const GitDirectory& directory = workspace.get_directory();
+  const Path root = directory.work_tree / path;
+  std::vector<Path> output_directories = list_output_directories_in(workspace, {.work_tree = root});
+  std::erase_if(output_directories, [&](const Path& output_directory) {
+    const Path full_path = output_directory == "." ? root : root / output_directory;
+    std::error_code error;
+    return canonical(full_path, error) != full_path || !is_directory(full_path, error) ||
+           is_empty(full_path, error);
+  });
+  if (output_directories.empty()) {
+    return false;
+  }
+  for (const Path& output_directory : output_directories) {
+    Path ancestor = root;
+    for (const Path& name : output_directory) {
+      grant_owner_access(ancestor);
+      ancestor /= name;
+    }
+  }
+  const Directory work_tree = Directory::open_root(directory.work_tree);
+  std::vector<Path> entries = list_entries_outside(root, output_directories);
+  if (removal.becomes_tree && output_directories.front() == ".") {
+    entries.emplace_back(".git");
+  }
+  for (const Path& entry : entries) {
+    const std::string entry_path = path / entry;
+    if (removal.keeps_repositories) {
+      set_nested_repositories_aside(directory, entry_path, progress);
+    }
+    if (const std::optional<Directory> parent =
+            work_tree.open_below(get_parent_prefix(entry_path))) {
+      parent->remove_recursively(entry.filename().c_str());
+    }
+  }
+  return true;
 }
 
 void run_without_generated_ignore_files(const LocalRepository& workspace,

@@ -135,7 +135,7 @@ class TreeSwitch {
         throw Error(ErrorCode::conflict, "nothing was changed, because {} keeps changing",
                     quote_text(response.undecided(0).change().path()));
       }
-      decide_paths(response, clean_mode != CleanMode::none);
+      decide_paths(response, clean_mode);
     }
   }
 
@@ -272,8 +272,9 @@ class TreeSwitch {
   }
 
   // A forced switch keeps a file that is already right, so that builds need not repeat. Unless it
-  // `cleans`, it also keeps a submodule outside the profile, and deletes no repository.
-  void decide_paths(const proto::SwitchResponse& response, bool cleans) {
+  // cleans, it also keeps a submodule outside the profile, and deletes no repository.
+  void decide_paths(const proto::SwitchResponse& response, CleanMode clean_mode) {
+    const bool cleans = clean_mode != CleanMode::none;
     const Attributes present_attributes(
         directory_.attribute_settings, [this](const std::string& path) { return read_text(path); });
     const FileComparator comparator =
@@ -295,6 +296,10 @@ class TreeSwitch {
       } else if (intent_.is_forced) {
         mounts.check_none_above(path);
         mounts.check_none_at_or_below(path);
+        if (try_keep_outputs_of_submodule(local, clean_mode)) {
+          request_.add_kept_paths(path);
+          continue;
+        }
         if (!cleans && S_ISDIR(local.mode())) {
           set_nested_repositories_aside(repository_.get_directory(), path, fetcher_.get_progress());
         }
@@ -308,6 +313,25 @@ class TreeSwitch {
     }
     throw_if_conflicts(std::move(conflicts));
     converted_.write_files(paths_.incoming, request_);
+  }
+
+  // If `local` is a submodule that the switch removes, this reduces it to its output directories.
+  // Returns whether the switch must keep the directory. A blob of the new tree replaces it.
+  bool try_keep_outputs_of_submodule(const proto::LocalPath& local, CleanMode clean_mode) {
+    const proto::PathChange& change = local.change();
+    // A mount process of release 0.3.0 asks again about a directory in `kept_paths`.
+    if (clean_mode == CleanMode::ignored_too || !S_ISDIR(local.mode()) ||
+        change.old_file().mode() != git::kModeGitlink || decode_version(change.new_file()) ||
+        std::ranges::count(request_.kept_paths(), change.path()) > 0) {
+      return false;
+    }
+    const std::optional<git::PathEntry> entry = new_paths_.find_entry(change.path());
+    const bool becomes_tree = entry && entry->mode == git::kModeTree;
+    return (!entry || becomes_tree || entry->mode == git::kModeGitlink) &&
+           try_remove_submodule_except_outputs(
+               repository_, change.path(),
+               {.keeps_repositories = clean_mode == CleanMode::none, .becomes_tree = becomes_tree},
+               fetcher_.get_progress());
   }
 
   bool is_sparse_submodule(const proto::LocalPath& local) {

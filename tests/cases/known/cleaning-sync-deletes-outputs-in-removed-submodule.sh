@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Promise: `weir sync --force --clean` keeps the files of an output directory.
 # Trigger: the output directory is lib/out, and the new commit removes the submodule lib.
 # Expected: lib/out keeps its file. Failure: the forced switch removes lib whole, and the sync creates an empty lib/out.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: the output directory is the submodule lib itself.
 # Expected: `weir sync --force --clean` keeps its untracked file. Failure: the submodule's clean deletes it.
 # CONTROL=1 uses the output directory lib/out.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: the output directory is lib/out, and the new commit adds the submodule lib.
 # Expected: the sync checks out the submodule. Failure: it exits with 3 after HEAD has moved.
 # CONTROL=1 uses the output directory out.

@@ -132,6 +132,45 @@ void check_repository_not_cleaned(const GitDirectory& directory) {
   }
 }
 
+// Git removes an untracked repository whole, with any of `scope.ignored_directories` in it. Without
+// its .git, which the clean would remove too, it is a plain directory.
+void unlink_repositories_above_ignored_directories(const GitDirectory& directory,
+                                                   const CleanScope& scope) {
+  if (scope.mode == CleanMode::ignored_too) {
+    return;
+  }
+  std::vector<std::string> roots;
+  for (const Path& ignored_directory : scope.ignored_directories) {
+    for (Path path = ignored_directory.parent_path(); !path.empty(); path = path.parent_path()) {
+      const auto is_above_path = [&](const Path& other) {
+        return (path.native() + '/').starts_with(other.native() + '/');
+      };
+      if (std::error_code error;
+          exists(fs::symlink_status(directory.work_tree / path / ".git", error)) &&
+          std::ranges::none_of(scope.ignored_directories, is_above_path)) {
+        roots.push_back(path.native());
+      }
+    }
+  }
+  if (roots.empty()) {
+    return;
+  }
+  const std::vector<std::string> untracked_paths = list_untracked_paths(directory, scope);
+  const Directory work_tree = Directory::open_root(directory.work_tree);
+  for (const std::string& root : roots) {
+    const auto contains_root = [&](const std::string& untracked_path) {
+      return untracked_path.ends_with('/') && (root + '/').starts_with(untracked_path);
+    };
+    if (std::ranges::none_of(untracked_paths, contains_root)) {
+      continue;
+    }
+    if (const std::optional<Directory> repository = work_tree.open_below(root + '/');
+        repository && !omit_ignored_paths(directory, {&root, 1}).empty()) {
+      repository->remove_recursively(".git");
+    }
+  }
+}
+
 // Runs `git clean` once, and syncs its removals if `scope` asks for that.
 GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope) {
   std::vector<std::string> arguments = {"clean", "-d", "--force", "--force"};
@@ -160,6 +199,7 @@ GitResult run_clean_pass(const GitDirectory& directory, const CleanScope& scope)
 void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
   check_repository_not_cleaned(directory);
   check_no_mount_cleaned(directory, scope);
+  unlink_repositories_above_ignored_directories(directory, scope);
   GitResult result = run_clean_pass(directory, scope);
   // Removing an untracked .gitignore exposes the files that it hid.
   constexpr int kMaxPassCount = 8;
@@ -169,6 +209,7 @@ void run_git_clean(const GitDirectory& directory, const CleanScope& scope) {
       return;
     }
     check_no_mount_cleaned(directory, scope);
+    unlink_repositories_above_ignored_directories(directory, scope);
     for (const std::string& path : remaining) {
       make_directories_writable(directory.work_tree /
                                 path.substr(0, path.find_last_not_of('/') + 1));
@@ -459,6 +500,30 @@ void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
   run_git_clean(directory, scope);
   remove_special_files(directory, {}, scope, {path});
   fs::create_directories(directory.work_tree / path);
+}
+
+std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> directories) {
+  std::vector<Path> paths;
+  if (std::ranges::count(directories, Path(".")) > 0) {
+    return paths;
+  }
+  for (const Path& entry : list_directory(root)) {
+    const Path name = entry.filename();
+    std::vector<Path> inner_directories;
+    for (const Path& directory : directories) {
+      if (*directory.begin() == name) {
+        inner_directories.push_back(directory.lexically_relative(name));
+      }
+    }
+    if (inner_directories.empty() || !is_directory(fs::symlink_status(entry))) {
+      paths.push_back(name);
+      continue;
+    }
+    for (const Path& path : list_entries_outside(entry, inner_directories)) {
+      paths.push_back(name / path);
+    }
+  }
+  return paths;
 }
 
 void make_directories_writable(const Path& root) {

@@ -45,6 +45,10 @@ void remove_untracked_files(const GitDirectory& directory, CleanMode mode,
 void remove_files_below_gitlink(const GitDirectory& directory, CleanMode mode,
                                 const std::string& path);
 
+// Returns the topmost entries below `root`, relative to it, that are neither one of `directories`
+// nor a directory above one. "." in `directories` is `root`. It follows no symbolic link.
+std::vector<Path> list_entries_outside(const Path& root, std::span<const Path> directories);
+
 // Lets the owner remove everything below `root`. It follows no symbolic link, and ignores errors.
 void make_directories_writable(const Path& root);
 
