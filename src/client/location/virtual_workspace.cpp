@@ -108,6 +108,9 @@ std::optional<Path> try_find_git_directory(const VirtualWorkspace& workspace) {
   std::error_code absent;
   if (!is_mounted && hard_link_count(outer / kMarkerLink, absent) > 1 && !absent &&
       !equivalent(outer / kMarkerLink, root.get_path() / ".git", absent)) {
+    if (!exists(outer / kMarkerLink)) {
+      return std::nullopt;  // An unmount has moved `outer` since hard_link_count().
+    }
     throw Error(ErrorCode::conflict,
                 "{} is a copy without a Git directory, and {} belongs to the original; run 'weir "
                 "unmount' on the original, and copy it again",
