@@ -4,6 +4,7 @@
 
 #include "client/store/git_command.h"
 #include "client/store/local_repository.h"
+#include "client/store/loose_refs.h"
 #include "client/store/paths.h"
 #include "client/store/staged_file.h"
 #include "util/text.h"
@@ -18,6 +19,19 @@ bool is_bare(const GitDirectory& worktree) {
                  .output == "true\n";
 }
 
+// A power loss can leave HEAD empty. It then names no branch, and Git refuses to run there.
+bool is_head_malformed(const GitDirectory& worktree) {
+  try {
+    read_loose_ref(worktree, "HEAD");
+    return false;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+    return true;
+  }
+}
+
 // For the worktree at `git_dir` of the repository of `worktree`.
 bool is_using_branch(GitDirectory worktree, const Path& git_dir, const std::string& branch) {
   worktree.git_dir = git_dir;
@@ -25,11 +39,11 @@ bool is_using_branch(GitDirectory worktree, const Path& git_dir, const std::stri
     const Bytes content = read_file_if_exists(git_dir / file_name).value_or("");
     return std::ranges::count(split_trimmed_lines(content), line) > 0;
   };
-  const bool is_named = RefStore(worktree).read_symbolic("HEAD") == branch ||
-                        has_line("rebase-merge/head-name", branch) ||
-                        has_line("rebase-apply/head-name", branch) ||
-                        has_line("rebase-merge/update-refs", branch) ||
-                        has_line("BISECT_START", branch.substr(kBranchPrefix.size()));
+  const bool is_named =
+      (!is_head_malformed(worktree) && RefStore(worktree).read_symbolic("HEAD") == branch) ||
+      has_line("rebase-merge/head-name", branch) || has_line("rebase-apply/head-name", branch) ||
+      has_line("rebase-merge/update-refs", branch) ||
+      has_line("BISECT_START", branch.substr(kBranchPrefix.size()));
   return is_named && !is_bare(worktree);
 }
 
