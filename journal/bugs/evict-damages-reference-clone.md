@@ -7,6 +7,7 @@ Known from the journal.
 
 ## Fix
 An eviction that has chosen blobs first searches for a borrower, with the search that follows moved workspaces: the nearest 50,000 directory entries of the file system, outside other working trees.
+It repeats that search from the root of each [other local file system](pins-stop-after-move-to-other-disk.md), since a workspace on a small disk and a full clone on a large one is an ordinary layout.
 If a repository there names the workspace in its `alternates` and has no promisor remote, nothing is removed, and the error says how to dissociate it. Automatic maintenance logs that.
 Keeping only what the borrower needs would gain little, since a full clone needs the whole history. Copying packs into it would change a repository that Weir was not asked to touch.
 
@@ -24,7 +25,8 @@ Any eviction that removes a blob in the first situation removes it in the second
 Git documents the same hazard for `git gc` in the lending repository. `git clone --dissociate` avoids it, as do `--filter=blob:none` in the borrower and `extensions.preciousObjects` in the workspace.
 
 ## Cost
-One bounded search for each eviction that removes something. Not measured.
+For each eviction that removes something, one bounded search of its file system and of up to 32 other mounts, which wakes sleeping disks. Not measured.
 
 ## Tests
-The case `kc4-evict-damages-reference-clone`, and `test_workspace_loss_windows.py` for bare, partial and dissociated clones. `kc4-evict-damages-distant-reference-clone` is expected to fail.
+The case `kc4-evict-damages-reference-clone`, and `test_workspace_loss_windows.py` for bare, partial and dissociated clones. `kc4-evict-damages-distant-reference-clone` has the borrower on another file system, and fails without the second search.
+`evict-damages-reference-clone-in-other-container` hides that file system from the eviction, and is expected to fail.

@@ -17,6 +17,9 @@ Leaving something in place of the lock that makes the holder fail: any file ther
 
 **What remains.** A Git of another user, unless `weir` is root, or in a PID namespace that `/proc` does not show, cannot be told from a dead one. Its lock is removed as before. So is that of a library. Later fixes cover [the hook of the killed Git](hook-of-killed-git-recreates-index-lock.md) and [a holder that cannot be identified](forced-sync-misses-holder-without-index-variable.md).
 
+**An attempt to find the holder without `/proc`.** During the hook of Git 2.39, a write lease, `flock` and `lockf` on `index.lock` were all granted, and Git had no file of the repository open. So the kernel shows nothing on that file that tells a live holder from a killed one.
+Keeping every lock that holds a complete index, whenever the sync is in a container, would stop an agent for good after each job that was killed in a hook.
+
 **Cost.** Up to 3 s more if an index's lock exists while any Git runs in the repository.
 
 **Tests.** The first five of `test_forced_sync_leftovers.py`. `forced-sync-in-container-removes-live-lock` shows what remains.

@@ -27,6 +27,8 @@ commit, and nothing could ever prune it. `extensions.preciousObjects` also stops
 An explicit `git gc --prune=DATE` between the commit and the next renewal still deletes such blobs (`prune-deletes-commit-below-expired-tree`). `weir pin` renews at once.
 A plain `git prune` was thought to do so too, and kept the blob in that script: only `git gc` passes it `--exclude-promisor-objects`. `git repack -ad` was not run.
 Closing it needs a hook in `git commit` and `git stash`, which would displace the user's, or `extensions.preciousObjects`.
+`gc.recentObjectsHook` was tried on a stock partial clone with the same history, with a hook that printed the blob's id, under `--prune=now` and `--prune=1.second.ago`.
+Git 2.56 kept the blob with the hook, and lost it without. Git 2.39 ignores the setting, and lost it both times. So it is a fix for newer Git only. It was not built: it needs a new command that every `git gc` of every workspace then depends on.
 A stock partial clone that was not adopted has neither protection.
 
 ## Cost

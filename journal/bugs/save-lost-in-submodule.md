@@ -12,8 +12,22 @@ Git still fetches: if a blob is absent, `git diff-tree --shortstat` loads it fro
 
 **Rejected.** Hard links to the old files, checked afterwards: they miss a save by rename. Removing the old files before Git runs: Git still overwrites a file that appears later.
 
-**What remains.** Git writes the files of a first checkout, of the update modes `merge` and `rebase`, and of a submodule with a sparse checkout, a split index, a reftable or replace refs.
+**What remains.** Git writes the files of a first checkout, of the update modes `merge` and `rebase`, and of a submodule with sparse patterns that are not a cone or that ignore case, a split index, a reftable or replace refs.
 
 **Cost.** One more read of the index and the configuration for each updated submodule. Not measured.
 
 **Tests.** The two tests of saves in a submodule in `test_workspace_loss_windows.py`.
+
+## Sparse submodules
+
+At first Git still wrote the files of every sparse submodule, and `kc43-save-is-lost-in-sparse-submodule` lost a save there.
+
+**Fix.** The checkout gets the submodule's own cone, and plans as it does for a workspace with a profile. It changes no setting and no pattern: a tree that would need `index.sparse` goes to Git, as before.
+The diff that fetches absent blobs would have downloaded those outside the cone too, so in a sparse submodule it names the missing paths, in batches of 64 KiB.
+
+**Other patterns stay with Git** (`save-is-lost-in-submodule-with-non-cone-patterns`). `PatternList::selects_file` could decide each file. But such patterns can exclude a `.gitattributes` that applies to an included file, which a cone cannot,
+and the writer passes only checked-out attribute files to the filter drivers. By reading, Git LFS files would then be written as pointers, with exit code 0.
+
+**Cost.** A partial, sparse submodule makes one fetch for each batch. As in a workspace, patterns that were edited by hand apply only to the files that change, until `git sparse-checkout reapply`.
+
+**Tests.** That case and `test_a_sparse_submodule_keeps_a_save_and_its_cone`, which fail without the fix. `test_a_partial_submodule_of_another_server_is_updated` checks which blobs are fetched.

@@ -124,8 +124,10 @@ def test_a_sync_names_a_commit_from_during_the_fetch(
 
 @pytest.mark.parametrize("command", ["kill -KILL $PPID", "false"])
 def test_an_aborted_checkout_counts_as_interrupted(origin, library, workspace, submodule, command):
-    first = advance_library(origin, library, {".gitattributes": "z filter=abort"})
+    """The driver also fails on the old version of `z`, so the checkout cannot be undone."""
+    first = advance_library(origin, library, {".gitattributes": "z filter=abort", "z": "first"})
     workspace.run_weir("sync")
+    submodule.run("config", "filter.abort.clean", "cat")
     submodule.run("config", "filter.abort.smudge", command)
     submodule.run("config", "filter.abort.required", "true")
     advance_library(origin, library, {"file": "2", "z": "last"})

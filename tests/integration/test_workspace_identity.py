@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from support import wait_until
+from support.disks import mount, needs_mounts
 from support.mounts import get_git_directory, list_mount_points
 from support.programs import PROJECT_ROOT, find_program, make_environment, run_command, run_weir
 from support.workspaces import Origin, Workspace
@@ -222,6 +223,29 @@ def test_no_save_is_lost_during_restarts_of_the_mount(workspace, daemon):
     assert bool(rescued) == ("while it was not mounted" in warning)
     for name in saved_names:
         assert rescued.get(name, workspace.path / name).read_text() == name
+
+
+@needs_mounts
+def test_renewal_follows_moves_between_file_systems_but_no_copy(origin, tmp_path):
+    def list_renewed_paths():
+        result = run_weir("--json", "daemon", "renew-pins")
+        assert "cannot find" not in result.stderr
+        return [Path(path) for path in json.loads(result.stdout)["workspaces"]]
+
+    origin.commit(FILES)
+    original = origin.clone().path
+    first_disk, second_disk = tmp_path / "first", tmp_path / "second"
+    with mount("none", first_disk, "-t", "tmpfs"), mount("none", second_disk, "-t", "tmpfs"):
+        run_command(["cp", "-a", original, second_disk / "copy"])
+        assert list_renewed_paths() == [original]
+        shutil.rmtree(second_disk / "copy")
+
+        run_command(["mv", original, first_disk / "renamed"])
+        assert list_renewed_paths() == [first_disk / "renamed"]
+        run_command(["mv", first_disk / "renamed", second_disk])
+        assert list_renewed_paths() == [second_disk / "renamed"]
+        run_weir("fetch", cwd=second_disk / "renamed")
+        assert list_renewed_paths() == [second_disk / "renamed"]
 
 
 @pytest.mark.parametrize("kind", ["real", "unmounted", "mounted"])

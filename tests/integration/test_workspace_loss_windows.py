@@ -18,6 +18,7 @@ from support.workspaces import Workspace, make_link, make_submodule
 pytestmark = pytest.mark.usefixtures("daemon")
 
 EXIT_CONFLICT = 3
+EXIT_IO_FAILURE = 9
 
 
 @pytest.fixture(params=[(), ("--virtual",)], ids=["real", "virtual"])
@@ -162,15 +163,22 @@ def test_a_submodule_exchanges_files_and_directories(git, origin, library, kind,
     assert submodule.resolve_revision("HEAD") == old_commit
 
 
-def test_a_sync_completes_the_failed_checkout_of_a_submodule(git, origin, library, kind):
+def test_a_sync_completes_the_killed_checkout_of_a_submodule(git, origin, library, kind):
     files = {".gitattributes": "*.up filter=upper\n", ".gitignore": "ignored\n", "a.up": "old\n"}
     origin.commit({"lib": make_submodule(library.commit(files))})
     workspace = origin.clone("--recurse-submodules", *kind)
     submodule = Workspace(git, workspace.path / "lib")
-    configure_driver(submodule, "false")
+    configure_driver(submodule, "kill -KILL 0")
     commit = library.commit({"a.up": "new\n", "file": "2", "added": "2", "ignored": "2"})
     origin.commit({"lib": make_submodule(commit)})
-    assert workspace.run_weir("sync", "--recurse-submodules", check=False).returncode != 0
+    exit_code = subprocess.call(
+        [get_binary_directory() / "weir", "sync", "--recurse-submodules"],
+        cwd=workspace.path,
+        env=make_environment(),
+        start_new_session=True,
+        timeout=60,
+    )
+    assert exit_code == -signal.SIGKILL
     assert (submodule.path / "added").read_text() == "2"
     configure_driver(submodule, "tr a-z A-Z")
     for name in ("added", "ignored"):
@@ -182,6 +190,69 @@ def test_a_sync_completes_the_failed_checkout_of_a_submodule(git, origin, librar
     workspace.run_weir("sync", "--recurse-submodules")
     assert (submodule.path / "a.up").read_text() == "NEW\n"
     assert submodule.get_git_status() == workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_a_failed_filter_driver_undoes_the_checkout_of_a_submodule(
+    git, origin, library, kind, is_sparse
+):
+    names = ["a.up", "deleted", "saved", "staged", "edited", "adopted", "in/file", "out/file"]
+    old_commit = library.commit(
+        dict.fromkeys(names, "old\n") | {".gitattributes": "*.up filter=upper\n"}
+    )
+    origin.commit({"lib": make_submodule(old_commit)})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    submodule = Workspace(git, workspace.path / "lib")
+    if is_sparse:
+        submodule.run("sparse-checkout", "set", "in")
+    for name in ("staged", "edited", "adopted"):
+        (submodule.path / name).write_text("new\n")
+    submodule.run("add", "staged")
+    configure_driver(submodule, "tr a-z A-Z | grep OLD || { echo mine >saved; false; }")
+    names = ["a.up", "saved", "staged", "adopted", "in/file", "in/new/file", "out/file"]
+    commit = library.commit(dict.fromkeys(names, "new\n") | {"deleted": None})
+    origin.commit({"lib": make_submodule(commit)})
+    result = workspace.run_weir("sync", "--recurse-submodules", check=False)
+    assert result.returncode == EXIT_IO_FAILURE and "was undone" in result.stderr
+    assert submodule.resolve_revision("HEAD") == old_commit
+    assert submodule.get_git_status() == [" M adopted", " M edited", " M saved", "M  staged"]
+    assert (submodule.path / "saved").read_text() == "mine\n"
+    assert (submodule.path / "a.up").read_text() == "OLD\n"
+    assert (submodule.path / "out").exists() != is_sparse
+
+    configure_driver(submodule, "tr a-z A-Z")
+    submodule.run("restore", "saved", "edited")
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert submodule.resolve_revision("HEAD") == commit
+    assert submodule.get_git_status() == workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("index_option", ["--sparse-index", "--no-sparse-index"])
+def test_a_sparse_submodule_keeps_a_save_and_its_cone(git, origin, library, kind, index_option):
+    names = ["a.up", "b", "top/file", "top/in/file", "top/out/file", "out/file", "out/deleted"]
+    files = dict.fromkeys(names, "old\n") | {".gitattributes": "*.up filter=upper\n"}
+    origin.commit({"lib": make_submodule(library.commit(files))})
+    workspace = origin.clone("--recurse-submodules", *kind)
+    submodule = Workspace(git, workspace.path / "lib")
+    submodule.run("sparse-checkout", "set", index_option, "top/in")
+    configure_driver(submodule, "echo mine >b; tr a-z A-Z")
+    expected_config = submodule.get_output("config", "--list")
+    files = dict.fromkeys([*names, "top/in/new/file", "new/file"], "new\n") | {"out/deleted": None}
+    commit = library.commit(files)
+    origin.commit({"lib": make_submodule(commit)})
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (submodule.path / "b").read_text() == "mine\n"
+    assert submodule.resolve_revision("HEAD") == commit
+    assert submodule.get_git_status() == [" M b"]
+    assert submodule.get_output("config", "--list") == expected_config
+    assert {str(path.relative_to(submodule.path)) for path in submodule.path.glob("*/**/file")} == {
+        "top/file",
+        "top/in/file",
+        "top/in/new/file",
+    }
+    submodule.run("sparse-checkout", "disable")
+    assert (submodule.path / "out/file").read_text() == "new\n"
+    assert submodule.get_git_status() == [" M b"]
 
 
 def test_a_forced_sync_without_clean_keeps_a_directory_at_a_removed_file(origin, library, kind):
@@ -209,6 +280,17 @@ def test_a_partial_submodule_of_another_server_is_updated(git, origin, library, 
     workspace.run_weir("sync", "--recurse-submodules", env=env)
     assert (workspace.path / "lib/file").read_text() == "2"
     workspace.run_weir("verify", "--clean")
+
+    submodule = Workspace(git, workspace.path / "lib")
+    submodule.run("sparse-checkout", "set", "a")
+    included_files = {f"a/{index}*{'x' * 200}": str(index) for index in range(10, 400)}
+    origin.commit({"lib": make_submodule(library.commit(included_files | {"out/file": "3"}))})
+    mirror.run("fetch")
+    workspace.run_weir("sync", "--recurse-submodules", env=env)
+    assert {name: (submodule.path / name).read_text() for name in included_files} == included_files
+    objects = submodule.get_output("rev-list", "--objects", "--missing=print", "HEAD^{tree}")
+    missing_ids = [line[1:] for line in objects.splitlines() if line.startswith("?")]
+    assert missing_ids == [submodule.resolve_revision("HEAD:out/file")]
 
 
 @pytest.mark.parametrize("end", [signal.SIGCONT, signal.SIGKILL], ids=["continued", "killed"])

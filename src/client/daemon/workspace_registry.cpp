@@ -1,12 +1,14 @@
 #include "client/daemon/workspace_registry.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
 #include "client/daemon/daemon.pb.h"
 #include "client/daemon/daemon_client.h"
+#include "client/location/virtual_workspace.h"
 #include "client/location/workspace_id.h"
 #include "client/store/staged_file.h"
 #include "git/hasher.h"
@@ -16,6 +18,8 @@ namespace weir::client {
 namespace {
 
 constexpr std::string_view kHeader = "weir workspace 1\n";
+// A move to another file system changes the workspace's id, and keeps this file with the old one.
+constexpr std::string_view kRegisteredIdPath = ".git/weir/registered-id";
 // Above this count, an addition removes the records of absent workspaces.
 constexpr size_t kMaxUnprunedRecordCount = 256;
 
@@ -70,7 +74,37 @@ bool write_record(const Path& path, const proto::WorkspaceRequest& record) {
   return true;
 }
 
+// Only a regular file of this user counts, since the search also enters other users' directories.
+bool has_registered_id(const Path& work_tree, const std::string& id) {
+  const Path path = work_tree / kRegisteredIdPath;
+  struct stat status{};
+  try {
+    return ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+           status.st_uid == ::geteuid() && read_file_if_exists(path) == id;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+std::optional<Path> locate_workspace(const proto::WorkspaceRequest& record) {
+  const auto locate = record.is_missing() ? find_workspace : search_for_workspace;
+  return locate(record.workspace_id(), record.work_tree());
+}
+
 }  // namespace
+
+void write_registered_id(const Path& work_tree) {
+  try {
+    const Path path = work_tree / kRegisteredIdPath;
+    const std::string id = read_workspace_id(work_tree);
+    // The mount of a virtual workspace may not answer.
+    if (!id.empty() && !VirtualWorkspace::find_at(work_tree) && is_directory(path.parent_path()) &&
+        read_file_if_exists(path) != id) {
+      write_file(path, id);
+    }
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is only a search hint.
+  }
+}
 
 WorkspaceRegistry::WorkspaceRegistry(std::string_view name)
     : directory_(get_host_state_path(name)) {}
@@ -83,6 +117,41 @@ void WorkspaceRegistry::add_workspace(const Path& work_tree) const {
       remove_absent_workspaces();
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): commands still renew.
+  }
+}
+
+void WorkspaceRegistry::add_relocated_workspaces() const {
+  // The present workspaces get their ids first, so that no registered copy has another's id.
+  std::vector<proto::WorkspaceRequest> missing_records;
+  for (const Path& path : list_directory(directory_)) {
+    const std::optional<proto::WorkspaceRequest> record = read_record(path);
+    if (!record || path != get_record_path(record->workspace_id())) {
+      continue;
+    }
+    if (const std::optional<Path> work_tree = locate_workspace(*record)) {
+      write_registered_id(*work_tree);
+    } else if (!record->has_searched_other_file_systems()) {
+      missing_records.push_back(*record);
+    }
+  }
+  for (proto::WorkspaceRequest& record : missing_records) {
+    const std::optional<Path> work_tree = find_directory_on_other_file_systems(
+        Path(record.work_tree()).parent_path(),
+        [&](const Path& directory) { return has_registered_id(directory, record.workspace_id()); });
+    try {
+      if (work_tree) {
+        proto::WorkspaceRequest new_record = record;
+        new_record.set_work_tree(work_tree->native());
+        new_record.set_workspace_id(read_workspace_id(*work_tree));
+        new_record.set_is_missing(false);
+        write_record(get_record_path(get_key(new_record)), new_record);
+        write_registered_id(*work_tree);
+        record.set_is_missing(true);  // list_workspaces() then does not report it.
+      }
+      record.set_has_searched_other_file_systems(true);
+      write_record(get_record_path(get_key(record)), record);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next call searches again.
+    }
   }
 }
 
@@ -100,9 +169,9 @@ std::vector<RegisteredWorkspace> WorkspaceRegistry::list_workspaces(
     if (!record || path != get_record_path(get_key(*record))) {
       continue;
     }
-    const auto locate = record->is_missing() ? find_workspace : search_for_workspace;
-    const std::optional<Path> work_tree = locate(record->workspace_id(), record->work_tree());
+    const std::optional<Path> work_tree = locate_workspace(*record);
     if (work_tree) {
+      record->set_has_searched_other_file_systems(false);
       record->set_work_tree(work_tree->native());
       workspaces.push_back({*work_tree,
                             {record->environment().begin(), record->environment().end()},

@@ -17,6 +17,10 @@ struct RegisteredWorkspace {
   mode_t umask = 0;
 };
 
+// Stores the id of a workspace of real files in its Git directory, for add_relocated_workspaces().
+// It skips a linked worktree, and ignores errors.
+void write_registered_id(const Path& work_tree);
+
 // A set of workspaces on disk, by their ids (workspace_id.h). Any number of processes may use it at
 // once.
 class WorkspaceRegistry {
@@ -27,6 +31,10 @@ class WorkspaceRegistry {
   // Records `work_tree` with this process's environment and umask. It does nothing if the state
   // directory is not writable. Call it while no other thread creates files.
   void add_workspace(const Path& work_tree) const;
+  // Searches the other local file systems once for each missing workspace of real files, and adds
+  // the copy that a move has made of it. The old record stays, since its disk may only be detached.
+  // It calls write_registered_id() for each workspace that it finds.
+  void add_relocated_workspaces() const;
   void remove_workspace(const Path& work_tree) const;
   // Returns the workspaces at their present paths. It searches for one that has left its recorded
   // path, and calls `report_missing` with that path if the search fails. Later calls omit such a

@@ -45,9 +45,13 @@ std::optional<Path> find_borrower(const GitDirectory& lender) {
     }
     return borrower.has_value();
   };
-  find_nearby_directory(canonical(lender.common_dir).parent_path(), [&](const Path& directory) {
+  const auto has_borrower = [&](const Path& directory) {
     return is_borrower(directory / ".git") || is_borrower(directory);
-  });
+  };
+  const Path start = canonical(lender.common_dir).parent_path();
+  if (!find_nearby_directory(start, has_borrower)) {
+    find_directory_on_other_file_systems(start, has_borrower);
+  }
   return borrower;
 }
 

@@ -7,8 +7,9 @@
 
 namespace weir::client {
 
-// Returns the Git directory of a repository near `lender` (find_nearby_directory()) that has the
-// objects of `lender` as an alternate, and no promisor remote to fetch them from.
+// Returns the Git directory of a repository that has the
+// objects of `lender` as an alternate, and no promisor remote to fetch them from. It searches near
+// `lender` and on the other local file systems (workspace_id.h).
 std::optional<Path> find_borrower(const GitDirectory& lender);
 
 }  // namespace weir::client

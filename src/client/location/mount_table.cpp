@@ -1,5 +1,6 @@
 #include "client/location/mount_table.h"
 
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <mntent.h>
@@ -15,20 +16,54 @@
 #include "util/text.h"
 
 namespace weir::client {
+namespace {
 
-std::vector<MountTableEntry> list_mounts() {
+void visit_mounts(absl::FunctionRef<void(const mntent&)> visit) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"),
                                                     ::endmntent);
-  std::vector<MountTableEntry> mounts;
   mntent entry{};
   std::array<char, 4 * PATH_MAX> buffer{};
   while (table && ::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    visit(entry);
+  }
+}
+
+}  // namespace
+
+std::vector<MountTableEntry> list_mounts() {
+  std::vector<MountTableEntry> mounts;
+  visit_mounts([&](const mntent& entry) {
     const bool is_working_tree = entry.mnt_type == fmt::format("fuse.{}", kTreeFileSystemType);
     if (is_working_tree || entry.mnt_type == fmt::format("fuse.{}", kControlFileSystemType)) {
       mounts.push_back({entry.mnt_dir, entry.mnt_fsname, is_working_tree});
     }
-  }
+  });
   return mounts;
+}
+
+std::vector<Path> list_local_mount_points() {
+  constexpr std::string_view kLocalTypes[] = {"bcachefs", "btrfs", "ext2", "ext3", "ext4",
+                                              "f2fs",     "tmpfs", "xfs",  "zfs"};
+  std::vector<Path> paths;
+  std::vector<std::string> excluded_prefixes;
+  visit_mounts([&](const mntent& entry) {
+    const std::string_view type = entry.mnt_type;
+    if (std::ranges::count(kLocalTypes, type) > 0) {
+      if (::hasmntopt(&entry, MNTOPT_RW) != nullptr) {
+        paths.emplace_back(entry.mnt_dir);
+      }
+    } else if (type != "autofs") {
+      // For the root this is "//", which excludes nothing.
+      excluded_prefixes.push_back(fmt::format("{}/", entry.mnt_dir));
+    }
+  });
+  std::erase_if(paths, [&](const Path& path) {
+    return path != "/" && std::ranges::any_of(excluded_prefixes, [&](const std::string& prefix) {
+             return (path.native() + '/').starts_with(prefix);
+           });
+  });
+  std::ranges::reverse(paths);
+  return paths;
 }
 
 bool is_mount_live(const Path& path) {

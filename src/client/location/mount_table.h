@@ -1,4 +1,4 @@
-// Weir's FUSE mounts in the mount namespace of this process.
+// The mounts in the mount namespace of this process, mainly Weir's own.
 
 #pragma once
 
@@ -19,6 +19,10 @@ struct MountTableEntry {
 
 // Includes dead mounts. It sends no request to any mount.
 std::vector<MountTableEntry> list_mounts();
+
+// Returns the mount points of the writable local file systems, newest first. It omits those at or
+// below a mount of another type, such as NFS or FUSE, where resolving the path may block.
+std::vector<Path> list_local_mount_points();
 
 // Whether `path` is in a FUSE mount that a process serves.
 bool is_mount_live(const Path& path);

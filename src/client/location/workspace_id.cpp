@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <ranges>
 
+#include "client/location/mount_table.h"
 #include "client/location/virtual_workspace.h"
 #include "util/error.h"
 
@@ -15,6 +17,7 @@ namespace fs = std::filesystem;
 
 // Bounds the search for each workspace that has been deleted.
 constexpr size_t kMaxSearchedEntryCount = 50'000;
+constexpr size_t kMaxSearchedMountCount = 32;
 
 // It starts no automount, and asks no network or FUSE file system.
 std::optional<struct statx> read_cached_status(const Path& path) {
@@ -29,6 +32,14 @@ std::optional<std::pair<uint32_t, uint32_t>> read_device(const Path& path) {
   const std::optional<struct statx> status = read_cached_status(path);
   return status ? std::optional(std::pair(status->stx_dev_major, status->stx_dev_minor))
                 : std::nullopt;
+}
+
+// Returns `path` or its nearest ancestor that exists.
+Path find_existing_ancestor(Path path) {
+  while (path.has_relative_path() && !read_cached_status(path)) {
+    path = path.parent_path();
+  }
+  return path;
 }
 
 }  // namespace
@@ -63,6 +74,22 @@ std::optional<Path> find_nearby_directory(const Path& start,
     if (is_ancestor && directory.has_relative_path()) {
       previous_ancestor = std::exchange(ancestor, directory.parent_path());
       queue.push_back(ancestor);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Path> find_directory_on_other_file_systems(
+    const Path& excluded_path, absl::FunctionRef<bool(const Path&)> is_match) {
+  const auto excluded_device = read_device(find_existing_ancestor(excluded_path));
+  std::vector<Path> roots = list_local_mount_points();
+  std::erase_if(roots, [&](const Path& root) {
+    const auto device = read_device(root);
+    return !device || device == excluded_device;
+  });
+  for (const Path& root : roots | std::views::take(kMaxSearchedMountCount)) {
+    if (std::optional<Path> directory = find_nearby_directory(root, is_match)) {
+      return directory;
     }
   }
   return std::nullopt;
@@ -112,10 +139,7 @@ std::optional<Path> search_for_workspace(const std::string& id, const Path& last
   if (std::optional<Path> path = find_workspace(id, last_path); path || id.empty()) {
     return path;
   }
-  Path start = last_path.parent_path();
-  while (start.has_relative_path() && !read_cached_status(start)) {
-    start = start.parent_path();
-  }
+  const Path start = find_existing_ancestor(last_path.parent_path());
   std::error_code removed;
   return find_nearby_directory(canonical(start, removed), [&](const Path& directory) {
     return exists(symlink_status(directory / ".git", removed)) &&

@@ -28,6 +28,11 @@ std::optional<Path> find_workspace(const std::string& id, const Path& last_path)
 std::optional<Path> find_nearby_directory(const Path& start,
                                           absl::FunctionRef<bool(const Path&)> is_match);
 
+// Repeats find_nearby_directory() from the roots of a bounded number of local file systems, other
+// than that of `excluded_path`, which may be absent.
+std::optional<Path> find_directory_on_other_file_systems(
+    const Path& excluded_path, absl::FunctionRef<bool(const Path&)> is_match);
+
 // Also searches a bounded number of directories of that file system, nearest to `last_path` first.
 std::optional<Path> search_for_workspace(const std::string& id, const Path& last_path);
 

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: a required filter driver fails on a new file of a submodule. The workspace then returns to its previous commit.
 # Expected: that sync succeeds, with the old files. Failure: it exits with 3, and the submodule has files of both commits.
 # Control: the driver works.

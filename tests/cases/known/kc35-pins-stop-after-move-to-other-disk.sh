@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: a workspace moves to another file system, and the server then deletes the branch that its work rests on.
 # Expected: the timer's command pins that commit. Failure: it does not find the workspace, and pins nothing.
 # Control: the move stays on the file system.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: the README describes it.
 # Trigger: `git clone --reference` borrows from a read-only mount of a workspace, into another file system. `weir evict` then runs in the workspace.
 # Expected: the clone stays intact, as it does under `git gc`, since refs still reach those blobs.
 # Failure: it lacks blobs, and has no promisor remote to fetch them from.

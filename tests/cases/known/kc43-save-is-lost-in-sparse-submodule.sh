@@ -1,8 +1,7 @@
 #!/bin/bash
-# Known issue: the README describes it.
-# Trigger: a file of a submodule with a sparse checkout is saved while Git checks that out. A filter driver of an earlier file saves it.
+# Trigger: a file of a submodule with a sparse checkout is saved during its update. A filter driver of an earlier file saves it.
 # Expected: the save is kept. Failure: Git overwrites it, and the sync exits with 0.
-# Control: no sparse checkout, so weir writes the files.
+# Control: no sparse checkout.
 . "$(dirname "$0")/lib.sh"
 start_cluster 1
 weir admin repo create library >/dev/null

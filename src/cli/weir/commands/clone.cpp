@@ -40,6 +40,7 @@ void run_clone(Arguments& arguments, Console& console) {
     read_list->start_prefetch(repository, fetcher);
   }
   client::WorkspaceRegistry::open_workspaces().add_workspace(canonical(options.destination));
+  client::write_registered_id(canonical(options.destination));
   if (!options.follow_patterns.empty() ||
       !client::Config::load_global().list("weir.follow").empty()) {
     client::request_following(

@@ -165,8 +165,9 @@ void add_maintenance_commands(CLI::App& command, Console& console) {
   pins->add_option("directory", *work_tree)->group("");
   pins->callback([work_tree, &console] {
     if (work_tree->empty()) {
-      run_for_each_workspace(client::WorkspaceRegistry::open_workspaces(), {"daemon", "renew-pins"},
-                             console);
+      const auto registry = client::WorkspaceRegistry::open_workspaces();
+      registry.add_relocated_workspaces();
+      run_for_each_workspace(registry, {"daemon", "renew-pins"}, console);
     } else {
       fmt::print("{}", renew_pins(*work_tree, console).count());
     }

@@ -62,7 +62,8 @@ uint64_t compute_index_checksum(const LocalRepository& repository) {
   return exists(path) ? compute_checksum(MappedFile(path).get_data()) : 0;
 }
 
-// The error that ended a checkout whose intent is now marked as abandoned.
+// The error that ended a checkout which the caller must undo. Its intent log, if it has one, is now
+// marked as abandoned.
 class AbandonedCheckoutError final : public Error {
  public:
   explicit AbandonedCheckoutError(const Error& cause) : Error(cause) {}
@@ -88,6 +89,7 @@ class Checkout {
         intent_(std::move(intent)),
         target_tree_(target_tree),
         flush_mode_(flush_mode),
+        is_submodule_(submodule.has_value()),
         keeps_blobs_(submodule ||
                      repository.get_config().get_bool("weir.keepblobs").value_or(true)),
         initial_dirty_bytes_(
@@ -118,11 +120,7 @@ class Checkout {
       intent_.old_index_checksum = compute_index_checksum(repository_);
     }
     if (has_effect()) {
-      for (const FileChange& change : plan_.changes) {
-        if (change.has_new_content) {
-          intent_.adopted_paths.emplace_back(change.get_path());
-        }
-      }
+      record_adopted_paths();
       flush_git_writes(directory_);
       write_intent(directory_, intent_);
       apply(context);
@@ -130,8 +128,8 @@ class Checkout {
     return get_result();
   }
 
-  CheckoutResult run_without_intent(bool is_private) {
-    is_private_ = is_private;
+  CheckoutResult run_without_intent() {
+    is_private_ = true;
     prepare();
     const CheckoutContext context = create_context(LocalWorkPolicy::protect);
     inspect(context);
@@ -141,20 +139,36 @@ class Checkout {
     return get_result();
   }
 
-  void run_in_submodule(absl::FunctionRef<void()> fetch_blobs) {
+  void run_in_submodule(SubmoduleBlobFetcher fetch_blobs) {
     read_index().get();
     create_plan();
     ObjectStore& objects = repository_.get_objects();
-    if (std::ranges::any_of(plan_.changes, [&](const FileChange& change) {
-          return change.writes_blob() && !objects.contains(change.new_record->get_id());
-        })) {
-      fetch_blobs();
+    std::vector<std::string> missing_paths;
+    for (const FileChange& change : plan_.changes) {
+      if (change.writes_blob() && !objects.contains(change.new_record->get_id())) {
+        missing_paths.emplace_back(change.get_path());
+      }
+    }
+    if (!missing_paths.empty()) {
+      fetch_blobs(missing_paths);
       objects.refresh();
     }
     lock_index();
     recover_temporary_files(tree_.root, plan_.changes, progress_);
-    run_without_intent(/*is_private=*/false);
+    prepare();
+    const CheckoutContext context = create_context(LocalWorkPolicy::protect);
+    inspect(context);
+    record_adopted_paths();
+    try {
+      write_files(context);
+    } catch (const FilterError& error) {
+      throw AbandonedCheckoutError(error);
+    }
+    write_index();
+    progress_.finish_phase("index");
   }
+
+  const CheckoutIntent& get_intent() const { return intent_; }
 
   void recover() {
     is_recovery_ = true;
@@ -285,7 +299,8 @@ class Checkout {
     } catch (const Error& error) {
       const bool is_refused = error.get_code() == ErrorCode::limit_exceeded ||
                               error.get_code() == ErrorCode::invalid_input;
-      if (!is_refused || options_.uses_sparse_index || intent_.sparse == SparseState() ||
+      if (!is_refused || is_submodule_ || options_.uses_sparse_index ||
+          intent_.sparse == SparseState() ||
           !can_enable_sparse_index(repository_.get_config(), intent_.changes_sparse_state)) {
         throw;
       }
@@ -424,6 +439,14 @@ class Checkout {
     }
   }
 
+  void record_adopted_paths() {
+    for (const FileChange& change : plan_.changes) {
+      if (change.has_new_content) {
+        intent_.adopted_paths.emplace_back(change.get_path());
+      }
+    }
+  }
+
   bool has_effect() const {
     return intent_.old_head != intent_.new_head || intent_.changes_sparse_state ||
            intent_.is_forced || full_index_error_ || !plan_.changes.empty() ||
@@ -513,8 +536,8 @@ class Checkout {
     } catch (const AbandonedCheckoutError&) {
       throw;
     } catch (const Error& error) {
-      if (!intent_.old_head.commit) {
-        throw;  // The clone says itself whether it can be resumed.
+      if (!intent_.old_head.commit || is_submodule_) {
+        throw;  // The clone says itself whether it can be resumed. A submodule has no intent log.
       }
       throw Error(error.get_code(),
                   "{}\nThe checkout is incomplete. Remove the cause, and the next "
@@ -554,6 +577,7 @@ class Checkout {
   CheckoutIntent intent_;
   const git::ObjectId target_tree_;
   const FlushMode flush_mode_;
+  const bool is_submodule_;
   const bool keeps_blobs_;
   const uint64_t initial_dirty_bytes_;
   const WorkingDirectory tree_;
@@ -574,23 +598,32 @@ class Checkout {
 };
 
 Checkout restore_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
-                          CheckoutIntent intent) {
+                          CheckoutIntent intent,
+                          std::optional<SubmoduleSettings> submodule = std::nullopt) {
   if (intent.old_index_checksum &&
       intent.old_index_checksum != compute_index_checksum(repository)) {
     intent.is_forced = false;
   }
-  return {repository, fetcher, intent,
-          read_commit_tree(repository, fetcher, *intent.new_head.commit), intent.sparse.cone};
+  return {repository,
+          fetcher,
+          intent,
+          read_commit_tree(repository, fetcher, *intent.new_head.commit),
+          intent.sparse.cone,
+          FlushMode::wait,
+          std::nullopt,
+          submodule};
 }
 
 void undo_checkout(LocalRepository& repository, ObjectFetcher& fetcher,
-                   const CheckoutIntent& intent) {
-  Checkout abandoned = restore_checkout(repository, fetcher, intent);
+                   const CheckoutIntent& intent,
+                   std::optional<SubmoduleSettings> submodule = std::nullopt) {
+  Checkout abandoned = restore_checkout(repository, fetcher, intent, submodule);
   const CheckoutIntent reversal{.old_head = intent.new_head,
                                 .new_head = intent.old_head,
                                 .sparse = read_sparse_state(repository).value_or(SparseState()),
                                 .changes_sparse_state = intent.changes_sparse_state};
-  Checkout(repository, fetcher, reversal, abandoned.get_old_tree(), intent.sparse.cone)
+  Checkout(repository, fetcher, reversal, abandoned.get_old_tree(), intent.sparse.cone,
+           FlushMode::wait, std::nullopt, submodule)
       .undo(abandoned);
   repository.reload_config();
 }
@@ -620,18 +653,34 @@ CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetc
       .sparse = resolve_sparse_state(repository, fetcher, tree, std::nullopt, selection)};
   intent.changes_sparse_state = intent.sparse != SparseState();
   return Checkout(repository, fetcher, std::move(intent), tree, {}, flush_mode)
-      .run_without_intent(/*is_private=*/true);
+      .run_without_intent();
 }
 
 void write_submodule_tree(LocalRepository& repository, Progress& progress,
-                          const git::ObjectId& commit, LeaseSupport lease_support,
-                          absl::FunctionRef<void()> fetch_blobs) {
+                          const git::ObjectId& commit, const SparseState& sparse,
+                          LeaseSupport lease_support, SubmoduleBlobFetcher fetch_blobs) {
   ObjectFetcher fetcher(repository, progress);
-  Checkout(repository, fetcher,
-           {.old_head = repository.read_head(), .new_head = {.commit = commit}},
-           read_commit_tree(repository, fetcher, commit), {}, FlushMode::defer, std::nullopt,
-           SubmoduleSettings{lease_support})
-      .run_in_submodule(fetch_blobs);
+  const SubmoduleSettings settings{lease_support};
+  std::optional<Checkout> checkout;
+  checkout.emplace(
+      repository, fetcher,
+      CheckoutIntent{
+          .old_head = repository.read_head(), .new_head = {.commit = commit}, .sparse = sparse},
+      read_commit_tree(repository, fetcher, commit), sparse.cone, FlushMode::defer, std::nullopt,
+      settings);
+  try {
+    checkout->run_in_submodule(fetch_blobs);
+  } catch (const AbandonedCheckoutError& error) {
+    const CheckoutIntent intent = checkout->get_intent();
+    checkout.reset();  // Releases the index lock.
+    try {
+      undo_checkout(repository, fetcher, intent, settings);
+    } catch (const Error& undo_error) {
+      throw Error(ErrorCode::io_failure, "{}\nUndoing the checkout failed too: {}", error.what(),
+                  undo_error.what());
+    }
+    throw Error(ErrorCode::io_failure, "the checkout was undone, because {}", error.what());
+  }
 }
 
 void complete_interrupted_checkout(LocalRepository& repository, ObjectFetcher& fetcher) {

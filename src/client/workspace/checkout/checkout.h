@@ -42,13 +42,16 @@ CheckoutResult write_first_tree(LocalRepository& repository, ObjectFetcher& fetc
                                 const Head& target, const git::ObjectId& tree,
                                 const Selection& selection, FlushMode flush_mode);
 
-// Moves the files and the index of a submodule, which has no sparse checkout, from HEAD to
-// `commit`. It keeps local work as check_out() does. It writes no intent log, flushes no file and
-// does not move HEAD: the caller covers an interruption, after which the call may be repeated.
-// `fetch_blobs` is called if a new blob is not stored, since the remote may be any Git server.
+// Stores the blobs that the target commit has at `paths`. The remote may be any Git server.
+using SubmoduleBlobFetcher = absl::FunctionRef<void(std::span<const std::string> paths)>;
+
+// Moves the files and the index of a submodule, whose current sparse state is `sparse`, from HEAD
+// to `commit`. It keeps local work as check_out() does. It writes no intent log, flushes no file
+// and does not move HEAD: the caller covers an interruption, after which the call may be repeated.
+// If a filter driver fails on a new file, it restores the old files and throws io_failure.
 void write_submodule_tree(LocalRepository& repository, Progress& progress,
-                          const git::ObjectId& commit, LeaseSupport lease_support,
-                          absl::FunctionRef<void()> fetch_blobs);
+                          const git::ObjectId& commit, const SparseState& sparse,
+                          LeaseSupport lease_support, SubmoduleBlobFetcher fetch_blobs);
 
 // Does nothing unless an intent log exists. The caller holds the workspace lock.
 void complete_interrupted_checkout(LocalRepository& repository, ObjectFetcher& fetcher);
