@@ -49,6 +49,20 @@ which an older voter ignores. For a submit that fails, the record of landed comm
 
 Rejected: checking every push. A nonce of `weir` is the same in all copies, so its refusals are exact already. Calling every failure of stock Git unknown would hide the cause of each plain refusal.
 
-Still called refused: a copy that fails on a node that has not applied the first one, and one through an edge of 0.4.0 or earlier. The cost is the same scan for a failed push whose old value is stale.
+Still called refused: a copy through an edge of 0.4.0 or earlier. The cost is the same scan for a failed push whose old value is stale.
 
 Tests: `resent-push-through-edge-is-rejected.sh`, `resent-push-without-quorum-is-rejected.sh`, `resent-submit-without-quorum-is-rejected.sh`.
+
+## On a node that lacks the first copy
+
+Known from the journal, and then reproduced. A load balancer gave the second copy to a voter that had been paused during the first, and that reached no quorum. Its state had no such change, so Git printed `remote rejected`.
+
+A push takes a read barrier before its checks, and after that the state has each copy that was committed before. So only the failure of that barrier is in doubt. For a push that Git may have resent, `read_refs_for_push` now reports it
+as "may or may not have taken effect", with the cause. That covers submits and pushes through an edge too.
+
+By reading, the failures before that barrier are HTTP statuses or side band errors, for which Git prints no rejection: a token's barrier, an edge that finds no voter, and a full queue.
+A first copy that is still on its way can land after the second was refused. That is the known issue of late writes behind such a proxy.
+
+**Cost.** Stock Git is told to fetch, where it got a definite refusal, if the quorum is lost between the ref listing and the push. A node cannot tell that request from a resent one. `weir` is not affected.
+
+**Test.** `resent-push-on-lagging-voter-is-rejected.sh`, which fails on 11c93507.

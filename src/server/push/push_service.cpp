@@ -270,9 +270,7 @@ class Push {
   int outdated_check_count_ = 0;
 };
 
-}  // namespace
-
-RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request) {
+RefSnapshot read_refs_with_spooling(Repository& repository, const PushRequest& request) {
   if (!request.spool_pack) {
     return repository.read_refs();
   }
@@ -288,6 +286,21 @@ RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& reques
   }
   request.spool_pack();
   return repository.read_refs(replication::kDefaultTimeout - kSpoolDelay);
+}
+
+}  // namespace
+
+RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request) {
+  try {
+    return read_refs_with_spooling(repository, request);
+  } catch (const Error& error) {
+    // A repetition adds the same text to each failure of its own.
+    if (request.may_be_resent && !request.is_repeated &&
+        error.get_code() == ErrorCode::unavailable) {
+      throw UnknownPushOutcome(error.what());
+    }
+    throw;
+  }
 }
 
 PushService::PushService(const SegmentReplicator& replicator, const DiskSpace& disk,

@@ -15,7 +15,8 @@ struct PushRequest {
   std::vector<replication::RefUpdate> updates;  // The service sets each peeled_value.
   bool is_atomic = false;
   replication::PushIdentity identity;
-  bool is_repeated = false;  // Another copy with this identity may have been executed.
+  bool is_repeated = false;    // Another copy with this identity may have been executed.
+  bool may_be_resent = false;  // Git may have sent a copy before, with another identity or none.
   std::string author;
   bool is_administrator = false;
   bool overrides_protection = false;  // Only for an administrator's restoration of a ref.
@@ -31,7 +32,9 @@ struct PushRequest {
 };
 
 // As Repository::read_refs(). A client gets keepalives only once its whole request is received, so
-// the pack is spooled if the barrier is slow or the push has to wait for a sweep.
+// the pack is spooled if the barrier is slow or the push has to wait for a sweep. If the barrier
+// fails and `request.may_be_resent`, it throws UnknownPushOutcome: this node's state may lack an
+// earlier copy that has taken effect.
 RefSnapshot read_refs_for_push(Repository& repository, const PushRequest& request);
 
 // Thrown when a transaction of the push may have been submitted and no result came: it may or may

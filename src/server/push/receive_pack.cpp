@@ -191,6 +191,7 @@ void receive_push(const ReceivePackRouteParts& parts, const std::shared_ptr<Subm
   try {
     ReadAheadSource pack(reader, parts.replica.get_options().data_directory, parts.disk);
     PushRequest push = make_push_request(commands, request, reporter);
+    push.may_be_resent = may_be_resent;
     response.may_have_effect = push.is_repeated || !commands.has_pack();
     if (commands.has_pack()) {
       attach_pack(push, pack, request.is_administrator, reporter, response);
