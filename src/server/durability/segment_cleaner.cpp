@@ -179,10 +179,29 @@ std::optional<std::set<SegmentId>> SegmentCleaner::find_borrowed_segments(
       Silence& silence =
           silences_.try_emplace(members[index].name, Silence{now, now}).first->second;
       silence = {now - silence.last > kMaxQueryGap ? now : silence.first, now};
-      has_silent_reader = has_silent_reader || now < silence.first + grace_period;
+      has_silent_reader =
+          has_silent_reader || now < get_grace_start(members[index].name, silence) + grace_period;
     }
   }
   return has_silent_reader ? std::nullopt : std::optional(borrowed_ids);
+}
+
+void SegmentCleaner::record_drain_notice(const std::string& member_name, Clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  drain_notice_times_[member_name] = now;
+}
+
+Clock::time_point SegmentCleaner::get_grace_start(const std::string& member_name,
+                                                  const Silence& silence) const {
+  if (!disk_.has_free_space()) {
+    return silence.first;
+  }
+  const std::scoped_lock lock(mutex_);
+  const auto notice = drain_notice_times_.find(member_name);
+  return notice == drain_notice_times_.end()
+             ? silence.first
+             : std::clamp<Clock::time_point>(notice->second, silence.first,
+                                             silence.first + kMaxBorrowDuration);
 }
 
 void SegmentCleaner::remove_files(Repository& repository, std::span<const SegmentId> ids,

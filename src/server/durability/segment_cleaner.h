@@ -13,6 +13,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "server/durability/incarnation.h"
@@ -23,7 +24,7 @@
 
 namespace weir::server {
 
-// Only get_unreferenced_bytes() is thread-safe.
+// Only get_unreferenced_bytes() and record_drain_notice() are thread-safe.
 class SegmentCleaner {
  public:
   // The arguments must outlive the cleaner.
@@ -35,6 +36,9 @@ class SegmentCleaner {
 
   // The size of the files outside the catalogs, as of the last call.
   uint64_t get_unreferenced_bytes() const { return unreferenced_bytes_; }
+
+  // The member answers no query, but still had requests in progress at `now`.
+  void record_drain_notice(const std::string& member_name, Clock::time_point now);
 
  private:
   struct UnreferencedFile {
@@ -62,6 +66,8 @@ class SegmentCleaner {
   // Returns nullopt if a member that does not answer may still borrow any of `ids`.
   std::optional<std::set<storage::SegmentId>> find_borrowed_segments(
       Repository& repository, std::span<const storage::SegmentId> ids, Clock::time_point now);
+  // From when the grace period counts for a member that has not answered since `silence.first`.
+  Clock::time_point get_grace_start(const std::string& member_name, const Silence& silence) const;
   // Takes the files out of `due_ids` whose removal would revoke a receipt that is still needed, in
   // any repository. Each file is postponed only for a limited time.
   void postpone_revocations(RepositoryProgress& progress, std::vector<storage::SegmentId>& due_ids,
@@ -76,6 +82,8 @@ class SegmentCleaner {
   std::map<replication::RepositoryId, RepositoryProgress> progress_;
   std::map<std::string, Silence> silences_;  // By member name.
   std::atomic<uint64_t> unreferenced_bytes_ = 0;
+  mutable std::mutex mutex_;                                     // Guards `drain_notice_times_`.
+  std::map<std::string, Clock::time_point> drain_notice_times_;  // By member name.
 };
 
 }  // namespace weir::server

@@ -9,6 +9,7 @@
 #include "server/admin/repository_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
+#include "server/durability/drain_notifier.h"
 #include "server/durability/segment_routes.h"
 #include "server/edge/range_routes.h"
 #include "server/large_files/routes.h"
@@ -177,7 +178,13 @@ void Node::drain_requests() {
     // Its responses describe an abandoned history, and must not delay the restart for long.
     server_->stop(get_deadline_after(config_.drain_timeout));
   } else {
-    server_->drain_connections(config_.drain_timeout, [&] { extend_stop_timeout(kExitTimeout); });
+    std::optional<DrainNotifier> notifier;
+    server_->drain_connections(config_.drain_timeout, [&] {
+      extend_stop_timeout(kExitTimeout);
+      if (!notifier) {
+        notifier.emplace(peers_);
+      }
+    });
     server_->stop(Clock::now());
   }
   if (recovery_point_) {
@@ -227,6 +234,7 @@ void Node::register_routes() {
   forwarder_.register_routes(router_, repositories_);
   register_probe_routes(router_, readiness_, metrics_);
   register_segment_routes(router_, repositories_, receiver_);
+  register_drain_route(router_, replica_, cleaner_);
   register_upload_pack_routes(router_, {repositories_, admission_, edge_cache_.get()});
   register_native_routes(router_, repositories_, admission_, slice_caches_);
   register_receive_pack_routes(
