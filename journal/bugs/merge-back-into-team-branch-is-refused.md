@@ -19,6 +19,13 @@ In all five, team had reverted a commit that main still had as a copy. In four, 
 **Still open.** If the target has both a revert and another edit in one file, Git's merge of lines undoes the revert, and the submit lands, as in 0.4.0. The earlier rule refused that, along with the ordinary merges.
 Telling them apart needs a merge of contents, which the server does not have. `second-replay-undoes-revert-in-edited-file.sh` shows it.
 
+**A failed attempt at that.** A build counted a file as reverted if any commit of the target had changed it back to the version of the copy's parent, and not only if the tip has that version. The script passed. Two variants of it did not:
+
+- team had edited another line too, and the merge's author kept the revert by hand. That correct merge lands today, and the build refused it.
+- main made its other edit before the revert, so no commit had the parent's version. The revert was undone as before.
+
+So the rule refuses legitimate work and still misses one of the two orders. It was not kept.
+
 **Cost.** Two tree comparisons for each commit with a sibling on the target. If a file was reverted, one more for each new commit. Not measured.
 
 **Tests:** `merge-of-main-into-landed-team-branch-is-refused.sh`, `test_team_branch_merges_its_replayed_commits_back`, `test_edit_on_top_of_a_copy_does_not_undo_a_revert`.

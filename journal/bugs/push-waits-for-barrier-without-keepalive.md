@@ -16,7 +16,10 @@ after the barrier, so no check has changed. A submit's first barrier had the sam
 Rejected: verifying against the local state first. A node that lags would refuse a pack whose bases it has not applied yet, and could not read the pack again.
 
 Not covered: the barrier that checks a token, when the node has had none for seconds. A node does not spool the body of an unauthenticated request.
-A model that had not written the code reproduced that: `push-after-slow-hook-gets-no-keepalive.sh` is expected to fail. Release 0.4.0 fails it too. No fix was tried.
+A model that had not written the code reproduced that: `push-after-slow-hook-gets-no-keepalive.sh` is expected to fail. Release 0.4.0 fails it too.
+
+An attempt that was not kept admitted a push on a state of any age, and left the decision to `confirm_push_token`. The script passed, also with 3 MB. Through an edge the proxy still closed the push.
+And a keepalive needs status 200. By reading, a node that is cut off would then send that to a revoked token, and spool up to 1 GiB for it, for as long as the partition lasts. The promise for revocations matters more than one repeated push.
 
 Cost: such a push is written to disk twice. Other pushes take no further barrier.
 

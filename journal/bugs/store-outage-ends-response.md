@@ -18,3 +18,11 @@ and the queue parks as many waiters as it has slots.
 **Cost.** Parked packs keep their buffers, and the files of their snapshot, for up to a day.
 
 **Tests:** `test_a_begun_pack_outlasts_the_timeout_of_other_requests`, `test_only_a_long_outage_ends_a_response_and_the_error_says_so`.
+
+## Before the first byte of an edge's pack
+
+Known from reading, and then reproduced with `admission.outage_timeout = '2s'` and an outage of 12 s. A clone had one local and three evicted files. From the voter it began, waited and succeeded. From an edge it failed with the timeout's error,
+because an edge fetches the blocks that it lacks before it sends a byte of the pack.
+
+It stays, as a limit that the manual states: no pack had begun, and a voter does the same if the first object is evicted. Skipping that fetch in an outage would let every pack begin, since commits are local.
+By reading, an edge would then refuse no new fetch in a long outage, and would cut the packs beyond the parking limit instead.
