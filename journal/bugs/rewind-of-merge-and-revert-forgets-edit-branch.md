@@ -1,13 +1,19 @@
-# A rewind of a squash and its revert does not protect the edit branch again (open)
+# A rewind of a squash and its revert did not protect the edit branch again
 
 Found by a model that had not written the code, comparing the lock model with the manual.
 
-**How it shows.** An edit branch lands as a squash or a replay, and is reverted. One force-push or restoration drops both commits. The branch is unmerged again, and a lock is granted without its edit.
-Two separate rewinds, or a true merge, protect it. The trunk has the same bytes before and after, and nothing is lost.
+**How it showed.** An edit branch landed as a squash or a replay, and was reverted. One force-push or restoration dropped both commits. The branch was unmerged again, and a lock was granted without its edit.
+Two separate rewinds, or a true merge, protected it.
 
-**Cause.** `record_unmerged_edits` brings a branch back only if the old trunk included its version, which it does not after the revert. The model has the same condition, so its tests agree.
+**Cause.** `record_unmerged_edits` brought a branch back only if the old trunk included its version, which it does not after the revert. The model had the same condition, so its tests agreed.
 
-**Not fixed.** Dropping the condition is one line. By reading, a rewrite of the trunk that keeps the squash and the revert under new ids would then bring back each such branch,
-which is [the bug](rewind-after-revert-revives-edit-branch.md) that the rule was last changed for. Telling them apart needs a walk of the new commits. Neither was tried.
+**Fix.** The branch also counts again if no commit of the new trunk has made its version. The trunk then has neither the edit nor a decision against it. The other conditions stay: the update drops the merging commit,
+the branch still has that version, and that is newer than the trunk's. The model has the new rule.
 
-**Test.** `rewind-of-merge-and-revert-forgets-edit-branch.sh`, which is expected to fail.
+**Rejected.** Dropping the condition. A rewrite of the trunk that keeps the squash and the revert under new ids would bring back each such branch, which is [the bug](rewind-after-revert-revives-edit-branch.md) that the rule was last changed for.
+
+**Limit.** The history index lists added blobs, so it cannot show whether the new trunk keeps a copy of a deletion. A branch that deleted the file therefore stays ended, as the manual says. It has no content that could be lost.
+
+**Cost.** Such a rewind walks the trunk's commits since the fork point once more for each reverted branch. Not measured.
+
+**Tests.** `rewind-of-merge-and-revert-forgets-edit-branch.sh` and `test_force_push_protects_a_reverted_branch_only_if_it_drops_the_squash`, which fail on 11c93507. `test_lock_model.py` passed with 24 seeds.

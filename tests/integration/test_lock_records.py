@@ -80,6 +80,26 @@ def test_rewind_that_keeps_a_squash_and_its_revert_protects_no_branch(
     bob.run_weir("lock", HERO)
 
 
+@pytest.mark.parametrize("keeps_commits", [False, True])
+def test_force_push_protects_a_reverted_branch_only_if_it_drops_the_squash(
+    alice, bob, run_admin, keeps_commits
+):
+    run_admin("ref", "unprotect", "HEAD")
+    merge_edit_branch(alice, bob, "squash")
+    bob.clone.commit_files({HERO: "v1"})
+    bob.push()
+    bob.clone.run("reset", "-q", "--hard", "HEAD~2")
+    bob.clone.commit_files({"src/main.c": "v3"})
+    if keeps_commits:
+        bob.clone.run("cherry-pick", "origin/main~", "origin/main")
+    bob.push("--force")
+    bob.switch("main")
+    if keeps_commits:
+        bob.run_weir("lock", HERO)
+    else:
+        assert "on branch art" in bob.get_weir_error("lock", HERO)
+
+
 def test_rewind_of_a_rewritten_merge_protects_the_branch_again(alice, bob, run_admin):
     run_admin("ref", "unprotect", "HEAD")
     merge_edit_branch(alice, bob, "squash")

@@ -276,7 +276,11 @@ class LockModel:
             ref
             for ref in self.list_dropped_merges(update, path)
             if update.tip
-            and includes_version([self.last_tips[TRUNK]], [self.refs[ref]], path)
+            and (
+                includes_version([self.last_tips[TRUNK]], [self.refs[ref]], path)
+                or self.refs[ref].files[path]
+                not in {None, *list_edits([update.tip], [self.refs[ref]], path)}
+            )
             and includes_version([self.refs[ref]], [update.tip], path)
             and not includes_version([update.tip], [self.refs[ref]], path)
         }

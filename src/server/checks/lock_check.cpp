@@ -592,8 +592,11 @@ void LockCheck::record_unmerged_edits(CheckedUpdate& checked) {
         merged_edits_.push_back(make_record_change(scope_, path, update.name));
         merged_edits_.back().add_obsolete_branches(branch.name());
       }
-      erase_paths(paths,
-                  comparison_.list_missing_paths(MergeSide::from_stored({old_tip}), side, paths));
+      // A revert stands if the update keeps a copy of the reverted edit, as a rewrite does.
+      PathSet reverted_paths =
+          comparison_.list_missing_paths(MergeSide::from_stored({old_tip}), side, paths);
+      erase_paths(reverted_paths, comparison_.list_uncopied_paths(result, side, reverted_paths));
+      erase_paths(paths, reverted_paths);
       erase_paths(paths, comparison_.list_missing_paths(side, result, paths));
       for (const std::string& path : paths) {
         locked_edits_.push_back(make_record_change(scope_, path, update.name));

@@ -129,6 +129,19 @@ PathSet VersionComparison::list_missing_paths(const MergeSide& ours, const Merge
   return paths;
 }
 
+PathSet VersionComparison::list_uncopied_paths(const MergeSide& ours, const MergeSide& theirs,
+                                               const PathSet& paths) const {
+  const VersionMap versions = read_versions(theirs.tips, paths);
+  const PathSet copied_paths = list_made_paths(ours, theirs, versions);
+  PathSet uncopied_paths;
+  for (const auto& [path, version] : versions) {
+    if (version && !copied_paths.contains(path)) {
+      uncopied_paths.insert(path);
+    }
+  }
+  return uncopied_paths;
+}
+
 PathSet VersionComparison::list_made_paths(const MergeSide& side, const MergeSide& other,
                                            const VersionMap& versions) const {
   std::vector<git::ObjectId> blobs;

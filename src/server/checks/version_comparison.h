@@ -52,6 +52,11 @@ class VersionComparison {
   PathSet list_missing_paths(const MergeSide& ours, const MergeSide& theirs,
                              const PathSet& paths) const;
 
+  // Those of `paths` that are files in `theirs`, which has one tip, and whose content no commit has
+  // made that `ours` has and `theirs` lacks.
+  PathSet list_uncopied_paths(const MergeSide& ours, const MergeSide& theirs,
+                              const PathSet& paths) const;
+
  private:
   // The paths of `versions` whose content is made by a commit that `side` has and `other` lacks.
   PathSet list_made_paths(const MergeSide& side, const MergeSide& other,

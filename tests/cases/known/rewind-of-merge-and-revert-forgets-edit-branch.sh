@@ -1,5 +1,4 @@
 #!/bin/bash
-# Known issue: an edit branch counts again only if the trunk had its version just before the rewind.
 # Promise: a force-push or a restoration that undoes the merge of an edit branch protects that branch again.
 # Trigger: ada's edit branch art is submitted to main as a replay, and reverted. One restoration drops the replay and the revert.
 # Expected: bob is refused the lock, since art is unmerged again. Failure: it is granted.
