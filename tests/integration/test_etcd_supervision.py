@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import shutil
 import signal
 import socket
@@ -10,15 +9,11 @@ import socket
 import pytest
 from support.http import send_request
 from support.packs import push_change
-from support.voters import delete_markers, read_ref, wait_for_log_line
+from support.voters import delete_markers, get_etcd_port, read_ref, wait_for_log_line
 from support.waiting import wait_until
 
 REF = "refs/heads/main"
 REPLACEMENT_MESSAGE = "joining etcd as a new member"
-
-
-def get_etcd_port(node):
-    return int(re.search(r"^client_port = (\d+)", node.config.read_text(), re.MULTILINE)[1])
 
 
 @pytest.mark.parametrize("has_marker", [True, False], ids=["restart", "reboot"])

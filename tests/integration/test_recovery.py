@@ -2,15 +2,18 @@
 
 import random
 import shutil
+import socket
+import subprocess
 import time
 
 import pytest
 from support import run_weir, wait_until
 from support.packs import ZERO_ID, encode_pack, encode_push, make_change, post_push, push_change
 from support.programs import find_program, is_sanitized, make_clock_environment, run_command
+from support.programs import make_environment
 from support.voters import delete_markers, fail_segment_writes, read_ref, replace_data_directory
 from support.voters import copy_data_directory, find_leader, get_membership_file
-from support.voters import delete_position_file, start_new_voter, wait_for_log_line
+from support.voters import delete_position_file, get_etcd_port, start_new_voter, wait_for_log_line
 
 MAIN = "refs/heads/main"
 MEBIBYTE = 1 << 20
@@ -239,6 +242,14 @@ def start_old_voters(voters):
         node.start(wait=False)
     for node, offset in zip(voters, offsets):
         wait_for_log_line(node, "serves as voter", offset)
+
+
+def start_without_etcd(voter):
+    """Starts `voter`, whose etcd port the caller has bound."""
+    offset = voter.log.stat().st_size
+    voter.start(wait=False)
+    for text in ("serves as voter", "Address already in use"):
+        wait_for_log_line(voter, text, offset)
 
 
 def check_push_is_refused(node, name):
@@ -702,6 +713,79 @@ def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, t
     others[0].start()
 
     assert wait_until(lambda: read_ref(others[0], name, MAIN), "the voter is current") == tip
+
+
+@pytest.mark.parametrize("evidence", ["membership file", "third voter"])
+def test_an_outdated_membership_stops_no_voter_that_was_added_later(
+    start_cluster, tmp_path, evidence
+):
+    """The survivor's stored state trails its log, and lists no other voter."""
+    cluster = start_cluster()
+    (survivor, restored, third), name = cluster.voters, cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_for_replication(survivor)
+    recover_first_voter(cluster)
+    image = shutil.copytree(restored.data_dir, tmp_path / "image")
+    record = get_membership_file(restored)
+    old_record = record.read_bytes() if record.exists() else b""
+    survivor.start()
+    outdated_image = copy_data_directory(survivor, tmp_path / "outdated")
+    for node in (restored, third):
+        assert add_former_voter(survivor, node).returncode == 0
+    wait_until(lambda: record.exists() and record.read_bytes() != old_record, "a new record")
+    for node in cluster.voters:
+        node.stop()
+    shutil.rmtree(survivor.data_dir / "state")
+    shutil.copytree(outdated_image / "state", survivor.data_dir / "state")
+    replace_data_directory(restored, image)
+    delete_markers(cluster)
+
+    # With its etcd port in use, a voter answers the others, but does not survey them.
+    with socket.create_server(("127.0.0.1", get_etcd_port(survivor))):
+        start_without_etcd(survivor)
+        if evidence == "third voter":
+            record.unlink()
+            offset = third.log.stat().st_size
+            third.start(wait=False)
+            wait_for_log_line(third, "serves as voter", offset)
+            wait_for_log_line(third, "every voter must report its log position", offset)
+        restored.start(wait=False)
+        wait_for_log_line(restored, "was from before a recovery, and has been renamed")
+    if evidence == "membership file":
+        third.start(wait=False)
+
+    restored.wait_until_ready()
+    assert wait_until(lambda: read_ref(restored, name, MAIN), "the voter is current") == tip
+
+
+def test_the_marker_of_an_earlier_history_blocks_no_recovered_voter(start_cluster):
+    """The survivor reboots after `member add`, and before the added voter has an etcd member."""
+    cluster = start_cluster()
+    (survivor, added, _), name = cluster.voters, cluster.create_repository()
+    for index in range(20):  # The marker's commit index must pass that of the new history.
+        tip = push_change(cluster.get_url(name), f"refs/heads/{index}", b"%d" % index)[0].id
+    wait_for_replication(survivor)
+    recover_first_voter(cluster)
+    markers = set((cluster.directory / "runtime").glob("*.marker"))
+    survivor.start()
+    shutil.rmtree(added.data_dir / "etcd")
+    with socket.create_server(("127.0.0.1", get_etcd_port(added))):
+        start_without_etcd(added)
+        command = [find_program("weir"), "admin", "--url", survivor.url, "member", "add", added.url]
+        with subprocess.Popen(command, env=make_environment()) as process:
+            try:
+                record = get_membership_file(survivor)
+                wait_until(lambda: record.read_bytes().count(added.url.encode()) == 2, "a record")
+            finally:
+                process.kill()
+        survivor.kill()
+        [marker] = set((cluster.directory / "runtime").glob("*.marker")) - markers
+        marker.unlink()
+
+    survivor.start()
+
+    added.wait_until_ready()
+    assert wait_until(lambda: read_ref(added, name, "refs/heads/19"), "the voter is current") == tip
 
 
 def test_going_on_with_the_old_cluster(start_cluster):

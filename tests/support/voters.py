@@ -83,6 +83,11 @@ def delete_markers(cluster: Cluster) -> None:
     shutil.rmtree((cluster.directory / "runtime").rename(cluster.directory / "runtime.deleted"))
 
 
+def get_etcd_port(node: Node) -> int:
+    [port] = re.findall(r"^client_port = (\d+)", node.config.read_text(), re.MULTILINE)
+    return int(port)
+
+
 def get_membership_file(node: Node) -> Path:
     return node.config.with_name(node.config.name + ".membership")
 

@@ -166,6 +166,7 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     const std::scoped_lock suspicion_lock(mutex_);
     controller_.suspect_disk();
   }
+  discard_marker_of_earlier_history();
   if (survey.silent_voter_names.empty() &&
       std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
     const auto is_empty = [](const VoterReport& report) { return report.position.index == 0; };
@@ -240,6 +241,20 @@ VoterSurvey EtcdSupervisor::survey_voters(const std::stop_token& stop_token) {
       });
   survey.majority = get_majority(voter_count);
   return survey;
+}
+
+// The marker outlives the etcd directory, which the operator deletes after a recovery. Its commit
+// index would then show the other voters a loss of entries that their history never had.
+void EtcdSupervisor::discard_marker_of_earlier_history() {
+  if (get_membership(*applied_state_.get()).version == 0 || position_file_.has_later_history() ||
+      history_fence_.read_log_recovery_number() >= count_recoveries(membership_)) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!controller_.get_report().has_log && marker_file_.read()) {
+    marker_file_.remove();
+    controller_.begin(wal_reader_->refresh(), std::nullopt, /*has_applied_entries=*/true);
+  }
 }
 
 bool EtcdSupervisor::has_log_of_other_cluster(const VoterSurvey& survey,

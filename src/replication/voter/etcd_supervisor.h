@@ -60,6 +60,7 @@ class EtcdSupervisor {
   // Returns nullopt if the member may not start yet.
   std::optional<EtcdBootstrap> try_rejoin(const std::stop_token& stop_token);
   VoterSurvey survey_voters(const std::stop_token& stop_token);
+  void discard_marker_of_earlier_history();
   // For a state without a membership, which does not show the log's history: whether a voter of the
   // recovered cluster has a log of another etcd cluster. Throws unless each of `survey.reports`
   // answers.

@@ -5,6 +5,7 @@
 #include "replication/etcd/etcd_process.h"
 #include "replication/etcd/workarounds/wal_reader.h"
 #include "replication/model/history.h"
+#include "replication/rejoin/membership_file.h"
 #include "util/text.h"
 #include "util/threads.h"
 
@@ -25,6 +26,16 @@ bool is_successor(const Membership& membership, const Membership& own) {
          std::ranges::any_of(membership.list_voters(), [&](const Member& voter) {
            return std::ranges::count(own_voters, voter.url, &Member::url) > 0;
          });
+}
+
+// Returns nullopt if the membership file is absent or unreadable.
+std::optional<Membership> read_recorded_membership(const ReplicaOptions& options) {
+  try {
+    const std::optional<MembershipRecord> record = MembershipFile(options).read();
+    return record ? std::optional(record->membership) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace
@@ -48,7 +59,12 @@ void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
   const Membership own = get_membership(*applied_state_.get());
   std::vector<Member> voters = own.list_voters();
   std::erase_if(voters, [&](const Member& voter) { return voter.name == options_.self.name; });
-  for (const std::optional<VoterStatus>& status : peers_.read_statuses(voters, stop_token)) {
+  std::vector<std::optional<VoterStatus>> statuses = peers_.read_statuses(voters, stop_token);
+  // After a crash, a voter's stored membership may be from before this voter was added.
+  std::ranges::sort(statuses, std::greater{}, [](const std::optional<VoterStatus>& status) {
+    return status ? status->membership.version : 0;
+  });
+  for (const std::optional<VoterStatus>& status : statuses) {
     if (!status) {
       continue;
     }
@@ -123,6 +139,11 @@ void HistoryFence::inspect_membership(const Membership& membership, std::string_
   const bool has_members = !without_replaced_voters.members.empty();
   if (has_members) {
     peers_.learn_membership(without_replaced_voters);
+  }
+  // The file may show that this voter was added to that history after `membership`.
+  if (const std::optional<Membership> recorded = read_recorded_membership(options_);
+      has_members && recorded && count_recoveries(*recorded) == count_recoveries(membership)) {
+    peers_.learn_membership(*recorded);
   }
   const Membership latest = peers_.get_membership();
   const Member* listed = latest.find_member(options_.self.name);
