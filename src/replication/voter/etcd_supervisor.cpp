@@ -101,6 +101,9 @@ void EtcdSupervisor::run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     try {
       if (!has_begun) {
+        // A later history can look like damage, after which begin_rejoin() ends the member's trust.
+        // The fence would then let a replacement discard what this voter has accepted.
+        history_fence_.inspect_announced_membership();
         begin_rejoin();
         has_begun = true;
         history_fence_.inspect_voters(stop_token);

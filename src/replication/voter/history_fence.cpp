@@ -53,9 +53,13 @@ HistoryFence::HistoryFence(const ReplicaOptions& options, const AppliedState& ap
       evidence_(read_file_if_exists(marker_path_)),
       suspension_(read_file_if_exists(suspension_path_)) {}
 
-void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
-  // A voter whose state lists no other hears of a recovery only in this way.
+// A voter whose state lists no other hears of a recovery only in this way.
+void HistoryFence::inspect_announced_membership() {
   inspect_membership(peers_.get_membership(), "an announced membership");
+}
+
+void HistoryFence::inspect_voters(const std::stop_token& stop_token) {
+  inspect_announced_membership();
   const Membership own = get_membership(*applied_state_.get());
   std::vector<Member> voters = own.list_voters();
   std::erase_if(voters, [&](const Member& voter) { return voter.name == options_.self.name; });

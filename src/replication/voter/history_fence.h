@@ -31,6 +31,8 @@ class HistoryFence {
   HistoryFence(const ReplicaOptions& options, const AppliedState& applied_state, VoterClient& peers,
                std::function<bool()> is_trusted, std::function<uint64_t()> get_cluster_id);
 
+  // Passes the newest known membership to inspect_membership().
+  void inspect_announced_membership();
   // Passes the newest known membership, and that of each other voter that answers, to
   // inspect_membership().
   void inspect_voters(const std::stop_token& stop_token);
