@@ -17,3 +17,6 @@ now asks each for its record, and stores the latest of its history in its own fi
 Asking at every start was rejected: the record of one voter that had forked could then stop healthy ones. A voter of 0.4.0 lacks the route, and is skipped. The cost is one call to each voter for each survey of such a start.
 
 **Tests:** the case `lagging-voter-serves-rolled-back-log`, and `test_the_position_file_of_one_voter_stops_all_voters`.
+
+The second part of `test_the_position_file_of_one_voter_stops_all_voters` first restarted only the two other voters, and timed out once under load. One of them had been lagging, had never started its member, and so rightly waited for the third.
+The test now deletes the original record and restarts all three, so that only the copies can stop them.

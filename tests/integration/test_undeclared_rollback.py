@@ -98,12 +98,14 @@ def test_the_position_file_of_one_voter_stops_all_voters(start_cluster, tmp_path
         wait_for_log_line(node, "the log was rolled back: it lacks entry")
     assert not any(node.is_ready() for node in cluster.voters)
     stop_voters(cluster)
+    # Only the others' copies remain. The witness must run too: a voter that was lagging has no
+    # marker, and waits for the reports of all.
+    delete_position_file(witness)
     offsets = [node.log.stat().st_size for node in others]
-    for node in others:
-        node.start(wait=False)
+    start_voters(cluster)
     for node, offset in zip(others, offsets):
         wait_for_log_line(node, "the log was rolled back: it lacks entry", offset)
-    assert not any(node.is_ready() for node in others)
+    assert not any(node.is_ready() for node in cluster.voters)
 
 
 def test_a_new_cluster_keeps_the_position_record_of_the_earlier_one(start_cluster, tmp_path):
@@ -128,6 +130,52 @@ def test_a_new_cluster_keeps_the_position_record_of_the_earlier_one(start_cluste
         wait_for_log_line(voter, "the log was rolled back: it lacks entry", offset)
         assert not voter.is_ready()
         voter.stop()
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_voters_use_data_that_appears_after_their_start(start_cluster, tmp_path, is_stopped):
+    """A rename stands for the late mount of each data volume."""
+    cluster = start_cluster(voters=3)
+    name = cluster.create_repository()
+    tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
+    wait_until(
+        lambda: all(read_ref(node, name, MAIN) == tip for node in cluster.voters),
+        "every voter has the push",
+    )
+    stop_voters(cluster)
+    start_voters(cluster)  # RocksDB writes a table file when it opens the state.
+    for node in cluster.voters:
+        node.wait_until_ready()
+    stop_voters(cluster)
+    for node in cluster.voters:
+        assert list(node.data_dir.glob("state/*.sst"))
+        node.data_dir.rename(tmp_path / node.name)
+    delete_markers(cluster)
+    offsets = [node.log.stat().st_size for node in cluster.voters]
+    start_voters(cluster)
+    for node, offset in zip(cluster.voters, offsets):
+        wait_for_log_line(node, "serves as voter", offset)
+        wait_for_log_line(node, "is mounted, or restore it", offset)
+
+    for node in cluster.voters:
+        node.pause()
+    offsets = [node.log.stat().st_size for node in cluster.voters]
+    for node in cluster.voters:
+        node.data_dir.rename(tmp_path / f"{node.name}.hidden")
+        (tmp_path / node.name).rename(node.data_dir)
+    for node in cluster.voters:
+        node.resume()
+    if is_stopped:
+        stop_voters(cluster)
+        start_voters(cluster)
+    else:
+        for node, offset in zip(cluster.voters, offsets):
+            wait_for_log_line(node, "serves as voter", offset)
+
+    for node in cluster.voters:
+        node.wait_until_ready()
+        assert wait_until(lambda: read_ref(node, name, MAIN), "the voter is current") == tip
+        assert not (node.data_dir / "state.damaged").exists()
 
 
 @pytest.mark.parametrize("is_third_ahead", [False, True])

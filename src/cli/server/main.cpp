@@ -11,6 +11,7 @@
 #include "cli/server/init_cluster.h"
 #include "cli/server/recover.h"
 #include "cli/server/setup/administrator_token.h"
+#include "server/node/late_mount_detector.h"
 #include "server/node/node.h"
 #include "util/memory_limit.h"
 #include "util/stop_signal.h"
@@ -46,7 +47,9 @@ void run_node(const Path& config_path) {
   start_tbb_workers();
   while (!wait_for_stop_signal(Milliseconds(0))) {
     server::Node node(config);
-    while (!node.has_left_history() && !wait_for_stop_signal(kHistoryPollInterval)) {
+    server::LateMountDetector mount_detector(node);
+    while (!node.has_left_history() && !mount_detector.detect_mount() &&
+           !wait_for_stop_signal(kHistoryPollInterval)) {
     }
     node.drain_requests();
   }

@@ -1,5 +1,6 @@
 #include "replication/state/state_store.h"
 
+#include <fcntl.h>
 #include <rocksdb/db.h>
 #include <rocksdb/write_batch.h>
 #include <spdlog/spdlog.h>
@@ -44,7 +45,16 @@ class InfoLogger final : public rocksdb::Logger {
   }
 };
 
-std::unique_ptr<rocksdb::DB> open_database(const Path& directory) {
+// RocksDB lists its directory by path, and deletes the table files that it does not know. If a file
+// system is mounted over the data directory, those are another database's. So it gets a path that
+// keeps naming the open directory, unless /proc is unavailable.
+Path get_stable_path(const File& directory_file) {
+  const Path path = fmt::format("/proc/self/fd/{}", directory_file.get_descriptor());
+  std::error_code ignored;
+  return std::filesystem::is_directory(path, ignored) ? path : directory_file.get_path();
+}
+
+std::unique_ptr<rocksdb::DB> open_database(const File& directory_file) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.allow_fallocate = false;
@@ -52,7 +62,8 @@ std::unique_ptr<rocksdb::DB> open_database(const Path& directory) {
   options.info_log = std::make_shared<InfoLogger>();
   options.max_file_opening_threads = 1;
   rocksdb::DB* database = nullptr;
-  check_status(rocksdb::DB::Open(options, directory.string(), &database), directory);
+  check_status(rocksdb::DB::Open(options, get_stable_path(directory_file).string(), &database),
+               directory_file.get_path());
   return std::unique_ptr<rocksdb::DB>(database);
 }
 
@@ -86,7 +97,9 @@ State StateStore::load() {
 }
 
 void StateStore::open_and_read() {
-  std::unique_ptr<rocksdb::DB> database = open_database(directory_);
+  create_directories_durably(directory_);
+  directory_file_ = File::open(directory_, O_RDONLY | O_DIRECTORY);
+  std::unique_ptr<rocksdb::DB> database = open_database(*directory_file_);
   OrderedMap map;
   uint64_t checksum = 0;
   uint64_t expected_checksum = 0;

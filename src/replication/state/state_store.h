@@ -28,6 +28,7 @@ class StateStore {
   void open_and_read();
 
   const Path directory_;
+  std::optional<File> directory_file_;     // `database_` reaches its files through this descriptor.
   std::unique_ptr<rocksdb::DB> database_;  // Null until opened and after a failure.
   OrderedMap stored_map_;                  // The content of `database_`.
   uint64_t stored_checksum_ = 0;           // XOR of the checksums of the pairs in `stored_map_`.

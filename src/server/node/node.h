@@ -37,6 +37,9 @@ class Node {
   // See Replica::has_left_history(). The node must then be replaced by a new one.
   bool has_left_history() const { return replica_.has_left_history(); }
 
+  bool has_empty_state() const { return replica_.get_state()->get_position().sequence == 0; }
+  const File& get_directory_lock() const { return directory_lock_; }
+
  private:
   void register_routes();
   std::unique_ptr<TierAccess> make_tier_access();
