@@ -33,8 +33,6 @@ The three mutations were in one build, which I ran by hand with the script's opt
 
 ## Not resolved
 
-- `test_request_cost_runs_every_operation` exceeded its 180 s again, at a load average of up to 930. At about 300 the command took 101 s. I suspected the watchers'
-  niceness of 19, but it took as long with 0. The test is unchanged.
 - The suite's one unnamed error has no log, and I did not repeat the whole suite.
 
 ## A second check of two of these changes
@@ -54,3 +52,13 @@ The set-up needs an early copy on every voter, and a failed one is not repeated 
 Found by a model that read the tests for races; no run is known to have failed for it. Several set-ups waited for `under_replicated_bytes` to be 0 before they damaged or copied
 every voter's files. A voter counts a segment as missing only after it has applied the entry that adds it, so one that lags by an entry reports 0 without having the file.
 `Node.wait_for_replication` has the same condition, and also waits until each voter has applied the latest entry. The faults and the checks are unchanged.
+
+## Tests under pauses and overload
+
+A model ran about 450 server tests while their own test workers, servers and etcd members were paused at random, for up to 1.2 s, at a load average of about 200.
+
+| Test | Finding | Change |
+|---|---|---|
+| `test_a_restore_outlasts_failed_uploads`, once | The store had a restored segment under two rounds. A new leader begins a round, and the pauses exceeded the election timeout, so an election during the upload is the likely cause. The product allows that, and deletes the first object later | It and its neighbour count stored segments, and no longer keys |
+| `test_request_cost_runs_every_operation` | It had exceeded its 180 s several times, at load averages of 200 to 930; the niceness of its watchers made no difference. It does not hang. It starts three clusters and runs 176 commands in sequence, and took 191 to 256 s in three runs without pauses. In the two profiles, the 16 clones of 1,000 files took a third or more, and the rest was spread over all steps. It asserts no speed and injects no fault | Its command has 900 s in place of the 180 s meant for one command. A command that times out gets SIGTERM first, so a benchmark stops its servers |
+| `test_a_clone_of_a_clone_adds_a_voter_of_the_original`, once | Its `dev-cluster` ended during its start with no message, as a SIGTERM or SIGKILL would make it. Process ids wrapped every 12 s, so a signal for an ended process could reach it. No such sender was found in the product or the tests; other work shared the machine | Unchanged. The error now has the exit status |

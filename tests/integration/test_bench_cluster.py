@@ -73,7 +73,9 @@ def test_poll_creates_the_refs_and_polls_on_every_connection(cluster, repository
 def test_request_cost_runs_every_operation():
     command = [PROJECT_ROOT / "bench" / "run", "request-cost", "--git=git", "--divisor=10"]
     command += ["--dimensions=watchers", "--repetitions=1", "--pushes=2", "--runs=1"]
-    cases = {json.loads(line)["case"] for line in run_command(command).stdout.splitlines()}
+    # It starts three clusters and runs about 180 commands in sequence.
+    output = run_command(command, timeout_seconds=900).stdout
+    cases = {json.loads(line)["case"] for line in output.splitlines()}
     assert {"submit, watchers", "restart, watchers", "pushes beside 1200 watchers"} <= cases
 
 

@@ -218,7 +218,7 @@ class Cluster:
             )
         try:
             wait_until(lambda: manifest.exists() or process.poll() is not None, f"{manifest}")
-            assert manifest.exists(), f"dev-cluster failed\n{self.read_logs()}"
+            assert manifest.exists(), f"dev-cluster failed ({process.poll()})\n{self.read_logs()}"
         except BaseException:
             self.stop()
             raise

@@ -99,6 +99,7 @@ def run_command(
     env: Optional[Mapping[str, str]] = None,
     stdin: Union[str, bytes] = "",
     binary: bool = False,
+    timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
 ) -> subprocess.CompletedProcess:
     """Runs a command and captures its output, as text unless `binary` is set.
 
@@ -115,7 +116,7 @@ def run_command(
         stderr=subprocess.PIPE,
     ) as process:
         try:
-            outputs = process.communicate(content, timeout=COMMAND_TIMEOUT_SECONDS)
+            outputs = process.communicate(content, timeout=timeout_seconds)
         except BaseException:
             _stop_process(process)
             raise
