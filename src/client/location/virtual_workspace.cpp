@@ -197,6 +197,18 @@ Path VirtualWorkspace::find_git_directory() const {
               name, quote_text(work_tree.native()));
 }
 
+Path VirtualWorkspace::find_git_directory_from_outside() const {
+  try {
+    return find_git_directory();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::permission_denied ||
+        std::ranges::count(list_mounted(), *this) == 0) {
+      throw;
+    }
+    return get_outer_git_directory();
+  }
+}
+
 std::string VirtualWorkspace::format_git_file() const {
   return format_git_file_prefix(get_parent_link_name(name)) + name + '\n';
 }

@@ -50,6 +50,10 @@ struct VirtualWorkspace {
   // none. The workspace's own mount process must not call it while it serves.
   Path find_git_directory() const;
 
+  // The same, for a caller that does not enter `work_tree`. So it also returns that of a mount of
+  // another user or group, to which the kernel denies all access.
+  Path find_git_directory_from_outside() const;
+
   Path get_outer_git_directory() const { return work_tree.parent_path() / name; }
   Path get_inner_git_directory() const { return work_tree / name; }
   // The content of the .git file in the mount.

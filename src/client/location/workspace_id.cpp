@@ -106,7 +106,8 @@ std::string read_file_id(const Path& path) {
 std::string read_workspace_id(const Path& work_tree) {
   try {
     const std::optional<VirtualWorkspace> workspace = VirtualWorkspace::find_at(work_tree);
-    return read_file_id(workspace ? workspace->find_git_directory() : work_tree / ".git");
+    return read_file_id(workspace ? workspace->find_git_directory_from_outside()
+                                  : work_tree / ".git");
   } catch (const std::runtime_error&) {
     return {};
   }

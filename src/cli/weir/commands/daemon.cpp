@@ -95,7 +95,7 @@ Milliseconds renew_pins(const client::GitDirectory& directory, bool is_mounted, 
 // process enters its mount.
 Milliseconds renew_pins(const Path& work_tree, Console& console) {
   if (const auto workspace = client::VirtualWorkspace::find_at(work_tree)) {
-    const client::PinnedDirectory git_directory(workspace->find_git_directory());
+    const client::PinnedDirectory git_directory(workspace->find_git_directory_from_outside());
     return renew_pins(client::open_pinned_git_directory(git_directory.get_path()),
                       client::is_mount_live(work_tree), console);
   }
