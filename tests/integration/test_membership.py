@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.packs import ZERO_ID, push_change
@@ -118,3 +119,26 @@ def test_replacement_needs_a_new_voter_and_can_be_resumed(start_cluster):
     run_member(a, "add", successor.url)
     names = run_member(a, "replace", c.name, successor.url)
     assert names == {a.name, b.name, successor.name, edge.name}
+
+
+def test_a_removal_repeats_its_checks_after_another_removal(start_cluster):
+    cluster = start_cluster()
+    run_member(cluster.voters[0], "add", start_new_voter(cluster).url)
+    leader = find_leader(cluster)
+    paused, first, second = (node for node in cluster.voters if node is not leader)
+
+    def remove_voter(node, delay_seconds):
+        time.sleep(delay_seconds)
+        arguments = ["member", "remove", node.name, "--force"]
+        return run_weir("admin", "--url", leader.url, *arguments, check=False).returncode
+
+    # Each command waits 5 s for the paused voter. The first removal ends during that wait of the
+    # second, after the first voter has answered it. In no order may both succeed.
+    paused.pause()
+    try:
+        with ThreadPoolExecutor() as pool:
+            exit_codes = list(pool.map(remove_voter, [first, second], [0, 4]))
+    finally:
+        paused.resume()
+
+    assert any(exit_codes)

@@ -313,27 +313,37 @@ class MemberChange {
   }
 
   void remove_member(const std::string& name, bool waits_for_data, bool may_shorten_retention) {
-    std::vector<Member> remaining =
-        get_membership(*parts_.replica.read_current_state()).list_active_voters();
-    // RemoveMember refuses the last one.
-    const bool removes_active_voter =
-        std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0 &&
-        !remaining.empty();
-    const bool is_repeated = find_phase(name) == MemberPhase::leaving;
     const std::string holdings_target =
         fmt::format("{}?{}={}", kHoldingsPath, kLeavingParameter, net::encode_url_component(name));
-    if (waits_for_data && removes_active_voter) {
-      wait_for_data(remaining, replication::get_majority(remaining.size()), holdings_target);
-      check_bucket_access(parts_, remaining, replication::get_majority(remaining.size()));
-      if (remaining.size() == 1) {
-        check_last_copies(remaining.front(), name);
+    std::vector<Member> remaining;
+    bool removes_active_voter = false;
+    bool is_repeated = false;
+    // The checks can take long. They hold only for the voters of one membership version.
+    for (bool is_checked = false; !is_checked;) {
+      const replication::Membership membership =
+          get_membership(*parts_.replica.read_current_state());
+      remaining = membership.list_active_voters();
+      // RemoveMember refuses the last one.
+      removes_active_voter =
+          std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0 &&
+          !remaining.empty();
+      is_repeated = find_phase(name) == MemberPhase::leaving;
+      if (waits_for_data && removes_active_voter) {
+        wait_for_data(remaining, replication::get_majority(remaining.size()), holdings_target);
+        check_bucket_access(parts_, remaining, replication::get_majority(remaining.size()));
+        if (remaining.size() == 1) {
+          check_last_copies(remaining.front(), name);
+        }
       }
-    }
-    if (removes_active_voter) {
-      check_remaining_majority(parts_, remaining);
-    }
-    if (!may_shorten_retention) {
-      check_retention_is_kept(parts_, name);
+      if (removes_active_voter) {
+        check_remaining_majority(parts_, remaining);
+      }
+      if (!may_shorten_retention) {
+        check_retention_is_kept(parts_, name);
+      }
+      is_checked =
+          !removes_active_voter ||
+          get_membership(*parts_.replica.read_current_state()).version == membership.version;
     }
     // An interrupted command must not take effect after the operator's next one.
     response_.check_client_connected();
