@@ -292,3 +292,49 @@ def test_pruning_removes_nothing_during_a_restore(source, tmp_path):
     assert (directory / "snapshots/1.json").exists()
     create_backup(node, directory, "--keep", "1")
     assert not (directory / "snapshots/1.json").exists()
+
+
+def list_snapshot_numbers(directory):
+    return sorted(int(path.stem) for path in directory.glob("snapshots/*.json"))
+
+
+def test_pruning_keeps_the_last_snapshot_with_data_of_an_empty_repository(source, git, tmp_path):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    url = source.get_url(source.create_repository("game"))
+    tip = push_change(url, MAIN, b"first")[0].id
+    for _ in range(2):
+        create_backup(node, directory)
+    run_weir("admin", "--url", node.url, "repo", "delete", "game", "--yes")
+    source.create_repository("game")
+
+    for _ in range(2):
+        create_backup(node, directory, "--keep", "1")
+
+    assert list_snapshot_numbers(directory) == [2, 4]
+    run_backup(node, "restore", directory, "--snapshot", "2")
+    assert git.list_remote_refs(url) == {MAIN: tip}
+    create_backup(node, directory, "--keep", "1")
+    assert list_snapshot_numbers(directory) == [5]
+
+
+def test_restore_names_the_snapshot_with_data_of_an_empty_repository(
+    source, start_cluster, git, tmp_path
+):
+    node, directory = source.nodes[0], tmp_path / "backup"
+    push_change(source.get_url(source.create_repository("game")), MAIN, b"game")
+    tip = push_change(source.get_url(source.create_repository("tools")), MAIN, b"tools")[0].id
+    source.create_repository("unused")
+    create_backup(node, directory)
+    run_weir("admin", "--url", node.url, "repo", "delete", "game", "--yes")
+    source.create_repository("game")
+    create_backup(node, directory)
+
+    result = run_backup(node, "restore", directory, "--repo", "game", check=False)
+
+    assert result.returncode != 0 and "has data in snapshot 1" in result.stderr
+    run_backup(node, "restore", directory, "--repo", "game", "--snapshot", "2")
+    run_backup(node, "restore", directory, "--repo", "unused")
+    target = start_cluster(voters=1)
+    warnings = run_backup(target.nodes[0], "restore", directory).stderr
+    assert warnings.count("has data in snapshot 1") == 1 and "game" in warnings
+    assert git.list_remote_refs(target.get_url("tools")) == {MAIN: tip}

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 
+#include <ranges>
+
 #include "cli/weir/admin/backup_directory.h"
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
@@ -323,13 +325,55 @@ std::vector<nlohmann::json> select_repositories(const BackupDirectory& directory
   return repositories;
 }
 
+// Returns the newest snapshot with an intact manifest in which repository `name` has segments.
+std::optional<uint64_t> find_snapshot_with_segments(const BackupDirectory& directory,
+                                                    const std::string& name) {
+  std::vector<uint64_t> snapshots = directory.list_snapshots();
+  directory.exclude_damaged_manifests(snapshots);
+  for (const uint64_t snapshot : std::views::reverse(snapshots)) {
+    const nlohmann::json manifest = directory.read_manifest(snapshot);
+    for (const nlohmann::json& repository : manifest.at("repositories")) {
+      if (repository.at("name") == name && has_segments(repository)) {
+        return snapshot;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// A backup that runs during a restore saves the empty target. Warns of each of `repositories` that
+// is empty and has segments in another snapshot, or throws not_found if all of them are empty.
+void check_empty_repositories(const BackupDirectory& directory, Console& console, uint64_t snapshot,
+                              const std::vector<nlohmann::json>& repositories) {
+  for (const nlohmann::json& repository : repositories) {
+    const std::string name = repository.at("name");
+    const std::optional<uint64_t> other_snapshot =
+        has_segments(repository) ? std::nullopt : find_snapshot_with_segments(directory, name);
+    if (!other_snapshot) {
+      continue;
+    }
+    const std::string problem =
+        fmt::format("repository {} is empty in snapshot {}, and has data in snapshot {}",
+                    quote_text(name), snapshot, *other_snapshot);
+    if (std::ranges::none_of(repositories, has_segments)) {
+      throw Error(ErrorCode::not_found, "{}; choose one with --snapshot", problem);
+    }
+    console.get_progress().warn(problem + "; restore that with --snapshot and --repo");
+  }
+}
+
 void restore_backup(AdminClient& client, Console& console, const BackupOptions& options) {
   const BackupDirectory directory = BackupDirectory::open_for_reading(options.directory);
   const std::vector<uint64_t> snapshots = directory.list_snapshots();
   const uint64_t snapshot = options.snapshot.value_or(snapshots.empty() ? 1 : snapshots.back());
+  const std::vector<nlohmann::json> repositories =
+      select_repositories(directory, snapshot, options);
+  if (!options.snapshot) {
+    check_empty_repositories(directory, console, snapshot, repositories);
+  }
   std::vector<std::string> names;
   std::vector<std::string> failures;
-  for (const nlohmann::json& repository : select_repositories(directory, snapshot, options)) {
+  for (const nlohmann::json& repository : repositories) {
     const std::string name =
         options.new_name.empty() ? repository.at("name").get<std::string>() : options.new_name;
     try {

@@ -312,6 +312,7 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
   // since it is absent or empty while an operator replaces it by a restore.
   std::map<std::string, Completeness> best_so_far;
   std::map<std::string, MissingContent> missing_content;
+  std::set<std::string> empty_repository_names;  // In the newest snapshot.
   std::set<std::string> needed_names;
   std::vector<uint64_t> foreign_snapshots;
   std::vector<uint64_t> removed_snapshots;
@@ -326,11 +327,16 @@ std::vector<uint64_t> BackupDirectory::prune_snapshots(size_t kept_count) const 
     bool is_kept = age < kept_count;
     for (const nlohmann::json& repository : manifest.at("repositories")) {
       const std::string name = repository.at("name");
-      if (!best_so_far.contains(name) && repository.at("segments").empty()) {
+      if (!best_so_far.contains(name) && !has_segments(repository)) {
+        if (age == 0) {
+          empty_repository_names.insert(name);
+        }
         continue;
       }
       const auto [best, is_newest] = best_so_far.try_emplace(name, Completeness::complete);
-      if (is_newest && !is_repository_complete(repository)) {
+      const bool is_last_with_data = is_newest && empty_repository_names.contains(name);
+      is_kept = is_kept || is_last_with_data;
+      if (is_last_with_data || (is_newest && !is_repository_complete(repository))) {
         best->second = check.check_repository(repository);
         missing_content.try_emplace(name, files_directory_, repository);
       }
@@ -379,6 +385,10 @@ std::set<std::string> list_snapshot_file_names(const nlohmann::json& manifest) {
     }
   }
   return names;
+}
+
+bool has_segments(const nlohmann::json& repository) {
+  return !repository.at("segments").empty();
 }
 
 bool is_repository_complete(const nlohmann::json& repository) {

@@ -56,7 +56,8 @@ class BackupDirectory {
   // those after the former that may hold what the newest snapshot lacks. Only the newest snapshot's
   // repositories count, and that snapshot must have just been added. An older one counts as
   // complete or restorable only once its files have been read. Throws corruption, and removes
-  // nothing, if a manifest is damaged.
+  // nothing, if a manifest is damaged. A repository that is empty in the newest snapshot, as during
+  // its restore, also keeps the newest snapshot in which it has segments.
   //
   // A snapshot replaces only those of its own history, since a rebuilt or recovered cluster may
   // lack what earlier ones hold. Returns the snapshots of other histories, which all stay.
@@ -73,6 +74,7 @@ class BackupDirectory {
 // Returns the descriptions of the files of one repository in a manifest.
 std::vector<nlohmann::json> list_repository_files(const nlohmann::json& repository);
 std::set<std::string> list_snapshot_file_names(const nlohmann::json& manifest);
+bool has_segments(const nlohmann::json& repository);
 // Whether the cluster supplied every byte of a repository in a manifest.
 bool is_repository_complete(const nlohmann::json& repository);
 
