@@ -258,3 +258,45 @@ def test_restore_refuses_an_empty_repository_with_settings_of_its_own(source, tm
         arguments = ["restore", tmp_path / "backup", "--repo", name, "--as", target]
         assert run_backup(node, *arguments, check=False).returncode == 3
         assert node.call_admin("GET", f"repositories/{target}")["segment_count"] == 0
+
+
+@pytest.mark.parametrize("client", ["git", "weir"])
+@pytest.mark.parametrize("size_bytes", [10, 1 << 20, 8 << 20])
+def test_a_refused_submit_leaves_an_empty_repository_restorable(
+    source, git, tmp_path, client, size_bytes
+):
+    node, url = source.nodes[0], source.get_url(source.create_repository("game"))
+    tip = push_change(url, MAIN, b"content")[0].id
+    create_backup(node, tmp_path / "backup")
+    run_weir("clone", url, tmp_path / "workspace", env={"XDG_CACHE_HOME": str(tmp_path / "cache")})
+    workspace = git.open(tmp_path / "workspace")
+    run_weir("-C", tmp_path / "workspace", "lock", "--new", "art.psd")
+    workspace.commit_files({"art.psd": random.Random(1).randbytes(size_bytes)})
+    run_weir("admin", "--url", node.url, "repo", "delete", "game", "--yes")
+    source.create_repository("game")
+
+    if client == "git":
+        result = workspace.run("push", url, "HEAD:refs/submit/main", check=False)
+    else:
+        result = run_weir("-C", tmp_path / "workspace", "submit", check=False)
+
+    assert result.returncode != 0 and "does not exist; a push creates it" in result.stderr
+    run_backup(node, "restore", tmp_path / "backup")
+    assert git.list_remote_refs(url) == {MAIN: tip}
+
+
+def test_restore_refuses_a_lock_of_its_target_until_it_is_released(source, git, tmp_path):
+    node, url = source.nodes[0], source.get_url(source.create_repository("game"))
+    tip = push_change(url, MAIN, random.Random(1).randbytes(8 << 20))[0].id
+    create_backup(node, tmp_path / "backup")
+    run_weir("clone", url, tmp_path / "workspace", env={"XDG_CACHE_HOME": str(tmp_path / "cache")})
+    run_weir("admin", "--url", node.url, "repo", "delete", "game", "--yes")
+    source.create_repository("game")
+    run_weir("-C", tmp_path / "workspace", "lock", "--new", "art.psd")
+
+    result = run_backup(node, "restore", tmp_path / "backup", check=False)
+
+    assert result.returncode == 3 and "art.psd" in result.stderr and "weir unlock" in result.stderr
+    run_weir("-C", tmp_path / "workspace", "unlock", "art.psd")
+    run_backup(node, "restore", tmp_path / "backup")
+    assert git.list_remote_refs(url) == {MAIN: tip}

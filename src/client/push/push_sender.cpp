@@ -17,6 +17,14 @@ constexpr uint64_t kMaxBytesWithUnlock = 256 * kKibibyte;
 // The server accepts 1,000 options.
 constexpr size_t kMaxKeptPathCount = 800;
 
+bool is_large_pack(std::span<const OutgoingObject> objects) {
+  uint64_t pack_bytes = 0;
+  for (const OutgoingObject& object : objects) {
+    pack_bytes += object.size;
+  }
+  return pack_bytes > kMaxBytesWithUnlock;
+}
+
 // Not thread-safe.
 class PushSender {
  public:
@@ -66,11 +74,7 @@ class PushSender {
 
   // The files are checked again once only a small request is left.
   void send_unlocking_updates(std::vector<OutgoingObject> objects) {
-    uint64_t pack_bytes = 0;
-    for (const OutgoingObject& object : objects) {
-      pack_bytes += object.size;
-    }
-    if (pack_bytes > kMaxBytesWithUnlock) {
+    if (is_large_pack(objects)) {
       send_objects(repository_, fetcher_, *updates_.front(), objects, options_);
       objects =
           find_outgoing_objects(remote_, repository_.get_objects(), list_tips()).small_objects;
@@ -115,11 +119,27 @@ class PushSender {
     return tips;
   }
 
+  bool is_submit_to_absent_branch() const {
+    const RefPush& update = *updates_.front();
+    if (!update.name.starts_with(wire::kSubmitRefPrefix) || update.new_id.is_zero() ||
+        update.name == wire::kUploadRef || updates_.size() > 1) {
+      return false;
+    }
+    const std::string branch = "refs/heads/" + update.name.substr(wire::kSubmitRefPrefix.size());
+    return fetcher_.list_remote_refs({{branch}}).find(branch) == nullptr;
+  }
+
   // Uploads the large blobs, and returns the objects that are left for the pack.
   std::vector<OutgoingObject> upload_objects() {
     const std::vector<git::ObjectId> tips = list_tips();
     fetch_from_other_promisors(repository_, remote_, tips);
     OutgoingObjects outgoing = find_outgoing_objects(remote_, repository_.get_objects(), tips);
+    // The server refuses such a submit, but keeps what was uploaded ahead of it. That would make an
+    // empty repository unfit as the target of a restore.
+    if ((!outgoing.large_blobs.empty() || is_large_pack(outgoing.small_objects)) &&
+        is_submit_to_absent_branch()) {
+      outgoing = {};
+    }
     absent_paths_ = std::move(outgoing.absent_paths);
     result_.large_blob_count = outgoing.large_blobs.size();
     result_.object_count = outgoing.small_objects.size() + outgoing.large_blobs.size();

@@ -1,12 +1,16 @@
 #include "replication/model/repository_image.h"
 
 #include "replication/model/format_level.h"
+#include "replication/model/locks.h"
 #include "replication/model/offloaded_segments.h"
 #include "replication/model/pins.h"
+#include "replication/model/protection.h"
 #include "replication/model/receipts.h"
 #include "replication/model/refs.h"
 #include "replication/model/resent_pushes.h"
 #include "replication/model/retention.h"
+#include "replication/model/rules.h"
+#include "util/text.h"
 
 namespace weir::replication {
 namespace {
@@ -14,6 +18,7 @@ namespace {
 // The cluster of a backup goes on allocating ids after it. A restore skips this many, so that a
 // watcher's position from that cluster is never taken for one that follows the restore.
 constexpr uint64_t kIdsSkippedByRestore = 10'000'000'000;
+constexpr FormatLevel kCheckedRestoreTargetFormatLevel = 5;
 
 // Serialized images, by restore id and part index.
 constexpr RepositoryTable<Bytes> kRestoreParts{TableId::restore_parts};
@@ -52,6 +57,9 @@ void check_restore_target(const State& state, const RepositoryRecord& target,
     throw Error(ErrorCode::invalid_input, "repository {} has object format {}, and the backup {}",
                 target.name, git::to_string(target.hash_algorithm),
                 git::to_string(image.record.hash_algorithm));
+  }
+  if (get_format_level(state) >= kCheckedRestoreTargetFormatLevel) {
+    check_no_own_restrictions(state, target);
   }
 }
 
@@ -127,6 +135,31 @@ std::vector<RepositoryImage> split_repository_image(RepositoryImage image, uint6
     parts.back().entries.push_back(std::move(entry));
   }
   return parts;
+}
+
+void check_no_own_restrictions(const State& state, const RepositoryRecord& target) {
+  const auto throw_conflict = [&](std::string_view restriction, std::string_view remedy) {
+    throw Error(ErrorCode::conflict,
+                "repository {} has {}, which the restore would erase; {} and repeat the restore, "
+                "or use --as",
+                target.name, restriction, remedy);
+  };
+  visit_locks_after(state, target.id, 0, [&](const LockRecord& lock) {
+    throw_conflict(fmt::format("a lock of {} on {}", quote_text(lock.owner), quote_text(lock.path)),
+                   "release its locks with 'weir unlock'");
+    return false;
+  });
+  const proto::RuleSet rules = get_rules(state, target.id);
+  for (const proto::Rule& rule : rules.rules()) {
+    if (rule.kind() != proto::Rule::PORTABLE_PATHS) {
+      throw_conflict("the rule " + format_rule_name(rule), "remove its rules");
+    }
+  }
+  for (const std::string& pattern : list_protection_patterns(state, target.id)) {
+    if (pattern != kDefaultBranchPattern) {
+      throw_conflict("the protection " + quote_text(pattern), "remove its protections");
+    }
+  }
 }
 
 Empty RestoreRepository::apply(State& state) const {

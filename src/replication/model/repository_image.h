@@ -34,12 +34,17 @@ RepositoryImage make_repository_image(const State& state, RepositoryId repositor
 // the entry that brings it to `part_bytes`. There is at least one image.
 std::vector<RepositoryImage> split_repository_image(RepositoryImage image, uint64_t part_bytes);
 
+// Throws conflict if `target` has a lock, or a rule or a protection that a new repository lacks.
+// A restore replaces all of these by those of its image.
+void check_no_own_restrictions(const State& state, const RepositoryRecord& target);
+
 // Fills an empty repository from an image, which may come from another cluster. The repository
 // keeps its id and name. The retention period of superseded values and pins starts again.
 //
 // Throws conflict if the repository has ever had objects, and invalid_input if its object format
 // differs. At the first format level, nodes delete uncommitted segments of earlier epochs, so it
-// also throws conflict if the repository has left its first epoch.
+// also throws conflict if the repository has left its first epoch. From format level 5 on, it also
+// throws like check_no_own_restrictions().
 struct RestoreRepository {
   static constexpr std::string_view kName = "restore_repository";
 

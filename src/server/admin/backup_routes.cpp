@@ -74,15 +74,23 @@ bool try_offload_segment(const BackupRouteParts& parts, Repository& repository,
   }
 }
 
+// Fails a restore before its remaining uploads. Below format level 5, the log command does not
+// check the restrictions.
+void check_restorable(Repository& repository) {
+  const RefSnapshot refs = repository.read_refs();
+  if (refs.record.last_segment_index != 0) {
+    throw Error(ErrorCode::conflict, "repository {} is not empty", repository.get_name());
+  }
+  check_no_own_restrictions(*refs.state, refs.record);
+}
+
 void restore_segment(const BackupRouteParts& parts, net::Request& request,
                      net::Response& response) {
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
   parts.replica.require_format_level(replication::kMinWritableFormatLevel, "a restore");
   // A segment id would otherwise let a caller replace the bytes of a committed segment.
-  if (repository->read_refs().record.last_segment_index != 0) {
-    throw Error(ErrorCode::conflict, "repository {} is not empty", repository->get_name());
-  }
+  check_restorable(*repository);
   const bool allows_damage = request.parameters.contains(wire::kAllowDamageParameter);
   if (allows_damage && !repository->is_only_voter()) {
     throw Error(ErrorCode::invalid_input,
@@ -140,6 +148,7 @@ void restore_state(const BackupRouteParts& parts, net::Request& request, net::Re
   const RepositoryPointer repository =
       parts.repositories.get_repository(request.get_parameter("name"));
   replication::RepositoryImage image = read_image(parts.replica, request);
+  check_restorable(*repository);
   // A watch position from another restore of the same snapshot must not be valid here.
   image.last_id += generate_nonce() % kIdOffsetLimit;
   SegmentProposal proposal(parts.replicator, *repository, SpaceUse::new_data);

@@ -37,6 +37,12 @@ bool may_submit(const RefSnapshot& refs, const proto::SubmitRequest& submit) {
       .empty();
 }
 
+// A repository that has never had a segment has no branch, so it refuses every submit. The objects
+// would make it unfit as the target of a restore.
+bool should_store_objects(const RefSnapshot& refs, const proto::SubmitRequest& submit) {
+  return refs.record.last_segment_index != 0 && may_submit(refs, submit);
+}
+
 // The value for SubmitRequest::uploaded_commit_count.
 uint64_t count_uploaded_commits(const storage::IngestedPack& pack,
                                 const storage::ObjectReader& reader, const git::ObjectId& tip) {
@@ -119,7 +125,7 @@ std::vector<replication::RefRejection> execute_submit(PushService& pushes, Submi
   proto::SubmitRequest submit = make_submit_request(repository, request);
   const bool is_upload = request.updates.front().name == wire::kUploadRef;
   run_unfinalized_step(request, [&] {
-    if (is_upload || may_submit(read_refs_for_push(repository, request), submit)) {
+    if (is_upload || should_store_objects(read_refs_for_push(repository, request), submit)) {
       store_objects(pushes, repository, request, submit);
     }
   });

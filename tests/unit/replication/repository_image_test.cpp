@@ -1,7 +1,11 @@
 #include "replication/model/repository_image.h"
 
+#include "replication/model/format_level.h"
+#include "replication/model/locks.h"
+#include "replication/model/protection.h"
 #include "replication/model/refs.h"
 #include "replication/model/retention.h"
+#include "replication/model/rules.h"
 #include "replication/model/update_refs.h"
 #include "replication/state/snapshot.h"
 #include "support/error_matchers.h"
@@ -92,6 +96,34 @@ TEST_F(RestorePartsTest, GiveTheSameStateAsOneCommand) {
   RestoreRepository{target.id, image}.apply(expected_state);
   stage_parts(1).apply(state);
   EXPECT_EQ(encode_snapshot(state), encode_snapshot(expected_state));
+}
+
+TEST_F(RestorePartsTest, EraseRestrictionsOfTheTargetOnlyBelowLevel5) {
+  image.entries.clear();  // Its segments have no receipts.
+  proto::RestorePart part;
+  part.set_repository_id(target.id);
+  part.set_encoded_image(serialize(image));
+  ChangeRule rule_command;
+  rule_command.change.set_repository_id(target.id);
+  rule_command.change.mutable_rule()->set_kind(proto::Rule::LOCK_SCOPE);
+  rule_command.change.mutable_rule()->set_pattern("refs/heads/release");
+  const std::map<std::string, std::function<void(State&)>> restrictions = {
+      {"a lock", [&](State& copy) { add_lock(copy, target.id, {.path = "art.psd"}, ""); }},
+      {"the rule", [&](State& copy) { rule_command.apply(copy); }},
+      {"the protection",
+       [&](State& copy) { SetProtection{target.id, "refs/heads/release", true}.apply(copy); }}};
+  for (const auto& [expected_text, add_restriction] : restrictions) {
+    State old_state = state;
+    RaiseFormatLevel{.level = 4}.apply(old_state);
+    add_restriction(old_state);
+    State new_state = old_state;
+    RaiseFormatLevel{.level = 5}.apply(new_state);
+
+    EXPECT_THAT([&] { CompleteRestore{part}.apply(new_state); },
+                ThrowsError(ErrorCode::conflict, expected_text));
+    CompleteRestore{part}.apply(old_state);
+    EXPECT_NO_THROW(check_no_own_restrictions(old_state, target));
+  }
 }
 
 TEST_F(RestorePartsTest, AreInNoBackup) {
