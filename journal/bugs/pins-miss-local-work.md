@@ -22,6 +22,8 @@ Git keeps no record of whether a tag was fetched or made here, and the ledger fo
 A test showed that with 900 build tags along one deleted branch, which one pin covers. Beyond 800, the commits that no other tag reaches now come first, and the others are not reported once all of those are pinned. Finding them reads the whole history at each such renewal.
 A model that had not written the code, testing the fixes of pushes and locks, then showed that 790 chained tags do the same beside 250 branches, since the quota ends first. The tags are now always ordered so,
 and the walk stops at the time of the oldest tagged commit. A wrong commit time can only make an ancestor count as unreached. Test: `tag-chain-displaces-tag-below-limit.sh`.
+Another such model showed that the 789 redundant pins, once granted, were renewed forever and displaced later branches. Ancestors now get pins only if a tip gets none, as when it has expired.
+Redundant pins of an earlier release lapse after a retention period. Test: `redundant-tag-pins-displace-new-branches.sh`, which fails without the fix.
 More than 800 unrelated commits still pass the documented quota, and the command names them.
 
 ## Looked at and left

@@ -290,15 +290,16 @@ size_t move_ancestors_last(const ObjectStore& objects, IdList& commits) {
   return std::ranges::stable_partition(commits, is_tip).begin() - commits.begin();
 }
 
-// A pin also keeps the ancestors of its commit, so those come last: the quota may end before them.
+// A pin also keeps the ancestors of its commit, so those get pins only if a tip gets none.
 PinOutcome pin_tagged_commits(const ObjectStore& objects, Remote& remote, IdList commits) {
   const size_t tip_count = move_ancestors_last(objects, commits);
   const auto end = commits.begin() + std::ssize(commits | std::views::take(kMaxPinnedTagCommits));
-  PinOutcome outcome = pin_within_quota(objects.get_algorithm(), remote, {commits.begin(), end});
-  outcome.refused_ids.insert(outcome.refused_ids.end(), end, commits.end());
-  if (std::ranges::equal(outcome.pinned.ids | std::views::take(tip_count),
-                         commits | std::views::take(tip_count))) {
-    outcome.refused_ids.clear();
+  const auto tips_end = std::min(end, commits.begin() + static_cast<ptrdiff_t>(tip_count));
+  const git::HashAlgorithm algorithm = objects.get_algorithm();
+  PinOutcome outcome = pin_within_quota(algorithm, remote, {commits.begin(), tips_end});
+  if (outcome.pinned.ids.size() < tip_count) {
+    outcome.add(pin_within_quota(algorithm, remote, {tips_end, end}));
+    outcome.refused_ids.insert(outcome.refused_ids.end(), end, commits.end());
   }
   return outcome;
 }
