@@ -19,3 +19,11 @@ Now the log of that ref needs an "update by push" entry whose value is in the lo
 Requiring an upstream would refuse more: a push without `-u` is common. Without reflogs the branch is in no scope, which only refuses. It costs one Git process for such a branch.
 
 **Tests:** `unlock-ignores-branch-with-name-of-remote-branch.sh`, and `unlock-is-refused-by-pushed-branch-without-upstream.sh` for what must still succeed.
+
+## A reused name
+
+A model that had not written the code, testing that fix, created a new `hotfix` at the last pushed value of an earlier one. It counted as pushed.
+A push now counts only if it is not older than the first entry of the local branch's log. Entries have whole seconds, so within that second the last write of the one log is compared with the birth time of the other.
+If the entry of the creation has expired, every push counts, as before. Ignoring the branch's first value was rejected, since a branch may be pushed before its first commit. The check now starts no Git process.
+
+**Test:** `submit-unlock-ignores-new-branch-with-reused-name.sh`, which fails without the fix.

@@ -190,12 +190,11 @@ bool has_been_pushed(const LocalRepository& repository, const std::string& branc
   if (!tracking_ref || !repository.get_refs().resolve(*tracking_ref)) {
     return false;
   }
-  const Bytes pushed_ids = run_git(
-      repository.get_directory(),
-      {{"rev-list", "--walk-reflogs", "--grep-reflog=^update by push", *tracking_ref, "--"}});
+  const std::vector<git::ObjectId> pushed_ids =
+      list_pushed_ids(repository.get_directory(), *tracking_ref, branch);
   return std::ranges::any_of(
       list_reflog_ids(repository.get_directory(), branch),
-      [&](const git::ObjectId& id) { return pushed_ids.find(id.to_hex()) != Bytes::npos; });
+      [&](const git::ObjectId& id) { return std::ranges::count(pushed_ids, id) > 0; });
 }
 
 // Erases from `paths` those that the user has locked in the scope of the upstream of `tip`, if a

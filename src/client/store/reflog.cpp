@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "client/store/git_command.h"
 #include "client/store/loose_refs.h"
@@ -36,6 +37,24 @@ Bytes read_last_lines(const Path& path, uint64_t max_bytes) {
     text.erase(0, text.find('\n'));
   }
   return text;
+}
+
+// Returns the time of the entry `line`, in seconds since 1970, or 0 if it has none.
+uint64_t parse_entry_time(std::string_view line) {
+  line = line.substr(0, line.find('\t'));
+  line = line.substr(0, line.rfind(' '));
+  return parse_unsigned(line.substr(line.rfind(' ') + 1)).value_or(0);
+}
+
+// Whether the last write of `path` precedes the creation of `other_path`. False if that is unknown.
+bool is_written_before_creation(const Path& path, const Path& other_path) {
+  struct statx status{};
+  struct statx other_status{};
+  return ::statx(AT_FDCWD, path.c_str(), 0, STATX_MTIME, &status) == 0 &&
+         ::statx(AT_FDCWD, other_path.c_str(), 0, STATX_BTIME, &other_status) == 0 &&
+         (other_status.stx_mask & STATX_BTIME) != 0 &&
+         std::pair(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec) <
+             std::pair(other_status.stx_btime.tv_sec, other_status.stx_btime.tv_nsec);
 }
 
 }  // namespace
@@ -90,6 +109,33 @@ std::vector<git::ObjectId> list_reflog_ids(const GitDirectory& directory, std::s
   for (const std::string_view line : split_trimmed_lines(text)) {
     for (const size_t offset : {size_t{0}, std::min(hex_size + 1, line.size())}) {
       if (const auto id = git::ObjectId::try_parse_hex(line.substr(offset, hex_size))) {
+        ids.push_back(*id);
+      }
+    }
+  }
+  return ids;
+}
+
+std::vector<git::ObjectId> list_pushed_ids(const GitDirectory& directory,
+                                           std::string_view tracking_ref, std::string_view branch) {
+  const Path tracking_path = get_reflog_path(directory, tracking_ref);
+  const Path branch_path = get_reflog_path(directory, branch);
+  const size_t hex_size = 2 * git::get_hash_size(directory.algorithm);
+  const Bytes branch_log = read_file_if_exists(branch_path).value_or("");
+  uint64_t min_time = 0;
+  // The entry of the creation may have expired.
+  if (branch_log.starts_with(std::string(hex_size, '0'))) {
+    min_time = parse_entry_time(branch_log.substr(0, branch_log.find('\n')));
+    // An entry's time has whole seconds, so the files' times order the entries of that second.
+    min_time += is_written_before_creation(tracking_path, branch_path) ? 1 : 0;
+  }
+  const Bytes tracking_log = read_file_if_exists(tracking_path).value_or("");
+  std::vector<git::ObjectId> ids;
+  for (const std::string_view line : split_trimmed_lines(tracking_log)) {
+    if (line.find("\tupdate by push") != std::string_view::npos &&
+        parse_entry_time(line) >= min_time) {
+      if (const auto id = git::ObjectId::try_parse_hex(
+              line.substr(std::min(hex_size + 1, line.size()), hex_size))) {
         ids.push_back(*id);
       }
     }

@@ -36,4 +36,9 @@ class ReflogWriter {
 std::vector<git::ObjectId> list_reflog_ids(const GitDirectory& directory, std::string_view name,
                                            uint64_t max_bytes = UINT64_MAX);
 
+// The values that pushes have given `tracking_ref`, without those from before the creation of the
+// local ref `branch`.
+std::vector<git::ObjectId> list_pushed_ids(const GitDirectory& directory,
+                                           std::string_view tracking_ref, std::string_view branch);
+
 }  // namespace weir::client
