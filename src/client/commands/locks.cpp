@@ -4,11 +4,13 @@
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
+#include <future>
 #include <set>
 
 #include "client/commands/unsubmitted_edits.h"
 #include "client/commands/workspace_lock.h"
 #include "client/daemon/workspace_registry.h"
+#include "client/location/mount_table.h"
 #include "client/location/workspace_id.h"
 #include "client/push/unanswered_pushes.h"
 #include "client/store/git_command.h"
@@ -242,12 +244,11 @@ std::vector<std::string> record_release(LocalRepository& repository, ObjectFetch
   return paths;
 }
 
-// As find_unsubmitted_edits(), in another workspace. It uses no WorkspaceLock, which would wait
+// As add_unsubmitted_edits(), in another workspace. It uses no WorkspaceLock, which would wait
 // without a timeout and complete an interrupted checkout there.
-std::map<std::string, std::string> find_edits_in_workspace(const Path& work_tree,
-                                                           Progress& progress,
-                                                           const std::set<std::string>& paths,
-                                                           const std::string& server_branch) {
+void add_edits_in_workspace(const Path& work_tree, Progress& progress,
+                            const std::set<std::string>& paths, EditDestinations destinations,
+                            std::map<std::string, std::string>& locations) {
   const GitDirectory directory = GitDirectory::open(work_tree);
   std::optional<File> lock;
   const auto try_lock = [&] {
@@ -263,15 +264,46 @@ std::map<std::string, std::string> find_edits_in_workspace(const Path& work_tree
   LocalRepository repository(directory);
   ObjectFetcher fetcher(repository, progress);
   // `server_branch` is from the calling workspace, and may be unknown in this one.
-  const auto tracking_ref = find_tracking_ref(read_refspecs(repository), server_branch);
-  const bool is_fetched = tracking_ref && repository.get_refs().resolve(*tracking_ref);
-  return find_unsubmitted_edits(repository, fetcher, paths, is_fetched ? server_branch : "");
+  if (!resolve_server_branch(repository, destinations.server_branch)) {
+    destinations.server_branch.clear();
+  }
+  add_unsubmitted_edits(repository, fetcher, paths, destinations, locations);
 }
 
-// As find_unsubmitted_edits(), in the user's other workspaces on this machine that took `locks`.
+// The id that locks from the workspace at `work_tree` have, or 0 if Git cannot open it. It sends no
+// request to a mount at `work_tree`, whose process may be stopped.
+uint64_t find_workspace_id(const Path& work_tree, std::span<const VirtualWorkspace> mounted) {
+  if (const auto mount = std::ranges::find(mounted, work_tree, &VirtualWorkspace::work_tree);
+      mount != mounted.end()) {
+    return compute_workspace_id(read_file_id(mount->get_outer_git_directory()));
+  }
+  try {
+    // The registry identifies a submodule or a linked worktree by its file .git instead.
+    const bool has_git_file =
+        is_regular_file(work_tree / ".git") && !VirtualWorkspace::find_at(work_tree);
+    return compute_workspace_id(has_git_file ? read_file_id(GitDirectory::open(work_tree).git_dir)
+                                             : read_workspace_id(work_tree));
+  } catch (const std::runtime_error&) {
+    return 0;
+  }
+}
+
+// Only the mount can tell which files are edited, so it waits without a timeout.
+void wait_for_mount(const Path& work_tree, Progress& progress) {
+  auto probe = std::async(std::launch::async, [&] { return is_mount_live(work_tree); });
+  if (probe.wait_for(kOtherWorkspaceTimeout) == std::future_status::timeout) {
+    progress.warn(
+        fmt::format("waiting for the mount at {}, which took a lock and does not answer; "
+                    "'weir unlock --force' does not check it for edits",
+                    quote_text(work_tree.native())));
+  }
+  probe.get();
+}
+
+// As add_unsubmitted_edits(), in the user's other workspaces on this machine that took `locks`.
 std::map<std::string, std::string> find_edits_in_other_workspaces(
     const LocalRepository& repository, Progress& progress, const std::vector<HeldLock>& locks,
-    const std::string& server_branch) {
+    const EditDestinations& destinations) {
   std::map<uint64_t, std::set<std::string>> paths_by_workspace;
   for (const HeldLock& lock : locks) {
     paths_by_workspace[lock.workspace_id].insert(lock.path);
@@ -296,20 +328,19 @@ std::map<std::string, std::string> find_edits_in_other_workspaces(
         fmt::format("cannot check the workspace that took a lock for edits: {}", error.what()));
   }
   std::map<std::string, std::string> locations;
+  const std::vector<VirtualWorkspace> mounted = VirtualWorkspace::list_mounted();
   for (const RegisteredWorkspace& workspace : workspaces) {
-    const auto entry =
-        paths_by_workspace.find(compute_workspace_id(read_workspace_id(workspace.work_tree)));
+    const auto entry = paths_by_workspace.find(find_workspace_id(workspace.work_tree, mounted));
     if (entry == paths_by_workspace.end()) {
       continue;
     }
     const std::string name = quote_text(workspace.work_tree.native());
+    std::map<std::string, std::string> edits;
     const auto add_locations = [&] {
-      for (const auto& [path, location] :
-           find_edits_in_workspace(workspace.work_tree, progress, entry->second, server_branch)) {
-        locations.emplace(path, fmt::format("{}, in the workspace {}", location, name));
-      }
+      add_edits_in_workspace(workspace.work_tree, progress, entry->second, destinations, edits);
     };
     try {
+      wait_for_mount(workspace.work_tree, progress);
       if (const auto virtual_workspace = VirtualWorkspace::find_at(workspace.work_tree)) {
         run_while_mounted(*virtual_workspace, add_locations);
       } else {
@@ -319,15 +350,45 @@ std::map<std::string, std::string> find_edits_in_other_workspaces(
       progress.warn(fmt::format("cannot check the workspace {}, which took a lock, for edits: {}",
                                 name, error.what()));
     }
+    for (const auto& [path, location] : edits) {
+      locations.emplace(path, fmt::format("{}, in the workspace {}", location, name));
+    }
   }
   return locations;
+}
+
+// `locks` may be of several scopes only if `has_all_scopes`.
+EditDestinations find_edit_destinations(LocalRepository& repository, ObjectFetcher& fetcher,
+                                        const std::vector<HeldLock>& locks,
+                                        const LockOptions& options, bool has_all_scopes) {
+  EditDestinations destinations{get_server_branch(repository, options.branch)};
+  if (!has_all_scopes) {
+    return destinations;
+  }
+  const auto tip = resolve_server_branch(repository, destinations.server_branch);
+  std::map<std::string, std::set<std::string>> paths_by_scope;
+  for (const HeldLock& lock : locks) {
+    paths_by_scope[lock.scope].insert(lock.path);
+  }
+  for (auto& [scope, paths] : paths_by_scope) {
+    if (resolve_server_branch(repository, scope) == tip) {
+      continue;
+    }
+    // Only the server knows whether `server_branch` has a scope of its own.
+    if (!scope.empty() ||
+        std::ranges::count(find_locks(repository, fetcher, {*paths.begin()}, options.branch), "",
+                           &HeldLock::scope) == 0) {
+      destinations.paths_by_other_scope[scope] = std::move(paths);
+    }
+  }
+  return destinations;
 }
 
 // Checks the release of `locks`, and returns a line for each that is someone else's. One flag
 // forces two things, so a call that needs both is refused: the flag may be meant for only one.
 std::vector<std::string> check_release(LocalRepository& repository, ObjectFetcher& fetcher,
                                        const std::vector<HeldLock>& locks,
-                                       const LockOptions& options) {
+                                       const LockOptions& options, bool has_all_scopes) {
   std::set<std::string> own_paths;
   std::vector<std::string> foreign_lines;
   for (const HeldLock& lock : locks) {
@@ -340,14 +401,15 @@ std::vector<std::string> check_release(LocalRepository& repository, ObjectFetche
   if (own_paths.empty() || (options.is_forced && foreign_lines.empty())) {
     return foreign_lines;
   }
-  const std::string server_branch = get_server_branch(repository, options.branch);
+  const EditDestinations destinations =
+      find_edit_destinations(repository, fetcher, locks, options, has_all_scopes);
   std::map<std::string, std::string> locations;
   {
     const WorkspaceLock lock(repository, fetcher, LockPurpose::inspect);
-    locations = find_unsubmitted_edits(repository, fetcher, own_paths, server_branch);
+    add_unsubmitted_edits(repository, fetcher, own_paths, destinations, locations);
   }
   locations.merge(
-      find_edits_in_other_workspaces(repository, fetcher.get_progress(), locks, server_branch));
+      find_edits_in_other_workspaces(repository, fetcher.get_progress(), locks, destinations));
   std::vector<std::string> edit_lines;
   edit_lines.reserve(locations.size());
   for (const auto& [path, location] : locations) {
@@ -498,6 +560,9 @@ void lock_paths(LocalRepository& repository, ObjectFetcher& fetcher,
   proto::LockRequest request = begin_lock_request();
   request.mutable_acquired_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced);
+  if (const auto branch = repository.read_head().branch; branch && !options.branch) {
+    request.set_local_branch(*branch);
+  }
   for (const git::ObjectId& base : list_bases(repository)) {
     request.add_bases(Bytes(base.get_bytes()));
   }
@@ -547,7 +612,8 @@ std::vector<std::string> unlock_paths(LocalRepository& repository, ObjectFetcher
   proto::LockRequest request = begin_lock_request();
   std::vector<HeldLock> locks = find_locks(repository, fetcher, all_paths, options.branch);
   std::erase_if(locks, [&](const HeldLock& lock) { return !paths.contains(lock.path); });
-  const std::vector<std::string> foreign_lines = check_release(repository, fetcher, locks, options);
+  const std::vector<std::string> foreign_lines =
+      check_release(repository, fetcher, locks, options, /*has_all_scopes=*/false);
   request.mutable_released_paths()->Assign(paths.begin(), paths.end());
   request.set_is_forced(options.is_forced && !foreign_lines.empty());
   request.set_max_lock_id(get_max_id(locks));
@@ -573,7 +639,7 @@ std::vector<std::string> unlock_all_paths(LocalRepository& repository, ObjectFet
   fetcher.get_remote().verify_entry_history();
   proto::LockRequest request = begin_lock_request();
   const std::vector<HeldLock> locks = list_locks(fetcher, "", /*is_own_only=*/true);
-  check_release(repository, fetcher, locks, options);
+  check_release(repository, fetcher, locks, options, /*has_all_scopes=*/true);
   request.set_max_lock_id(get_max_id(locks));
   request.set_releases_all(true);
   std::vector<std::string> paths = list_paths(change_locks(repository, fetcher, request, {}));

@@ -100,12 +100,17 @@ class WorkspaceCheck {
 
   // After the grant, others may bring in the version of an edit branch. So one that the workspace
   // lacks, because it is deleted or the lock is forced, ceases to be one. The workspace's own
-  // branch becomes one if its version is newer than that of the scope's branch.
-  void add_acquired_paths(proto::LockChange& change) const {
-    const MergeSide trunk = get_side(scope_branch_);
-    const MergeSide side = get_side(branch_);
-    PathSet unmerged_paths = comparison_.list_missing_paths(trunk, side, paths_);
-    erase_paths(unmerged_paths, comparison_.list_missing_paths(side, trunk, unmerged_paths));
+  // branch becomes one if its version is newer than that of the scope's branch. So does
+  // `local_branch` if the workspace includes its version, since it may be an unrelated branch.
+  void add_acquired_paths(proto::LockChange& change, const std::string& local_branch) const {
+    const PathSet unmerged_paths = list_unmerged_paths(branch_);
+    PathSet local_paths;
+    if (const MergeSide side = get_side(local_branch);
+        !side.tips.empty() && local_branch != branch_ &&
+        get_lock_scope(snapshot_, local_branch) == scope_) {
+      local_paths = list_unmerged_paths(local_branch);
+      erase_paths(local_paths, comparison_.list_missing_paths(workspace_, side, local_paths));
+    }
     std::map<std::string_view, proto::LockPath*> acquired_paths;
     for (const std::string& path : paths_) {
       proto::LockPath* acquired = acquired_paths[path] = change.add_acquired_paths();
@@ -113,6 +118,9 @@ class WorkspaceCheck {
       acquired->set_folded_path(fold_name(path));
       if (unmerged_paths.contains(path)) {
         acquired->add_edit_branches(branch_);
+      }
+      if (local_paths.contains(path)) {
+        acquired->add_edit_branches(local_branch);
       }
     }
     for (const EditBranch& branch : missing_branches_) {
@@ -123,6 +131,15 @@ class WorkspaceCheck {
   }
 
  private:
+  // The paths whose version on the branch `name` is newer than that of the scope's branch.
+  PathSet list_unmerged_paths(const std::string& name) const {
+    const MergeSide trunk = get_side(scope_branch_);
+    const MergeSide side = get_side(name);
+    PathSet paths = comparison_.list_missing_paths(trunk, side, paths_);
+    erase_paths(paths, comparison_.list_missing_paths(side, trunk, paths));
+    return paths;
+  }
+
   // Only someone who has worked on a branch abandons its edits by deleting it. Returns, by name,
   // the deleter of each missing branch whose retained pushes are all by others.
   std::map<std::string, std::string> list_foreign_deleters() const {
@@ -192,10 +209,13 @@ bool keep_new_edit_branches(proto::LockChange& amendment, const proto::LockChang
   google::protobuf::RepeatedPtrField<proto::LockPath> paths;
   for (int index = 0; index < amendment.acquired_paths_size(); ++index) {
     const proto::LockPath& path = amendment.acquired_paths(index);
-    if (!path.edit_branches().empty() && grant.acquired_paths(index).edit_branches().empty() &&
-        std::ranges::count(
-            list_edit_branches(state, grant.repository_id(), grant.scope(), path.path()),
-            path.edit_branches(0)) == 0) {
+    const auto is_new = [&](const std::string& branch) {
+      return std::ranges::count(grant.acquired_paths(index).edit_branches(), branch) == 0 &&
+             std::ranges::count(
+                 list_edit_branches(state, grant.repository_id(), grant.scope(), path.path()),
+                 branch) == 0;
+    };
+    if (std::ranges::any_of(path.edit_branches(), is_new)) {
       *paths.Add() = path;
     }
   }
@@ -219,7 +239,8 @@ LockTransaction::LockTransaction(Repository& repository, AdmissionController& ad
 std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
                                                        const std::string& branch,
                                                        const std::vector<git::ObjectId>& bases,
-                                                       bool is_forced) {
+                                                       bool is_forced,
+                                                       const std::string& local_branch) {
   if (is_forced && !caller_.may_break_locks) {
     throw Error(ErrorCode::permission_denied,
                 "only a maintainer or an administrator can lock with --force");
@@ -234,7 +255,7 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
   const WorkspaceCheck check(repository_, snapshot, paths, branch, bases);
   replication::ChangeLocks command = make_command();
   command.change.set_scope(get_lock_scope(snapshot, branch));
-  check.add_acquired_paths(command.change);
+  check.add_acquired_paths(command.change, local_branch);
   try {
     check.check_paths();
   } catch (const Error& error) {
@@ -281,7 +302,7 @@ std::vector<LockRecord> LockTransaction::acquire_locks(const PathSet& paths,
     if (!is_forced) {
       later_check.check_latest_edits();
     }
-    later_check.add_acquired_paths(amendment.change);
+    later_check.add_acquired_paths(amendment.change, local_branch);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::conflict && error.get_code() != ErrorCode::invalid_input) {
       throw net::make_unknown_outcome_error("the request", error);

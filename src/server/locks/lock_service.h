@@ -33,11 +33,13 @@ class LockTransaction {
   // Locks all paths in the scope of `branch` or none, and returns the locks of others that were in
   // the way. `bases` are commits that the workspace has, the nearest first; those that were never
   // pushed are ignored. Throws invalid_input for a path that would protect nothing, and, unless
-  // `is_forced`, conflict if the workspace lacks a latest edit.
+  // `is_forced`, conflict if the workspace lacks a latest edit. `local_branch` is as in
+  // LockRequest.
   std::vector<replication::LockRecord> acquire_locks(const PathSet& paths,
                                                      const std::string& branch,
                                                      const std::vector<git::ObjectId>& bases,
-                                                     bool is_forced);
+                                                     bool is_forced,
+                                                     const std::string& local_branch = "");
 
   // Keeps the workspace's earlier requests from taking effect after this call. A release calls it
   // before it reads the locks, or it could miss one that a delayed request is about to acquire.

@@ -100,7 +100,7 @@ proto::LockResponse change_locks(const LockExchange& exchange, const proto::Lock
     }
     locks =
         transaction.acquire_locks({query.acquired_paths().begin(), query.acquired_paths().end()},
-                                  query.branch(), bases, query.is_forced());
+                                  query.branch(), bases, query.is_forced(), query.local_branch());
   }
   proto::LockResponse response = make_response(exchange, locks);
   response.set_superseding_number(transaction.get_superseding_number());

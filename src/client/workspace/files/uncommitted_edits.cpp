@@ -67,19 +67,27 @@ Paths list_changed_files(const git::ObjectSource& objects, const git::ObjectId& 
 std::map<std::string, Path> find_uncommitted_edits(LocalRepository& repository,
                                                    ObjectFetcher& fetcher, const Paths& paths) {
   std::map<std::string, Path> roots;
+  visit_uncommitted_edits(
+      repository, fetcher, paths,
+      [&](const std::string& path, const Path& root) { roots.try_emplace(path, root); });
+  return roots;
+}
+
+void visit_uncommitted_edits(
+    LocalRepository& repository, ObjectFetcher& fetcher, const Paths& paths,
+    absl::FunctionRef<void(const std::string& path, const Path& root)> visit) {
   for (const std::string& path : list_uncommitted_edits(repository, fetcher, paths)) {
-    roots.try_emplace(path);
+    visit(path, {});
   }
   for (const GitDirectory& directory : list_other_worktrees(repository.get_directory())) {
     LocalRepository worktree(directory);
     // `git worktree add --no-checkout` writes no index, and every file would count as deleted.
     if (exists(symlink_status(worktree.get_index_path()))) {
       for (const std::string& path : list_uncommitted_edits(worktree, fetcher, paths)) {
-        roots.try_emplace(path, directory.work_tree);
+        visit(path, directory.work_tree);
       }
     }
   }
-  return roots;
 }
 
 std::vector<LocalRef> list_stash_commits(LocalRepository& repository) {

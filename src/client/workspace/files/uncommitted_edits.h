@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 
@@ -21,6 +23,11 @@ std::set<std::string> list_changed_files(const git::ObjectSource& objects,
 std::map<std::string, Path> find_uncommitted_edits(LocalRepository& repository,
                                                    ObjectFetcher& fetcher,
                                                    const std::set<std::string>& paths);
+
+// The same, with a call of `visit` for each edit before it reads the next worktree.
+void visit_uncommitted_edits(
+    LocalRepository& repository, ObjectFetcher& fetcher, const std::set<std::string>& paths,
+    absl::FunctionRef<void(const std::string& path, const Path& root)> visit);
 
 // The commits of the working tree, the index and the untracked files, for every stash and for
 // the autostash of a stopped merge or rebase. Each has the name of its stash.
