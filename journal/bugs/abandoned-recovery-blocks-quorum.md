@@ -10,8 +10,11 @@ The second voter gets a new member only after a barrier on another voter, which 
 **Fix.** A voter whose member has a quorum, and whose record is of a later history, asks the others every 2 s whether they are in its history (`ConfirmHistoryCall`). They answer with or without a running member.
 It drops the record after as many confirmations as it needed heads before: a majority without itself, or all others in a cluster of two.
 
-**Why it is sound.** A head counted as evidence only because its voter was in the old history, had no later record, and was not stopped by a recovery. The call checks those three directly, and also that the voter knows no later membership.
+**Why it is sound.** A head counted as evidence only because its voter was in the old history, had no later record, was not stopped by a recovery, and had recorded no position past that head. The call carries the caller's head, and checks those four directly, and also that the voter knows no later membership.
 A voter with an empty disk confirms only if its position file is of that history. Read barriers still need a majority of heads, and are still checked against the position files.
+
+**A regression of the first version.** It omitted the fourth check. A model that had not written the code then showed a loss: the lagging voter's position file was the only evidence of an acknowledged push, and it confirmed all the same.
+I had assumed that the third voter copies that record before it starts, which it does not if it has a continuity marker. The case `stopped-voter-confirms-rolled-back-log` checks this.
 
 **Rejected.** Letting that voter decline to help, so that the next one does. If its log is the latest, the first quorum must include it, and a voter with an empty disk cannot help.
 

@@ -43,7 +43,7 @@ LogPosition answer_call(const PeerContext& context, const ReadRecordedPositionCa
 bool answer_call(const PeerContext& context, const ConfirmHistoryCall& call) {
   context.supervisor.get_history_fence().check_not_superseded();
   return count_recoveries(context.peers.get_membership()) <= call.recovery_number &&
-         context.position_file.is_latest_history({call.history_id});
+         context.position_file.can_confirm_head({call.history_id}, call.head);
 }
 
 Empty answer_call(const PeerContext& context, const ConfirmEntriesCall& call) {

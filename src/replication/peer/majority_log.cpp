@@ -158,12 +158,13 @@ void MajorityLog::publish_staged_entries(const std::stop_token& stop_token) {
 
 // poll_heads() hears only from voters whose etcd members run. A lagging voter starts its member
 // after a read barrier of another, which may need this voter's head.
-void MajorityLog::confirm_history(std::vector<Member> voters, const std::stop_token& stop_token) {
+void MajorityLog::confirm_history(std::vector<Member> voters, const LogPosition& head,
+                                  const std::stop_token& stop_token) {
   const size_t majority = get_majority(voters.size());
   std::erase_if(voters, [&](const Member& voter) { return voter.name == voter_name_; });
   const StatePtr state = applied_state_.get();
   const ConfirmHistoryCall call{get_history_id(*state).value,
-                                count_recoveries(get_membership(*state))};
+                                count_recoveries(get_membership(*state)), head};
   const size_t confirmation_count = std::ranges::count_if(voters, [&](const Member& voter) {
     return peers_.try_call(voter, call, get_deadline_after(kComparisonTimeout), stop_token)
         .value_or(false);
@@ -180,7 +181,7 @@ void MajorityLog::compare_heads(const std::stop_token& stop_token) {
     const LogPosition earlier =
         member_log_.read_head(get_deadline_after(kComparisonTimeout), stop_token);
     if (position_file_.has_later_history()) {
-      confirm_history(voters, stop_token);
+      confirm_history(voters, earlier, stop_token);
     }
     std::vector<std::optional<LogPosition>> heads(voters.size());
     run_on_threads(voters.size(), voters.size(), [&](size_t index) {

@@ -63,8 +63,10 @@ class MajorityLog final : public Log {
                                                     const std::stop_token& stop_token);
   // Waits for staged entries, and makes one attempt to publish them.
   void publish_staged_entries(const std::stop_token& stop_token);
-  // Dismisses the position file's later history if enough of `voters` confirm that of the state.
-  void confirm_history(std::vector<Member> voters, const std::stop_token& stop_token);
+  // Dismisses the position file's later history if enough of `voters` confirm that of the state
+  // and its `head`.
+  void confirm_history(std::vector<Member> voters, const LogPosition& head,
+                       const std::stop_token& stop_token);
   // Finds a divergence that no staged entry shows, such as the omission of the latest entries.
   void compare_heads(const std::stop_token& stop_token);
   void report_divergence(size_t dissenting_count, size_t voter_count) const;

@@ -55,16 +55,19 @@ struct ReadRecordedPositionCall {
 };
 
 // Whether the voter is in history `history_id`, whose count_recoveries() is `recovery_number`, and
-// has no evidence of a later one. Works while its etcd member is stopped. Release 0.4.0 lacks the
-// route.
+// has no evidence of a later one, or of an entry that the log with `head` lacks. Works while its
+// etcd member is stopped. Release 0.4.0 lacks the route.
 struct ConfirmHistoryCall {
   static constexpr std::string_view kPath = "/peer/v1/replication/confirm-history";
   using Response = bool;
 
   uint64_t history_id = 0;
   uint64_t recovery_number = 0;
+  LogPosition head;
 
-  static auto get_fields(auto& self) { return std::tie(self.history_id, self.recovery_number); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.history_id, self.recovery_number, self.head);
+  }
 };
 
 // Succeeds once the voter has the same entries (peer/majority_log.h), and fails with conflict if it

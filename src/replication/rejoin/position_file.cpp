@@ -58,8 +58,13 @@ bool PositionFile::has_later_history() const {
          record.recovery_number > count_recoveries(get_membership(*state));
 }
 
-bool PositionFile::is_latest_history(HistoryId history_id) const {
-  const HistoryId state_history_id = get_history_id(*applied_state_.get());
+bool PositionFile::can_confirm_head(HistoryId history_id, const LogPosition& head) const {
+  const StatePtr state = applied_state_.get();
+  if (is_rolled_back_ || has_diverged(get_recorded_position(history_id), head) ||
+      has_diverged(state->get_position(), head)) {
+    return false;
+  }
+  const HistoryId state_history_id = get_history_id(*state);
   if (state_history_id == HistoryId{}) {
     return history_id != HistoryId{} && get_initial_record().history_id == history_id;
   }

@@ -38,9 +38,9 @@ class PositionFile {
 
   // Whether the record is of a later history of the state's cluster, and was not dismissed.
   bool has_later_history() const;
-  // Whether the state is of history `history_id`, and the record is of no later one. For a state
-  // without a history, whether the record is of that history.
-  bool is_latest_history(HistoryId history_id) const;
+  // Whether the state is of history `history_id`, the record is of no later one, and neither is
+  // past `head`. For a state without a history, the record must be of that history.
+  bool can_confirm_head(HistoryId history_id, const LogPosition& head) const;
   // Call it when other voters have answered in the state's history.
   void dismiss_later_history() { is_later_history_dismissed_ = true; }
 
