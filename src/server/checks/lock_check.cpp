@@ -91,7 +91,11 @@ void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
         // An unreadable edit branch stays recorded.
         skip_if_unreadable([&] { record_merged_edits(*branch); });
         skip_if_unreadable([&] { record_unmerged_edits(*branch); });
-        accepted_tips.insert(branch->get_tip());
+        // The log will reject an update whose old value is stale.
+        const auto ref = find_ref(context_.state, context_.repository.id, branch->update.name);
+        if (ref ? ref->value == branch->update.old_value : branch->update.old_value.is_zero()) {
+          accepted_tips.insert(branch->get_tip());
+        }
       }
     }
     skip_if_unreadable([&] { record_reused_names(branches); });
