@@ -162,7 +162,7 @@ later one supersedes says so at its top.
 One file for each bug: who found it, how it showed, its cause, the fix, the failed attempts and the test.
 
 - [After a recovery, acknowledged bytes were only in files that no command read](bugs/abandoned-merge-loses-segment.md)
-- [After an abandoned recovery, no voter may become ready (open)](bugs/abandoned-recovery-blocks-quorum.md)
+- [After an abandoned recovery, no voter became ready](bugs/abandoned-recovery-blocks-quorum.md)
 - [An optional process driver that is not installed fails the sync](bugs/absent-process-driver-fails-sync.md)
 - [`weir adopt` overwrote the clone's own `gc.pruneExpire`](bugs/adopt-overwrites-prune-expiry.md)
 - [`weir adopt --undo` leaves most settings](bugs/adopt-undo-leaves-settings.md)
@@ -185,12 +185,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A command accepted the mount of a daemon that was already killed](bugs/command-accepts-mount-of-killed-daemon.md)
 - [A `git commit --fixup` without the lock stopped a forced sync](bugs/commit-with-fixup-stops-forced-sync.md)
 - [A committed push was answered with status 429](bugs/committed-push-answered-as-overload.md)
+- [Two concurrent pushes of a lock's owner forgot an edit branch](bugs/concurrent-owner-pushes-forget-edit-branch.md)
+- [Concurrent removals check a stale list of voters](bugs/concurrent-removals-use-stale-voters.md)
 - [The backup of the configuration keeps a proxy's password](bugs/config-backup-keeps-proxy-password.md)
 - [The configuration accepted values that cannot work](bugs/configuration-accepts-unusable-values.md)
 - [A copy of another voter's directory stopped the cluster](bugs/copy-of-another-voter.md)
 - [A crash just after etcd's space alarm lost an acknowledged push](bugs/crash-after-space-alarm.md)
 - [A crash at exit in `pthread_detach` had no test](bugs/crash-at-exit-in-pthread-detach.md)
 - [One cut link hid pushes on a voter that reached a majority](bugs/cut-link-hides-pushes.md)
+- [The renewal of pins fails at a mount of another user or group](bugs/daemon-commands-fail-at-inaccessible-mount.md)
 - [One damaged membership file stopped dev-cluster](bugs/damaged-membership-file-stops-dev-cluster.md)
 - [A damaged pack index gave a file another file's bytes](bugs/damaged-pack-index.md)
 - [A dead learner kept other voters out](bugs/dead-learner.md)
@@ -198,12 +201,15 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Deleting someone else's edit branch gets the lock granted](bugs/deleted-edit-branch-frees-lock.md)
 - [A directory stays at the path of a file outside the profile](bugs/directory-at-file-outside-profile.md)
 - [A forced sync fails on a directory at the path of a submodule's removed file](bugs/directory-at-removed-submodule-file.md)
+- [Voters removed the segments that a draining edge still read](bugs/draining-edge-loses-replaced-segment.md)
 - [Dropping a voter silently shortened retention](bugs/dropped-voter-shortens-retention.md)
 - [A push relied on a damaged duplicate, and collection deleted the intact one](bugs/duplicate-copies.md)
 - [An edge delayed a small push behind a large one](bugs/edge-delays-small-push.md)
-- [After a slow transfer, an edge follows a paused voter for over 5 s (open)](bugs/edge-follows-paused-voter.md)
+- [After a slow transfer, an edge followed a paused voter for over 5 s](bugs/edge-follows-paused-voter.md)
+- [A push through an edge failed when its voter was removed](bugs/edge-push-fails-when-its-voter-is-removed.md)
 - [An edge waited for a congested voter while others served](bugs/edge-waits-for-congested-voter.md)
 - [A boot with empty disks founded a new cluster, and erased the position files](bugs/empty-disks-erase-position-files.md)
+- [An empty HEAD in a linked worktree stopped the sync of the main one](bugs/empty-head-of-linked-worktree-stops-sync.md)
 - [An empty `SessionToken` stopped all access to the object store](bugs/empty-session-token.md)
 - [The names of encodings differ from Git's](bugs/encoding-names-differ-from-git.md)
 - [`repo erase` removed a repository that `repo restore` had just returned](bugs/erase-removes-restored-repository.md)
@@ -272,7 +278,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A lagging voter served a rolled-back log, and the others then followed](bugs/lagging-voter-serves-rolled-back-log.md)
 - [Two lagging voters exchanged their old snapshots for ever](bugs/lagging-voters-exchange-snapshots.md)
 - [A late first token left two clusters](bugs/late-first-token-leaves-two-clusters.md)
+- [A late mount of the data volumes destroyed the stored state](bugs/late-mount-destroys-stored-state.md)
+- [A late response cleared a later failure of the object store](bugs/late-response-clears-store-problem.md)
 - [oneTBB started a worker late, and a failed start ended the node](bugs/late-worker-ends-node.md)
+- [A voter took a later history for damage, and discarded its log](bugs/later-history-taken-for-damage.md)
 - [`git pull` failed on Git 2.56 when many files merged](bugs/lazy-fetch-of-stored-blobs.md)
 - [Damage in the leader's database kept a healthy voter out](bugs/leader-damage-keeps-voter-out.md)
 - [A later `text` rule overrode the migration guide's repair](bugs/lfs-attribute-repair-loses-to-later-rule.md)
@@ -286,6 +295,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`weir lock` cannot make another user's lockable file writable](bugs/lock-fails-on-file-of-other-user.md)
 - [Three known limits of locks that were not changed](bugs/lock-limits-that-stay.md)
 - [Another spelling of a locked name passes the lock](bugs/lock-misses-other-spelling.md)
+- [A lock on a branch that tracks the trunk records no edit branch](bugs/lock-on-branch-that-tracks-trunk.md)
 - [A resumed voter released confirmed locks, and a killed one kept refused locks](bugs/lock-rollback-releases-confirmed-lock.md)
 - [A command misreports whether a lock is held](bugs/lock-state-is-misreported.md)
 - [A lock is bypassed in a repository with no default branch](bugs/lock-without-default-branch.md)
@@ -302,6 +312,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Pushes of many refs exhausted every voter](bugs/many-refs-exhaust-voters.md)
 - [A store to a shared mapping was missed or lost in a mount](bugs/mapped-store-lost.md)
 - [A mapping in another overlay mount refused a sync](bugs/mapping-in-other-overlay-refuses-sync.md)
+- [The continuity marker of an old voter kept the recovered voter from starting](bugs/marker-of-earlier-history-blocks-recovered-voter.md)
 - [`member add` accepted a node of another cluster](bugs/member-add-accepts-other-cluster.md)
 - [A shortage of memory truncated admitted packs](bugs/memory-shortage-truncates-fetches.md)
 - [A request that waited for memory did not notice that its client had left](bugs/memory-wait-ignores-departed-client.md)
@@ -324,10 +335,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A new annotated tag made a clone from an edge wait for an unrelated download](bugs/new-tag-delays-clone-from-edge.md)
 - [A delta or a tag that Git cannot parse was accepted](bugs/objects-that-git-cannot-parse.md)
 - [A voter with an image from before a recovery kept a rebooted cluster down](bugs/old-image-blocks-rejoin.md)
+- [An image from before a recovery, with no stored state, kept a rebooted cluster down](bugs/old-image-without-state-after-reboot.md)
 - [A voter with a log from before a recovery, and no stored state, never rejoined](bugs/old-image-without-state.md)
 - [A clone lacked a tag that the server had listed](bugs/omitted-tags.md)
 - [The wrong one of two recoveries stopped](bugs/order-of-recoveries.md)
 - [An edge read segments that the voters had removed](bugs/outdated-catalog.md)
+- [An outdated membership stopped a voter that had been added to the recovered cluster](bugs/outdated-membership-supersedes-added-voter.md)
 - [Refusals without a retry hint, and a queue without keepalives](bugs/overload-without-hint-or-keepalive.md)
 - [`member remove` hung on a paused voter](bugs/own-removal-hangs-on-paused-voter.md)
 - [Parallel unlocks in one workspace superseded each other](bugs/parallel-unlocks-supersede-each-other.md)
@@ -338,6 +351,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A paused process blocked every writer of a directory of the host store](bugs/paused-process-holds-store-directory.md)
 - [A renewal of pins shifted a test's fault point](bugs/pin-renewal-shifts-fault-point.md)
 - [Pins missed local work, whose files then expired](bugs/pins-miss-local-work.md)
+- [Pins stopped after a move to another disk (fixed in part)](bugs/pins-stop-after-move-to-other-disk.md)
 - [A mount kept the size 1 after a lost blob was pushed again](bugs/placeholder-size-stays.md)
 - [A power loss after `git commit` damaged the branch](bugs/power-loss-after-commit.md)
 - [A power loss after `git config` leaves the workspace without its configuration](bugs/power-loss-damages-configuration.md)
@@ -353,6 +367,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [Plain pushes starve a long submit (open)](bugs/pushes-starve-long-submit.md)
 - [A queued push could wait for memory without limit](bugs/queue-waits-for-memory-without-limit.md)
 - [A quorum gap during a store outage suspended production](bugs/quorum-gap-in-store-outage-suspends-production.md)
+- [A clone that was made during a long read suspended production](bugs/quorum-sample-times-out-before-read.md)
 - [A quoted configuration key with a dot was accepted and ignored](bugs/quoted-configuration-key.md)
 - [A reader's pin blocked the erasure of removed content](bugs/reader-pin-blocks-erasure.md)
 - [Programs that read one page of a mount each waited for the retry timeout](bugs/readers-of-one-page-wait-in-turn.md)
@@ -366,6 +381,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [`git fetch --refetch` fetches only new commits](bugs/refetch-fetches-only-new-commits.md)
 - [The refusal of a former voter advised emptying the directory with the only copy](bugs/refusal-of-former-voter-advises-data-loss.md)
 - [A refused read broke a mount's next offline start](bugs/refused-read-discards-saved-sizes.md)
+- [A refused submit makes a restore fail for good](bugs/refused-submit-aborts-restore.md)
 - [A refused transfer lost its age, and could starve](bugs/refused-transfer-starves.md)
 - [One voter's death cut a clone from a starting edge](bugs/relayed-fetch.md)
 - [A power-loss test got the stopped file system back](bugs/remount-returns-stopped-file-system.md)
@@ -389,6 +405,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [After `git pull`, a replayed commit landed again and undid its revert](bugs/replayed-commit-lands-again-through-merge.md)
 - [A rolling restart cut clones that still advanced](bugs/restart-cuts-advancing-clone.md)
 - [Nightly restarts prevented all garbage collection](bugs/restarts-prevent-collection.md)
+- [A restore erases a lock, rule or protection that its target got meanwhile](bugs/restore-erases-restrictions-of-target.md)
 - [`restore --allow-damage` failed after one of two lost objects was repaired](bugs/restore-fails-after-partial-repair.md)
 - [A backup of a higher format level was restored during an upgrade](bugs/restore-of-higher-level.md)
 - [After a restore into a new cluster, no record of a submit expired](bugs/restore-stops-expiry-of-submit-records.md)
@@ -400,10 +417,11 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A new voter inherited the retention that its name had announced](bugs/reused-voter-name-shortens-retention.md)
 - [A merge is refused although both branches have reverted a commit (open)](bugs/revert-on-both-branches-refuses-merge.md)
 - [A rewind that kept a merge and its revert brought the edit branch back](bugs/rewind-after-revert-revives-edit-branch.md)
-- [A rewind of a squash and its revert does not protect the edit branch again (open)](bugs/rewind-of-merge-and-revert-forgets-edit-branch.md)
+- [A rewind of a squash and its revert did not protect the edit branch again](bugs/rewind-of-merge-and-revert-forgets-edit-branch.md)
 - [A merged edit branch is not protected again after the trunk is rewound](bugs/rewound-trunk-forgets-edit-branch.md)
 - [A rollback to a copy newer than the continuity marker lost a push](bugs/rollback-behind-stale-marker.md)
 - [Returning the newest disks one at a time overwrites their logs (open)](bugs/rolling-return-of-newest-disks.md)
+- [A root that expired during a sweep was never collected](bugs/root-that-expires-during-sweep-is-never-collected.md)
 - [A save while a filter driver runs is lost](bugs/save-lost-during-filter-driver.md)
 - [A save during the checkout of a submodule is lost](bugs/save-lost-in-submodule.md)
 - [Saves that raced a first checkout, or had no lease to protect them (fixed in part)](bugs/saves-that-race-a-sync.md)
@@ -422,6 +440,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A slow object store refused changes of members](bugs/slow-store-refuses-member-changes.md)
 - [Slow syncs on every voter stopped ref reads](bugs/slow-syncs-stop-reads.md)
 - [A small push exhausted or stalled the history index on every voter](bugs/small-push-exhausts-history-index.md)
+- [The snapshot of an empty restore target replaces the one with data](bugs/snapshot-of-empty-restore-target.md)
 - [The check of free space and its allocation were two steps](bugs/space-check-and-allocation-race.md)
 - [A sparse filter ran on after its client had left](bugs/sparse-filter-runs-after-client-leaves.md)
 - [The sparse index that Weir turned on lost staged changes](bugs/sparse-index-default.md)
@@ -441,11 +460,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [A filter driver in a submodule got no credential from `WEIR_TOKEN`](bugs/submodule-driver-lacks-token.md)
 - [A sync fails when a submodule replaces a directory with a file](bugs/submodule-file-replaces-directory.md)
 - [The repair of a submodule's object sent `WEIR_TOKEN` to another cluster](bugs/submodule-repair-leaks-token.md)
-- [A failed update leaves a submodule with files of two commits (open)](bugs/submodule-stays-half-updated.md)
+- [A failed update leaves a submodule with files of two commits (fixed in part)](bugs/submodule-stays-half-updated.md)
 - [A paused voter failed the sync of a submodule with a rewritten URL](bugs/submodule-with-rewritten-url-fails-after-pause.md)
 - [Submodules on the workspace's cluster do not fail over](bugs/submodules-do-not-fail-over.md)
 - [The rebase that a refusal suggested brought back a removed or reverted commit](bugs/suggested-rebase-copies-refused-commit.md)
 - [An unforced sync replaces a submodule's mirror URL](bugs/sync-replaces-submodule-mirror-url.md)
+- [The tag of a rejected branch passed a lock](bugs/tag-of-rejected-branch-passes-lock.md)
 - [Thread stacks exhausted the memory limit, and a failed thread start aborted the node](bugs/thread-stacks-exhaust-memory-limit.md)
 - [With tokens, a push that waited for a quorum got no keepalive](bugs/token-check-delays-push-keepalives.md)
 - [`recover` and the service used different membership files](bugs/two-membership-files.md)
@@ -454,12 +474,16 @@ One file for each bug: who found it, how it showed, its cause, the fix, the fail
 - [An undone forced sync deletes Git LFS pointers](bugs/undone-forced-sync-deletes-lfs-pointers.md)
 - [An undone sync discards staged changes](bugs/undone-sync-discards-staged-changes.md)
 - [An unlock's check of another workspace hangs, refuses wrongly or misses an edit](bugs/unlock-check-of-other-workspace.md)
+- [An unlock compares an edit with the wrong branch](bugs/unlock-compares-edit-with-wrong-branch.md)
 - [An unlocking submit ignores an edit on a branch with no upstream](bugs/unlock-ignores-branch-without-upstream.md)
 - [A lock is released although another worktree or branch has an edit](bugs/unlock-ignores-other-worktree.md)
 - [`weir unlock` released a lock although the server had dropped the edit](bugs/unlock-ignores-removed-edit.md)
+- [An unlock ignores an unpushed revert after a merge](bugs/unlock-ignores-unpushed-revert.md)
 - [`weir unlock` misses an edit in the main worktree of a sparse submodule](bugs/unlock-misses-edit-in-sparse-submodule.md)
+- [An unlock skips another workspace, forgets its edit, or waits for an unrelated mount](bugs/unlock-misses-or-waits-for-other-workspace.md)
 - [A lock is released after a save or a force-push during the upload](bugs/unlock-races-with-upload.md)
 - [An unlocking push is refused because of a branch that loses nothing](bugs/unlocking-push-counts-unrelated-branches.md)
+- [An unmount takes its workspace for a copy](bugs/unmount-takes-workspace-for-copy.md)
 - [On a full disk, a mount could not read a large file that was never pushed](bugs/unpushed-large-file-on-full-disk.md)
 - [An unreadable block in an entry table stopped the repository on that voter](bugs/unreadable-block-in-entry-table.md)
 - [An unreadable block in the history index killed the voter at every start](bugs/unreadable-block-in-history-index.md)
