@@ -61,4 +61,4 @@ A model ran about 450 server tests while their own test workers, servers and etc
 |---|---|---|
 | `test_a_restore_outlasts_failed_uploads`, once | The store had a restored segment under two rounds. A new leader begins a round, and the pauses exceeded the election timeout, so an election during the upload is the likely cause. The product allows that, and deletes the first object later | It and its neighbour count stored segments, and no longer keys |
 | `test_request_cost_runs_every_operation` | It had exceeded its 180 s several times, at load averages of 200 to 930; the niceness of its watchers made no difference. It does not hang. It starts three clusters and runs 176 commands in sequence, and took 191 to 256 s in three runs without pauses. In the two profiles, the 16 clones of 1,000 files took a third or more, and the rest was spread over all steps. It asserts no speed and injects no fault | Its command has 900 s in place of the 180 s meant for one command. A command that times out gets SIGTERM first, so a benchmark stops its servers |
-| `test_a_clone_of_a_clone_adds_a_voter_of_the_original`, once | Its `dev-cluster` ended during its start with no message, as a SIGTERM or SIGKILL would make it. Process ids wrapped every 12 s, so a signal for an ended process could reach it. No such sender was found in the product or the tests; other work shared the machine | Unchanged. The error now has the exit status |
+| `test_a_clone_of_a_clone_adds_a_voter_of_the_original`, once | Its `dev-cluster` ended during its start with no message, as a SIGTERM or SIGKILL would make it. Process ids wrapped every 12 s, so a signal for an ended process could reach it. The product and the tests have no such sender. At about that time, a cleanup by hand on the same machine sent SIGTERM to three processes that had probably just ended | Unchanged. The error now has the exit status |

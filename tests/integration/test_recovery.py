@@ -38,13 +38,6 @@ def check_clone(git, url, path, expected_commit):
     assert clone.resolve_revision() == expected_commit
 
 
-def wait_for_replication(node):
-    def is_replicated():
-        return node.call_admin("GET", "status")["under_replicated_bytes"] == 0
-
-    wait_until(is_replicated, "every voter has every segment")
-
-
 def replace_by_tail(segment):
     """Leaves what a voter has of a segment that it has not copied yet."""
     content = segment.read_bytes()
@@ -58,7 +51,7 @@ def lose_quorum_before_a_segment_arrives(cluster, name):
     survivor, *others = cluster.voters
     url = cluster.get_url(name, 1)
     first = push_change(url, MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     with fail_segment_writes(survivor):
         second = push_change(url, MAIN, b"second", first)[0].id
         cluster.create_repository("later")  # Through the survivor, which has then applied the push.
@@ -129,7 +122,7 @@ def test_the_output_of_an_abandoned_merge_replaces_a_lost_segment(
     first = push_change(url, MAIN, random.Random(0).randbytes(2 * MEBIBYTE))[0].id
     [segment_name] = [path.name for path in ahead.list_segment_files()]
     second = push_change(url, MAIN, b"second", first)[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     survivor.stop()
     [segment] = [path for path in survivor.list_segment_files() if path.name == segment_name]
     replace_by_tail(segment) if local_part == "tail" else segment.unlink()
@@ -142,7 +135,7 @@ def test_the_output_of_an_abandoned_merge_replaces_a_lost_segment(
     add_former_voter(survivor, ahead)
     wait_for_import(ahead)
 
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     third = push_change(cluster.get_url(name), MAIN, b"third", second)[0].id
     for index in range(2):
         assert git.list_remote_refs(cluster.get_url(name, index))[MAIN] == third
@@ -177,7 +170,7 @@ def test_a_voter_that_was_ahead_keeps_its_files_while_a_segment_is_lost(start_cl
     (survivor, ahead, lost), name = cluster.voters, cluster.create_repository()
     url, content = cluster.get_url(name, 1), random.Random(0).randbytes(2 * MEBIBYTE)
     push_change(url, MAIN, content)
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     survivor.stop()
     [segment] = survivor.list_segment_files()
     replace_by_tail(segment)
@@ -267,7 +260,7 @@ def test_old_voters_that_reach_the_recovered_one_accept_no_push(
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     recover_first_voter(cluster)
     if are_old_voters_first:
         start_old_voters(others)
@@ -534,7 +527,7 @@ def test_old_voters_whose_names_are_in_use_again_accept_no_push(start_cluster):
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     recover_first_voter(cluster)
     survivor.start()
     for node in others:
@@ -558,7 +551,7 @@ def test_an_image_of_an_earlier_recovery_stops_no_other_voter(start_cluster, tmp
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     image, old_record = None, tmp_path / "membership"
     for _ in range(2):
         recover_first_voter(cluster)
@@ -666,7 +659,7 @@ def test_voters_of_an_earlier_recovery_from_the_same_image_accept_no_push(start_
     cluster = start_cluster()
     (survivor, *others), name = cluster.voters, cluster.create_repository()
     push_change(cluster.get_url(name), MAIN, b"first")
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     image = copy_data_directory(survivor, tmp_path / "image")
     recover_first_voter(cluster)
     survivor.start()
@@ -693,7 +686,7 @@ def test_a_voter_rejoins_from_an_image_that_predates_a_recovery(start_cluster, t
     for _ in range(3):  # Each election raises the Raft term.
         find_leader(cluster).restart()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     image = copy_data_directory(others[0], tmp_path / "image")
     recover_first_voter(cluster)
     survivor.start()
@@ -723,7 +716,7 @@ def test_an_outdated_membership_stops_no_voter_that_was_added_later(
     cluster = start_cluster()
     (survivor, restored, third), name = cluster.voters, cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     recover_first_voter(cluster)
     image = shutil.copytree(restored.data_dir, tmp_path / "image")
     record = get_membership_file(restored)
@@ -764,7 +757,7 @@ def test_the_marker_of_an_earlier_history_blocks_no_recovered_voter(start_cluste
     (survivor, added, _), name = cluster.voters, cluster.create_repository()
     for index in range(20):  # The marker's commit index must pass that of the new history.
         tip = push_change(cluster.get_url(name), f"refs/heads/{index}", b"%d" % index)[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     recover_first_voter(cluster)
     markers = set((cluster.directory / "runtime").glob("*.marker"))
     survivor.start()
@@ -794,7 +787,7 @@ def test_going_on_with_the_old_cluster(start_cluster):
     (survivor, *others), [edge] = cluster.voters, cluster.edges
     name = cluster.create_repository()
     tip = push_change(cluster.get_url(name), MAIN, b"first")[0].id
-    wait_for_replication(survivor)
+    survivor.wait_for_replication()
     edge.stop()
     recover_first_voter(cluster)
     survivor.start()
