@@ -20,5 +20,18 @@ I had assumed that the third voter copies that record before it starts, which it
 
 **What remains.** A lagging voter of release 0.4.0 lacks the route, and still blocks the others until it is upgraded.
 
+**Still open: deleting `etcd/` erases a voter's evidence of a recovery.** Known from reading the code, and then reproduced. The marker `superseded` is in that directory, and step 4 of "A lost quorum" deletes it before `member add`.
+The recovered voter acknowledged a push, its data disk was restored from before the recovery, and all three voters started. The result depended on the second voter:
+
+| The second voter | Result |
+|---|---|
+| Had the marker | No old ref in 25 s |
+| Had been added to the recovered cluster | No old ref in 25 s |
+| Had the marker, and then lost `etcd/`, with or without a start in between | The old ref was served |
+| Had not run since the recovery | The old ref was served, as is intended after an abandoned recovery |
+
+The only voter with the push has lost its data, so no design keeps the push. But its position file shows the loss, and the cluster does not stop. Keeping the marker outside `etcd/` until the voter is added would cover the third row.
+The case `deleted-etcd-directory-forgets-recovery` is expected to fail.
+
 **Tests.** `test_a_lagging_voter_rejoins_after_an_abandoned_recovery` fixes the order of the three logs, and both variants time out without the fix. Its first version left two logs equal, and passed without the fix, since the lagging voter then helped.
 `test_a_voter_rejoins_after_an_abandoned_recovery` is no longer expected to fail.

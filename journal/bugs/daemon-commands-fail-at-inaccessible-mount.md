@@ -14,5 +14,6 @@ A foreign mount at any other path did no harm.
 **Fix.** Both use `find_git_directory_from_outside`, which returns the directory beside a mount that is in the mount table. The foreign mount then has another id than the record, and the command warns of a missing workspace. The user's own mount is renewed.
 
 **Unchanged.** `restore-mounts` still exits with 6 for the user's own workspace that is mounted under another group. That error is right, since the session cannot enter the workspace.
+It is the limit that [the manual](../../docs/users/virtual-workspaces.md) states. In a run with two workspaces, the error named that one and left it mounted, and the other was restored.
 
 **Tests.** The cases `foreign-mount-at-old-path-fails-daemon-commands` and `renew-pins-fails-at-mount-of-other-group`. Both fail without the fix. They change the group only; another user id was not tried.

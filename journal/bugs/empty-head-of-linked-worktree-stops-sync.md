@@ -8,6 +8,7 @@ Seen once in an earlier test, and reproduced by emptying `.git/worktrees/NAME/HE
 
 **Fix.** A malformed HEAD names no branch. Git refuses to run in that worktree, so nothing there can use one. The files of a stopped rebase or bisection still count, and other read errors still fail.
 
-**Other places.** `weir pin` still exits with 8, since it cannot see that worktree's work. In the damaged worktree itself Git finds no repository, and a sync exits with 4 and changes nothing, also if it is nested in the main one.
+**Other places.** `weir pin` still exits with 8, since it cannot see that worktree's work. That breaks no promise: the error names the file, and the other work is pinned all the same.
+In three separate runs, `weir pin`, `weir fetch` and `weir daemon renew-pins` each pinned a local branch whose remote branch was deleted; the last two warned and exited with 0. In the damaged worktree itself Git finds no repository, and a sync exits with 4 and changes nothing, also if it is nested in the main one.
 
 **Test.** `empty-head-of-linked-worktree-stops-sync`, which fails without the fix.

@@ -19,6 +19,11 @@ A rewind also erased the records that only the *old* trunk included, such as tho
 
 **Limits.** A merge from below level 5, or one that has left the audit log, is not remembered. The owner protects the branch again by locking the file on it.
 
+Two more limits were read from the code, and then seen on the real programs. Both follow from the manual's rule that a branch stops counting once the trunk includes its version, and its "Limits" now name them.
+
+- A merged edit branch was deleted, the trunk was rewound, and the branch was restored. Another user got the lock without its edit. The branch did not exist at the rewind; without the deletion, the lock was refused. After the owner had locked the file on it, it counted again.
+- An edit was pushed under a lock to `main`, and `set-default-branch` chose a branch that lacked it. Another user got the lock on the new trunk, and was still refused on `main`. The edit was merged into the trunk of its time.
+
 **Cost.** One record for each merged edit branch, an ancestry query for each push to the trunk while there are such records, and a scan of the records for each rewind.
 
 **Tests:** `restored-trunk-forgets-edit-branch.sh`, `test_lock_records.py`, and `test_lock_model.py`, whose model has the rule.

@@ -10,6 +10,9 @@ Commits that cannot be checked still give only the warning. Test: `unlock-discar
 
 **The unlock waited silently while any registered mount was stopped**, in a `statfs` that served only to find the workspace's id. The id of a mount now comes from the mount table and the Git directory beside it, so an unrelated mount gets no request.
 If the stopped mount took the lock, the unlock names it after 5 s, mentions `--force`, and keeps waiting. Going on would release a lock beside an edit that only the mount can show.
-From reading the code, a registered submodule or worktree inside a stopped mount still blocks the check silently. Test: `unlock-hangs-on-paused-mount`, which runs the unrelated case with `UNRELATED=1`.
+Test: `unlock-hangs-on-paused-mount`, which runs the unrelated case with `UNRELATED=1`.
 
 Each test fails without the fix.
+
+**Still open.** A registered linked worktree inside a stopped mount blocks the unlock with no message, although another workspace took the lock. `find_workspace_id` avoids only a mount at the workspace's own path, and reads the `.git` of any other.
+The case `unlock-hangs-on-worktree-in-paused-mount` is expected to fail. One run with an adopted submodule of the mount did not block; why was not examined.
