@@ -14,3 +14,9 @@ would now have to fit between the last read and the log entry. Closing that too 
 **Cost.** Any change of the membership during a removal repeats its checks, which for the last voter read all of its data.
 
 **Test.** `test_a_removal_repeats_its_checks_after_another_removal` fails with the programs from before the fix. Its delay only aims the trigger: the assertion holds in every order.
+
+## The last voter, during a promotion
+
+A model that had not written that fix repeated the removal of a cluster's only voter while `member add` ran. One request succeeded before the new voter had any segment, and clones failed.
+It had seen the last active voter, skipped every check, and left the refusal to `RemoveMember`, which was applied after the promotion. The command now refuses the last active voter itself.
+The case `removal-during-promotion-skips-data-check` failed in 3 of 3 runs before that.

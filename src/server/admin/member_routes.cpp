@@ -323,10 +323,12 @@ class MemberChange {
       const replication::Membership membership =
           get_membership(*parts_.replica.read_current_state());
       remaining = membership.list_active_voters();
-      // RemoveMember refuses the last one.
       removes_active_voter =
-          std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0 &&
-          !remaining.empty();
+          std::erase_if(remaining, [&](const Member& voter) { return voter.name == name; }) > 0;
+      // RemoveMember would accept it, with no check of the data, after a concurrent promotion.
+      if (removes_active_voter && remaining.empty()) {
+        throw Error(ErrorCode::conflict, "{} is the last active voter", quote_text(name));
+      }
       is_repeated = find_phase(name) == MemberPhase::leaving;
       if (waits_for_data && removes_active_voter) {
         wait_for_data(remaining, replication::get_majority(remaining.size()), holdings_target);
