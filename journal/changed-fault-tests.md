@@ -59,6 +59,12 @@ A model ran about 450 server tests while their own test workers, servers and etc
 
 | Test | Finding | Change |
 |---|---|---|
-| `test_a_restore_outlasts_failed_uploads`, once | The store had a restored segment under two rounds. A new leader begins a round, and the pauses exceeded the election timeout, so an election during the upload is the likely cause. The product allows that, and deletes the first object later | It and its neighbour count stored segments, and no longer keys |
+| `test_a_restore_outlasts_failed_uploads`, once | The store had a restored segment under two rounds. A new leader begins a round, and the pauses exceeded the election timeout, so an election during the upload is the likely cause. The product allows that, and deletes the first object later | Unchanged. It and its neighbour counted segments in place of keys for a while; a second model showed that they then accept any number of duplicates, so that was undone |
 | `test_request_cost_runs_every_operation` | It had exceeded its 180 s several times, at load averages of 200 to 930; the niceness of its watchers made no difference. It does not hang. It starts three clusters and runs 176 commands in sequence, and took 191 to 256 s in three runs without pauses. In the two profiles, the 16 clones of 1,000 files took a third or more, and the rest was spread over all steps. It asserts no speed and injects no fault | Its command has 900 s in place of the 180 s meant for one command. A command that times out gets SIGTERM first, so a benchmark stops its servers |
 | `test_a_clone_of_a_clone_adds_a_voter_of_the_original`, once | Its `dev-cluster` ended during its start with no message, as a SIGTERM or SIGKILL would make it. Process ids wrapped every 12 s, so a signal for an ended process could reach it. The product and the tests have no such sender. At about that time, a cleanup by hand on the same machine sent SIGTERM to three processes that had probably just ended | Unchanged. The error now has the exit status |
+
+## A set-up that asserted speed
+
+`repeated-watch-events-stop-intact-majority` appends 10,500 log entries one by one before its fault, and allowed 180 s for that. It failed in its set-up twice, beside other work.
+With tokens and one voter cut off, at a load average of 150, an entry took 19 ms, and 11 ms with release 0.4.0; a write now takes one more barrier. The three cases that append thousands of entries allow 450 s.
+Their counts, faults and checks are unchanged. Parallel requests were rejected, since batches would make fewer Raft entries.

@@ -372,7 +372,7 @@ def test_a_backup_has_offloaded_segments_and_a_restore_goes_to_the_store(start_p
     names = ["--repo", project.name, "--as", "restored"]
     project.run_admin("backup", "restore", project.path / "backup", *names)
 
-    assert project.count_stored_segments() == 2
+    assert len(project.list_keys()) == 2
     for node in project.cluster.nodes:
         assert node.get_metric("weir_repaired_segment_bytes_total") < FILE_BYTES
     wait_until(lambda: project.count_large_files() == 0, "the received file is removed")
@@ -389,7 +389,7 @@ def test_a_restore_outlasts_failed_uploads(start_project, failure_count):
     names = ["--repo", project.name, "--as", "restored"]
     project.run_admin("backup", "restore", project.path / "backup", *names)
 
-    assert project.count_stored_segments() == (2 if failure_count == 4 else 1)
+    assert len(project.list_keys()) == (2 if failure_count == 4 else 1)
     project.clone_and_check(1, "restored")
     project.proxy.failing_write_numbers = ()
     wait_until(lambda: project.count_large_files() == 0, "every voter evicts the segment")

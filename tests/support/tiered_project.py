@@ -51,10 +51,6 @@ class TieredProject:
         assert self.proxy is not None
         return self.proxy.store.list_keys(self.get_status()["object_store"]["cluster_id"])
 
-    def count_stored_segments(self) -> int:
-        """A new leader begins a round, so an upload in progress is repeated under a second key."""
-        return len({key.rpartition(".")[0] for key in self.list_keys()})
-
     def offload_file(self, branch: str = "main") -> list[GitObject]:
         self.run_admin("object-store", "enable", "--redundant")
         objects = self.push_file(branch)

@@ -11,7 +11,7 @@ USES_TMPFS=1
 start_cluster 3 0
 commit_random_file first 1000
 git push -q $REMOTE main || fail_setup "the first push failed"
-timeout 180 python3 $CASES/append_entries.py ${URL[voter1]} 5100 || fail_setup "cannot append the entries"
+timeout 450 python3 $CASES/append_entries.py ${URL[voter1]} 5100 || fail_setup "cannot append the entries"
 sleep 2
 stop_node voter3
 rm -r $WORK/voter3.run

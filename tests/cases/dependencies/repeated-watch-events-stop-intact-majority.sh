@@ -21,7 +21,7 @@ sleep 1
 ip link set voter3 nomaster
 sleep 8
 is_control && entry_count=1000 || entry_count=10500
-timeout 180 python3 $CASES/append_entries.py ${URL[voter1]} $entry_count || fail_setup "cannot append $entry_count entries"
+timeout 450 python3 $CASES/append_entries.py ${URL[voter1]} $entry_count || fail_setup "cannot append $entry_count entries"
 sleep 2
 kill_process voter2
 ip link set voter3 master bridge0
