@@ -66,3 +66,9 @@ A first copy that is still on its way can land after the second was refused. Tha
 **Cost.** Stock Git is told to fetch, where it got a definite refusal, if the quorum is lost between the ref listing and the push. A node cannot tell that request from a resent one. `weir` is not affected.
 
 **Test.** `resent-push-on-lagging-voter-is-rejected.sh`, which fails on 11c93507.
+
+## Open: a first copy outside the window
+
+A model that had not written the code held the resent copy while the branch moved on and another repository got 12,000 tags. Git printed `remote rejected` for a push that had taken effect, since the first copy had left the window of 10,000 ids.
+No fix was built. The state indexes only the latest change of a ref, so an unbounded search would read all retained changes for every stale push, which is the usual refusal on a busy branch. An index by ref needs a new table.
+The case `resent-push-after-many-ref-changes-is-rejected` is expected to fail.

@@ -81,15 +81,6 @@ void RemoteLog::select_voter(size_t voter_index, size_t voter_count) {
   }
 }
 
-std::optional<uint64_t> RemoteLog::start_head_timer(size_t voter_index, size_t voter_count) {
-  const std::scoped_lock lock(mutex_);
-  if (selection_ % voter_count != voter_index || replaceable_time_ != Deadline::max()) {
-    return std::nullopt;
-  }
-  replaceable_time_ = get_deadline_after(kMaxHeadDelay);
-  return selection_;
-}
-
 void RemoteLog::append(ByteView /*entry*/, Deadline /*deadline*/,
                        const std::stop_token& /*stop_token*/) {
   throw Error(ErrorCode::permission_denied, "an edge cannot append to the log");
@@ -116,15 +107,10 @@ LogPosition RemoteLog::read_head_hedged(Deadline deadline, const std::stop_token
                           prompt_deadline = get_deadline_after(kMaxPromptLatency),
                           has_answer = std::make_shared<std::atomic<bool>>()](
                              const Member& voter, const std::stop_token& token) {
-    const size_t voter_index =
-        std::ranges::find(voters, voter.name, &Member::name) - voters.begin();
-    const std::optional<uint64_t> selection = start_head_timer(voter_index, voters.size());
     const LogPosition head = peers_.call(voter, ReadHeadCall{}, deadline, token);
-    if (const std::scoped_lock lock(mutex_); selection == selection_) {
-      replaceable_time_ = Deadline::max();
-    }
     if (!has_answer->exchange(true) && Clock::now() < prompt_deadline) {
-      select_voter(voter_index, voters.size());
+      select_voter(std::ranges::find(voters, voter.name, &Member::name) - voters.begin(),
+                   voters.size());
     }
     return head;
   };

@@ -34,9 +34,6 @@ class RemoteLog final : public Log {
   // Cancels the calls to the selected voter, and releases `lock`, which holds `mutex_`.
   void advance_selection(uint64_t step_count, std::unique_lock<std::mutex>& lock);
   void select_voter(size_t voter_index, size_t voter_count);
-  // Call it before asking a voter for its head. If that voter is selected and has no timer
-  // running, it becomes replaceable unless it answers in time, and the result is `selection_`.
-  std::optional<uint64_t> start_head_timer(size_t voter_index, size_t voter_count);
 
   VoterClient& peers_;
   const SlowVoterMonitor& monitor_;
