@@ -8,6 +8,9 @@ That also covers a port from `release` to main, and accepts a backport that has 
 **On a new branch, a squashed and pushed edit refused the unlock**, since that branch has no remote-tracking ref. The default branch now stands in, for local work whose bases it reaches.
 Without that condition, a revert of a pushed topic branch to main's version would no longer count.
 
+**That fix had a regression, never released.** The default branch stood in for a lock of any scope, so an unlock on a never-pushed release branch ignored a cherry-pick from main.
+It now stands in only for locks of the default scope, also in the check of another workspace. Tests: `unlock-on-unpushed-release-branch-ignores-backport` and `test_default_branch_does_not_hide_a_backport_in_another_workspace`.
+
 **Still open.** A backport on a branch with no upstream is still compared with the current upstream. The case `unlock-all-ignores-backport-without-upstream` is expected to fail.
 Comparing every branch with the lock's trunk was rejected: the leftover of a squash into main would refuse the unlock. The fork point cannot tell the two apart while both trunks reach it.
 

@@ -74,3 +74,16 @@ def test_unlock_of_all_compares_an_edit_with_the_branch_of_its_scope(
     )
     workspace.run("push", "origin", f"{copy}:{locked_branch}")
     workspace.run_weir("unlock", "--all")
+
+
+def test_default_branch_does_not_hide_a_backport_in_another_workspace(origin, cluster, repository):
+    origin.commit({HERO: "v1"})
+    origin.commit({HERO: "v2"})
+    url = cluster.nodes[0].url
+    run_weir("admin", "--url", url, "rule", "set", repository, "lock-scope", "release")
+    workspace, other_workspace = origin.clone(), origin.clone(name="other")
+    for clone in (workspace, other_workspace):
+        clone.run("switch", "-c", "release", "main~")
+    workspace.run_weir("lock", HERO)
+    workspace.commit_files({HERO: "v2"}, "Port")
+    assert_unlock_is_refused(other_workspace, HERO, "refs/heads/release")

@@ -264,7 +264,10 @@ void add_edits_in_workspace(const Path& work_tree, Progress& progress,
   LocalRepository repository(directory);
   ObjectFetcher fetcher(repository, progress);
   // `server_branch` is from the calling workspace, and may be unknown in this one.
-  if (!resolve_server_branch(repository, destinations.server_branch)) {
+  if (!resolve_server_branch(repository, destinations.server_branch) &&
+      std::ranges::none_of(paths, [&](const std::string& path) {
+        return destinations.scoped_paths.contains(path);
+      })) {
     destinations.server_branch.clear();
   }
   add_unsubmitted_edits(repository, fetcher, paths, destinations, locations);
@@ -362,6 +365,11 @@ EditDestinations find_edit_destinations(LocalRepository& repository, ObjectFetch
                                         const std::vector<HeldLock>& locks,
                                         const LockOptions& options, bool has_all_scopes) {
   EditDestinations destinations{get_server_branch(repository, options.branch)};
+  for (const HeldLock& lock : locks) {
+    if (!lock.scope.empty()) {
+      destinations.scoped_paths.insert(lock.path);
+    }
+  }
   if (!has_all_scopes) {
     return destinations;
   }

@@ -41,7 +41,8 @@ Paths list_unlanded_paths(LocalRepository& repository, const FetchingReader& obj
                           const Paths& edited_paths) {
   std::optional<git::ObjectId> tip = resolve_server_branch(repository, destinations.server_branch);
   // If `server_branch` was never pushed, the default branch stands in for work that is based on it.
-  if (!tip) {
+  const bool uses_default_branch = !tip;
+  if (uses_default_branch) {
     tip = resolve_server_branch(repository, "");
     if (tip && !std::ranges::all_of(work.bases, [&](const git::ObjectId& base) {
           return is_ancestor_of_any(repository.get_objects(), base, std::span(&*tip, 1));
@@ -50,6 +51,10 @@ Paths list_unlanded_paths(LocalRepository& repository, const FetchingReader& obj
     }
   }
   Paths unlanded_paths = list_differing_paths(repository, objects, work, tip, edited_paths);
+  if (uses_default_branch) {
+    std::ranges::set_intersection(edited_paths, destinations.scoped_paths,
+                                  std::inserter(unlanded_paths, unlanded_paths.end()));
+  }
   for (const auto& [scope, scope_paths] : destinations.paths_by_other_scope) {
     const std::optional<git::ObjectId> scope_tip = resolve_server_branch(repository, scope);
     if (scope_tip && work.ref.name.starts_with(kBranchPrefix) &&

@@ -14,6 +14,9 @@ struct EditDestinations {
   // The paths with a lock outside the scope of `server_branch`, by the branch of that lock's scope.
   // For a local branch with that upstream, it replaces `server_branch`.
   std::map<std::string, std::set<std::string>> paths_by_other_scope;
+  // The paths with a lock outside the default scope. For those, the default branch does not replace
+  // a `server_branch` that was never pushed.
+  std::set<std::string> scoped_paths;
 };
 
 // The fetched value of `server_branch`. An empty name is the default branch.
