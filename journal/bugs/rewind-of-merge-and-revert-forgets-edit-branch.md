@@ -12,6 +12,9 @@ the branch still has that version, and that is newer than the trunk's. The model
 
 **Rejected.** Dropping the condition. A rewrite of the trunk that keeps the squash and the revert under new ids would bring back each such branch, which is [the bug](rewind-after-revert-revives-edit-branch.md) that the rule was last changed for.
 
+**A regression of that fix, never released.** The history index omits gitlinks and changes of the mode alone, so a rewrite that kept such an edit and its revert brought the branch back. Where the index finds no copy, the check now reads the trees of the trunk's commits since the fork point.
+Treating both like a deletion was rejected, since it would leave them unprotected. The lock model has only contents, and could not see it. Test: `rewrite-revives-branch-with-reverted-mode-change`, also run with `EDIT=gitlink`.
+
 **Limit.** The history index lists added blobs, so it cannot show whether the new trunk keeps a copy of a deletion. A branch that deleted the file therefore stays ended, as the manual says. It has no content that could be lost.
 
 **Cost.** Such a rewind walks the trunk's commits since the fork point once more for each reverted branch. Not measured.

@@ -139,6 +139,23 @@ PathSet VersionComparison::list_uncopied_paths(const MergeSide& ours, const Merg
       uncopied_paths.insert(path);
     }
   }
+  if (uncopied_paths.empty()) {
+    return uncopied_paths;
+  }
+  // The history index omits gitlinks and changes of the mode alone, so read the trees.
+  for (const git::ObjectId& commit : history_.list_commits(ours.stored_tips, theirs.stored_tips)) {
+    PathSet made_paths;
+    visit_commit_edits(objects_, commit, select_paths(uncopied_paths),
+                       [&](std::string_view path, const FileVersion& version) {
+                         if (has_version(versions, path, version)) {
+                           made_paths.emplace(path);
+                         }
+                       });
+    erase_paths(uncopied_paths, made_paths);
+    if (uncopied_paths.empty()) {
+      break;
+    }
+  }
   return uncopied_paths;
 }
 

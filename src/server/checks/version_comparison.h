@@ -52,7 +52,7 @@ class VersionComparison {
   PathSet list_missing_paths(const MergeSide& ours, const MergeSide& theirs,
                              const PathSet& paths) const;
 
-  // Those of `paths` that are files in `theirs`, which has one tip, and whose content no commit has
+  // Those of `paths` that are files in `theirs`, which has one tip, and whose version no commit has
   // made that `ours` has and `theirs` lacks.
   PathSet list_uncopied_paths(const MergeSide& ours, const MergeSide& theirs,
                               const PathSet& paths) const;
