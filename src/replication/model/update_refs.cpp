@@ -108,6 +108,13 @@ void adopt_default_branch(const State& state, RepositoryRecord& repository) {
 
 }  // namespace
 
+std::vector<RefRejection> predict_rejections(State state, const RepositoryRecord& repository,
+                                             std::vector<RefUpdate> updates) {
+  UpdateRefs command;
+  command.updates = std::move(updates);
+  return write_updates(state, repository, command).rejections;
+}
+
 UpdateRefsResult UpdateRefs::apply(State& state) const {
   RepositoryRecord repository = get_live_repository(state, repository_id);
   if (!repository.accepts_epoch(epoch)) {

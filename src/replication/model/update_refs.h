@@ -80,4 +80,9 @@ struct UpdateRefs {
   }
 };
 
+// Those of `updates` that a push which is not atomic would have rejected in `state`, a copy that it
+// modifies. Naming one ref twice throws invalid_input.
+std::vector<RefRejection> predict_rejections(State state, const RepositoryRecord& repository,
+                                             std::vector<RefUpdate> updates);
+
 }  // namespace weir::replication

@@ -73,6 +73,30 @@ proto::LockedEdit make_record_change(const std::string& scope, const std::string
   return edit;
 }
 
+// The new values of the branches of `updates` that neither a check nor the log rejects.
+absl::flat_hash_set<git::ObjectId> list_accepted_tips(const PushContext& context,
+                                                      std::span<const CheckedUpdate> updates) {
+  std::vector<replication::RefUpdate> branch_updates;
+  for (const CheckedUpdate& checked : updates) {
+    if (checked.refusal.empty() && checked.is_branch()) {
+      branch_updates.push_back(checked.update);
+    }
+  }
+  absl::flat_hash_set<size_t> rejected_indexes;
+  for (const replication::RefRejection& rejection :
+       predict_rejections(context.state, context.repository, branch_updates)) {
+    rejected_indexes.insert(rejection.update_index);
+  }
+  absl::flat_hash_set<git::ObjectId> tips;
+  for (size_t index = 0; index < branch_updates.size(); ++index) {
+    const replication::RefUpdate& update = branch_updates[index];
+    if (!rejected_indexes.contains(index) && !update.new_value.is_zero()) {
+      tips.insert(update.peeled_value.value_or(update.new_value));
+    }
+  }
+  return tips;
+}
+
 }  // namespace
 
 void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
@@ -83,7 +107,6 @@ void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
         replication::get_lock_scope(context_.rules, context_.repository, checked->update.name);
     (checked->is_branch() ? branches_by_scope[scope] : other_refs).push_back(checked);
   }
-  absl::flat_hash_set<git::ObjectId> accepted_tips;
   for (const auto& [scope, branches] : branches_by_scope) {
     check_scope(scope, branches, /*are_branches=*/true);
     for (CheckedUpdate* branch : branches) {
@@ -91,16 +114,15 @@ void LockCheck::check_updates(std::span<CheckedUpdate> updates) {
         // An unreadable edit branch stays recorded.
         skip_if_unreadable([&] { record_merged_edits(*branch); });
         skip_if_unreadable([&] { record_unmerged_edits(*branch); });
-        // The log will reject an update whose old value is stale.
-        const auto ref = find_ref(context_.state, context_.repository.id, branch->update.name);
-        if (ref ? ref->value == branch->update.old_value : branch->update.old_value.is_zero()) {
-          accepted_tips.insert(branch->get_tip());
-        }
       }
     }
     skip_if_unreadable([&] { record_reused_names(branches); });
   }
+  if (other_refs.empty()) {
+    return;
+  }
   // Such as the tag of a release whose branch has a scope of its own.
+  const absl::flat_hash_set<git::ObjectId> accepted_tips = list_accepted_tips(context_, updates);
   std::erase_if(other_refs, [&](const CheckedUpdate* checked) {
     return accepted_tips.contains(checked->get_tip());
   });
