@@ -12,12 +12,17 @@ It accepts only a regular file of the same user. It skips mounts at or below NFS
 
 **A fault of the first version.** Every fetch wrote the id. That added a call to the first sync of a copy, and ten crash tests, which record their fault points in a copy, stopped at the wrong call.
 
+**Two regressions of the fix,** found by a model that had not written the code. The search stopped at the first match and suppressed the warning, so a backup hid the moved workspace (`backup-copy-hides-moved-workspace-from-pins`).
+It now registers every match. It also warns once, as before the fix, since the only match may be a backup of a workspace that went to a network disk; the test of moves now expects that warning.
+And each deleted workspace had its own search, so 40 of them delayed the first renewal by 51 s. The records of one file system now share a search (`test_renewal_registers_every_copy_of_each_missing_workspace`).
+
 **Rejected.** Matching the directory's name: a move may rename it. Renewing the last pins without the workspace: those of deleted workspaces would stay for ever.
 Searching in the daemon and in `weir unlock` too: each deleted workspace would delay them.
 
 **What remains** (`pins-stop-after-move-to-unsearched-disk`). Another machine or type of file system, a place beyond the search's bounds, a virtual workspace, one that the timer has never seen and that this release has not cloned, and a machine without the timer.
 
-**Cost.** For each deleted workspace, the timer repeats the nearby search once, and reads up to 50,000 entries on each of up to 32 mounts. Not measured.
+**Cost.** For each deleted workspace, the timer repeats the nearby search once. For each file system with such workspaces, it reads up to 50,000 entries on each of up to 32 mounts.
+With 40 deleted workspaces and 50,000 directories on another file system, the first renewal took 1.3 s. Where their own file system was large too, the nearby searches made it 33 s, against 12 s before the fix; the next renewal took 0.05 s.
 A backup copy on another local disk counts as the moved workspace once the original is gone, and keeps its pins until it is deleted.
 
 **Tests.** `kc35-pins-stop-after-move-to-other-disk` and `test_renewal_follows_moves_between_file_systems_but_no_copy`. Both fail without the fix.

@@ -28,6 +28,9 @@ The diff that fetches absent blobs would have downloaded those outside the cone 
 **Other patterns stay with Git** (`save-is-lost-in-submodule-with-non-cone-patterns`). `PatternList::selects_file` could decide each file. But such patterns can exclude a `.gitattributes` that applies to an included file, which a cone cannot,
 and the writer passes only checked-out attribute files to the filter drivers. By reading, Git LFS files would then be written as pointers, with exit code 0.
 
+**A regression of the fix,** found by a model that had not written the code. The patterns `/*`, `!/*/`, `/assets/ui/` passed for a cone, so the sync wrote the excluded files of `assets/` (`sync-writes-excluded-files-in-non-cone-submodule`).
+`read_sparse_state` ignores `core.sparseCheckoutCone`, and adds the missing parents. A submodule now goes to Git unless that setting is true and the file has every pattern of the cone.
+
 **Cost.** A partial, sparse submodule makes one fetch for each batch. As in a workspace, patterns that were edited by hand apply only to the files that change, until `git sparse-checkout reapply`.
 
 **Tests.** That case and `test_a_sparse_submodule_keeps_a_save_and_its_cone`, which fail without the fix. `test_a_partial_submodule_of_another_server_is_updated` checks which blobs are fetched.

@@ -327,3 +327,20 @@ def test_new_submodule_above_outputs_overwrites_no_file(origin, library, obstacl
     assert (workspace.path / "lib/out/tracked").read_text() == "1"
     assert (workspace.path / "lib/out/main.o").exists()
     assert workspace.get_git_status() == []
+
+
+@pytest.mark.parametrize("obstacle", ["lib/src/b.c", "lib/src/b.c/file", "lib/src"])
+def test_refused_submodule_checkout_removes_no_output(origin, library, obstacle):
+    origin.commit({"lib": None})
+    workspace = clone_with_outputs(origin, "lib")
+    write_files(workspace.path, obstacle)
+    (workspace.path / "lib/file").write_text("1")
+    origin.commit({"lib": make_submodule(library.commit({"src/b.c": "1"}))})
+    for _ in range(2):
+        assert workspace.run_weir("sync", "--recurse-submodules", check=False).returncode == 3
+        assert (workspace.path / "lib/file").read_text() == "1"
+        assert (workspace.path / obstacle).read_text() == obstacle
+    (workspace.path / obstacle).unlink()
+    workspace.run_weir("sync", "--recurse-submodules")
+    assert (workspace.path / "lib/src/b.c").read_text() == "1"
+    assert (workspace.path / "lib/main.o").exists()

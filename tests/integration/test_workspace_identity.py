@@ -227,9 +227,9 @@ def test_no_save_is_lost_during_restarts_of_the_mount(workspace, daemon):
 
 @needs_mounts
 def test_renewal_follows_moves_between_file_systems_but_no_copy(origin, tmp_path):
-    def list_renewed_paths():
+    def list_renewed_paths(warning_count=0):
         result = run_weir("--json", "daemon", "renew-pins")
-        assert "cannot find" not in result.stderr
+        assert result.stderr.count("cannot find") == warning_count
         return [Path(path) for path in json.loads(result.stdout)["workspaces"]]
 
     origin.commit(FILES)
@@ -241,11 +241,25 @@ def test_renewal_follows_moves_between_file_systems_but_no_copy(origin, tmp_path
         shutil.rmtree(second_disk / "copy")
 
         run_command(["mv", original, first_disk / "renamed"])
-        assert list_renewed_paths() == [first_disk / "renamed"]
+        assert list_renewed_paths(warning_count=1) == [first_disk / "renamed"]
         run_command(["mv", first_disk / "renamed", second_disk])
-        assert list_renewed_paths() == [second_disk / "renamed"]
+        assert list_renewed_paths(warning_count=1) == [second_disk / "renamed"]
         run_weir("fetch", cwd=second_disk / "renamed")
         assert list_renewed_paths() == [second_disk / "renamed"]
+
+
+@needs_mounts
+def test_renewal_registers_every_copy_of_each_missing_workspace(origin, tmp_path):
+    origin.commit(FILES)
+    originals = [origin.clone(name=name).path for name in ("first", "second")]
+    disk = tmp_path / "disk"
+    with mount("none", disk, "-t", "tmpfs"):
+        for index, original in enumerate(originals):
+            run_command(["cp", "-a", original, disk / f"backup-{index}"])
+            run_command(["mv", original, disk / f"moved-{index}"])
+        result = run_weir("--json", "daemon", "renew-pins")
+        assert result.stderr.count("cannot find") == 2
+        assert json.loads(result.stdout)["workspaces"] == sorted(map(str, disk.iterdir()))
 
 
 @pytest.mark.parametrize("kind", ["real", "unmounted", "mounted"])

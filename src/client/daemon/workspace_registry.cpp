@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <ranges>
 
 #include "client/daemon/daemon.pb.h"
 #include "client/daemon/daemon_client.h"
@@ -16,6 +18,8 @@
 
 namespace weir::client {
 namespace {
+
+using RecordsById = std::map<std::string, proto::WorkspaceRequest>;
 
 constexpr std::string_view kHeader = "weir workspace 1\n";
 // A move to another file system changes the workspace's id, and keeps this file with the old one.
@@ -75,14 +79,17 @@ bool write_record(const Path& path, const proto::WorkspaceRequest& record) {
 }
 
 // Only a regular file of this user counts, since the search also enters other users' directories.
-bool has_registered_id(const Path& work_tree, const std::string& id) {
+std::optional<Bytes> read_registered_id(const Path& work_tree) {
   const Path path = work_tree / kRegisteredIdPath;
   struct stat status{};
+  if (::lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) ||
+      status.st_uid != ::geteuid()) {
+    return std::nullopt;
+  }
   try {
-    return ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
-           status.st_uid == ::geteuid() && read_file_if_exists(path) == id;
+    return read_file_if_exists(path);
   } catch (const Error&) {
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -122,7 +129,7 @@ void WorkspaceRegistry::add_workspace(const Path& work_tree) const {
 
 void WorkspaceRegistry::add_relocated_workspaces() const {
   // The present workspaces get their ids first, so that no registered copy has another's id.
-  std::vector<proto::WorkspaceRequest> missing_records;
+  std::map<std::optional<std::pair<uint32_t, uint32_t>>, RecordsById> missing_records_by_device;
   for (const Path& path : list_directory(directory_)) {
     const std::optional<proto::WorkspaceRequest> record = read_record(path);
     if (!record || path != get_record_path(record->workspace_id())) {
@@ -131,25 +138,34 @@ void WorkspaceRegistry::add_relocated_workspaces() const {
     if (const std::optional<Path> work_tree = locate_workspace(*record)) {
       write_registered_id(*work_tree);
     } else if (!record->has_searched_other_file_systems()) {
-      missing_records.push_back(*record);
+      const auto device = read_nearest_device(Path(record->work_tree()).parent_path());
+      missing_records_by_device[device].emplace(record->workspace_id(), *record);
     }
   }
-  for (proto::WorkspaceRequest& record : missing_records) {
-    const std::optional<Path> work_tree = find_directory_on_other_file_systems(
-        Path(record.work_tree()).parent_path(),
-        [&](const Path& directory) { return has_registered_id(directory, record.workspace_id()); });
-    try {
-      if (work_tree) {
-        proto::WorkspaceRequest new_record = record;
-        new_record.set_work_tree(work_tree->native());
-        new_record.set_workspace_id(read_workspace_id(*work_tree));
+  // The records of one device share a search.
+  for (RecordsById& records : missing_records_by_device | std::views::values) {
+    const auto register_copy = [&](const Path& directory) {
+      const std::optional<Bytes> id = read_registered_id(directory);
+      if (const auto match = id ? records.find(*id) : records.end(); match != records.end()) {
+        proto::WorkspaceRequest new_record = match->second;
+        new_record.set_work_tree(directory.native());
+        new_record.set_workspace_id(read_workspace_id(directory));
         new_record.set_is_missing(false);
         write_record(get_record_path(get_key(new_record)), new_record);
-        write_registered_id(*work_tree);
-        record.set_is_missing(true);  // list_workspaces() then does not report it.
+        write_registered_id(directory);
+        if (new_record.workspace_id() == *id) {
+          records.erase(match);  // Only the mount point has changed.
+        }
       }
-      record.set_has_searched_other_file_systems(true);
-      write_record(get_record_path(get_key(record)), record);
+      return false;  // A backup has the same id as the moved workspace, so the search continues.
+    };
+    try {
+      find_directory_on_other_file_systems(Path(records.begin()->second.work_tree()).parent_path(),
+                                           register_copy);
+      for (proto::WorkspaceRequest& record : records | std::views::values) {
+        record.set_has_searched_other_file_systems(true);
+        write_record(get_record_path(get_key(record)), record);
+      }
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next call searches again.
     }
   }

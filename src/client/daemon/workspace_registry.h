@@ -32,7 +32,8 @@ class WorkspaceRegistry {
   // directory is not writable. Call it while no other thread creates files.
   void add_workspace(const Path& work_tree) const;
   // Searches the other local file systems once for each missing workspace of real files, and adds
-  // the copy that a move has made of it. The old record stays, since its disk may only be detached.
+  // every copy of it. The old record stays, since its disk may only be detached, and
+  // list_workspaces() still reports it, since each copy may be a backup.
   // It calls write_registered_id() for each workspace that it finds.
   void add_relocated_workspaces() const;
   void remove_workspace(const Path& work_tree) const;

@@ -79,9 +79,13 @@ std::optional<Path> find_nearby_directory(const Path& start,
   return std::nullopt;
 }
 
+std::optional<std::pair<uint32_t, uint32_t>> read_nearest_device(const Path& path) {
+  return read_device(find_existing_ancestor(path));
+}
+
 std::optional<Path> find_directory_on_other_file_systems(
     const Path& excluded_path, absl::FunctionRef<bool(const Path&)> is_match) {
-  const auto excluded_device = read_device(find_existing_ancestor(excluded_path));
+  const auto excluded_device = read_nearest_device(excluded_path);
   std::vector<Path> roots = list_local_mount_points();
   std::erase_if(roots, [&](const Path& root) {
     const auto device = read_device(root);

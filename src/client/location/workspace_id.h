@@ -28,6 +28,9 @@ std::optional<Path> find_workspace(const std::string& id, const Path& last_path)
 std::optional<Path> find_nearby_directory(const Path& start,
                                           absl::FunctionRef<bool(const Path&)> is_match);
 
+// Returns the major and minor device number of `path`, or of its nearest ancestor that exists.
+std::optional<std::pair<uint32_t, uint32_t>> read_nearest_device(const Path& path);
+
 // Repeats find_nearby_directory() from the roots of a bounded number of local file systems, other
 // than that of `excluded_path`, which may be absent.
 std::optional<Path> find_directory_on_other_file_systems(
