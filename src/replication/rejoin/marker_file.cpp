@@ -21,6 +21,25 @@ void create_private_directory(const Path& directory) {
   }
 }
 
+template <typename Record>
+std::optional<Record> read_record(const Path& path) {
+  const std::optional<Bytes> content = read_file_if_exists(path);
+  try {
+    if (content) {
+      return deserialize<Record>(unwrap_envelope(*content, "continuity marker"));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("ignoring {}: {}", path.string(), error.what());
+  }
+  return std::nullopt;
+}
+
+void write_record(const Path& path, const auto& record) {
+  const Path temporary_path = path.string() + ".new";
+  write_file(temporary_path, wrap_in_envelope(serialize(record)), 0600);
+  rename_file(temporary_path, path);
+}
+
 }  // namespace
 
 MarkerFile::MarkerFile(const Path& runtime_directory, const Path& data_directory) {
@@ -30,28 +49,33 @@ MarkerFile::MarkerFile(const Path& runtime_directory, const Path& data_directory
   create_private_directory(directory);
   const std::string canonical_path = std::filesystem::weakly_canonical(data_directory).string();
   path_ = directory / fmt::format("{:016x}.marker", compute_checksum(canonical_path));
+  history_path_ = path_.string() + ".history";
 }
 
 std::optional<ContinuityMarker> MarkerFile::read() const {
-  const std::optional<Bytes> content = read_file_if_exists(path_);
-  try {
-    if (content) {
-      return deserialize<ContinuityMarker>(unwrap_envelope(*content, "continuity marker"));
-    }
-  } catch (const Error& error) {
-    spdlog::warn("ignoring {}: {}", path_.string(), error.what());
-  }
-  return std::nullopt;
+  return read_record<ContinuityMarker>(path_);
 }
 
-void MarkerFile::write(const ContinuityMarker& marker) {
-  if (marker == written_marker_) {
+std::optional<uint64_t> MarkerFile::read_recovery_number() const {
+  const std::optional<ContinuityMarker> marker = read();
+  const std::optional<HistoryRecord> history = read_record<HistoryRecord>(history_path_);
+  if (!marker || !history || history->file_identity != marker->file_identity) {
+    return std::nullopt;
+  }
+  return history->recovery_number;
+}
+
+void MarkerFile::write(const ContinuityMarker& marker, uint64_t recovery_number) {
+  const HistoryRecord history{marker.file_identity, recovery_number};
+  if (marker == written_marker_ && history == written_history_) {
     return;
   }
   try {
-    const Path temporary_path = path_.string() + ".new";
-    write_file(temporary_path, wrap_in_envelope(serialize(marker)), 0600);
-    rename_file(temporary_path, path_);
+    if (history != written_history_) {
+      write_record(history_path_, history);
+    }
+    write_record(path_, marker);
+    written_history_ = history;
   } catch (const Error& error) {
     spdlog::debug("cannot update the continuity marker: {}", error.what());
     remove();
@@ -62,7 +86,9 @@ void MarkerFile::write(const ContinuityMarker& marker) {
 void MarkerFile::remove() {
   std::error_code ignored;
   std::filesystem::remove(path_, ignored);
+  std::filesystem::remove(history_path_, ignored);
   written_marker_.reset();
+  written_history_.reset();
 }
 
 }  // namespace weir::replication

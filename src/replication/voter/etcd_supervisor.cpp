@@ -254,7 +254,11 @@ void EtcdSupervisor::discard_marker_of_earlier_history() {
     return;
   }
   const std::scoped_lock lock(mutex_);
-  if (!controller_.get_report().has_log && marker_file_.read()) {
+  // The data directory may be an image that is older than the marker, so it does not show the
+  // marker's history.
+  const std::optional<uint64_t> marker_recovery_number = marker_file_.read_recovery_number();
+  if (!controller_.get_report().has_log && marker_recovery_number &&
+      *marker_recovery_number < count_recoveries(membership_)) {
     marker_file_.remove();
     controller_.begin(wal_reader_->refresh(), std::nullopt, /*has_applied_entries=*/true);
   }
@@ -494,7 +498,7 @@ void EtcdSupervisor::observe_member() {
     sync_directory(get_etcd_directory(options_));
   }
   if (const std::optional<ContinuityMarker> marker = controller_.get_marker()) {
-    marker_file_.write(*marker);
+    marker_file_.write(*marker, history_fence_.read_log_recovery_number());
   }
 }
 
