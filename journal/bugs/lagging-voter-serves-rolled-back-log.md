@@ -20,3 +20,4 @@ Asking at every start was rejected: the record of one voter that had forked coul
 
 The second part of `test_the_position_file_of_one_voter_stops_all_voters` first restarted only the two other voters, and timed out once under load. One of them had been lagging, had never started its member, and so rightly waited for the third.
 The test now deletes the original record and restarts all three, so that only the copies can stop them.
+One copy could then pass for two, so it also compares each position file with the original. A voter that finds a quorum copies nothing, so the test keeps the witness's etcd port bound until both copies exist.

@@ -21,3 +21,11 @@ The first attempt showed only the stall, since a state that was never reopened h
 **What remains.** A single voter that boots without its volume beside a quorum joins with an empty disk, and needs a restart after the mount. RocksDB's part of an error message names the descriptor's path.
 
 **Test.** `test_voters_use_data_that_appears_after_their_start`. Both variants fail without the fix.
+
+## Open: a copy into the directory of a waiting voter
+
+Found by a model that had not written the code, testing that fix. The error said "or restore it", and not to stop the voter first. If the operator copies the data under all waiting voters and restarts them, each moves `state/` to `state.damaged`, and no ref can be read. The source of the copy is unharmed.
+
+The descriptor still names the same `state/`, so RocksDB deletes the copied table files at its close. The error and the manual now say to stop the voter first. The loss stays: avoiding it means opening no database while a voter waits, which changes the start of every node.
+
+**Test.** The case `restore-under-waiting-voters-destroys-state` is expected to fail. Its control, which stops the voters first, passes.

@@ -1,6 +1,7 @@
 """The data disks of all voters are restored from images, and the other disks are kept."""
 
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from support.programs import find_program, run_command
 from support.voters import (
     delete_markers,
     delete_position_file,
+    get_etcd_port,
     get_membership_file,
     read_ref,
     replace_data_directory,
@@ -27,6 +29,11 @@ def stop_voters(cluster):
 def start_voters(cluster):
     for node in cluster.voters:
         node.start(wait=False)
+
+
+def read_position_file(node):
+    path = Path(f"{get_membership_file(node)}.position")
+    return path.read_bytes() if path.exists() else None
 
 
 def restore_images(cluster, directory):
@@ -91,13 +98,23 @@ def test_the_position_file_of_one_voter_stops_all_voters(start_cluster, tmp_path
     restore_images(cluster, tmp_path)
     for node in others:
         delete_position_file(node)
+    record = read_position_file(witness)
+    assert record is not None
 
-    start_voters(cluster)
+    # A voter that finds a quorum copies no record. Without the witness's etcd member, a quorum
+    # needs both other voters.
+    with socket.create_server(("127.0.0.1", get_etcd_port(witness))):
+        start_voters(cluster)
+        wait_until(
+            lambda: all(read_position_file(node) == record for node in others),
+            "both other voters have stored the record",
+        )
 
     for node in others:
         wait_for_log_line(node, "the log was rolled back: it lacks entry")
     assert not any(node.is_ready() for node in cluster.voters)
     stop_voters(cluster)
+    assert [read_position_file(node) for node in others] == [record, record]
     # Only the others' copies remain. The witness must run too: a voter that was lagging has no
     # marker, and waits for the reports of all.
     delete_position_file(witness)
@@ -155,7 +172,7 @@ def test_voters_use_data_that_appears_after_their_start(start_cluster, tmp_path,
     start_voters(cluster)
     for node, offset in zip(cluster.voters, offsets):
         wait_for_log_line(node, "serves as voter", offset)
-        wait_for_log_line(node, "is mounted, or restore it", offset)
+        wait_for_log_line(node, "is mounted, or stop this voter and then restore it", offset)
 
     for node in cluster.voters:
         node.pause()

@@ -94,7 +94,8 @@ void check_cluster_may_be_founded(const ReplicaOptions& options) {
   if (record && !list_voters_except(record->membership, options.self).empty()) {
     throw Error(ErrorCode::unavailable,
                 "no voter has a log, but {} shows an earlier cluster. Check that {} is mounted, or "
-                "restore it. To found a new cluster, delete that file on each voter",
+                "stop this voter and then restore it. To found a new cluster, delete that file on "
+                "each voter",
                 quote_text(options.membership_file.string()),
                 quote_text(options.data_directory.string()));
   }
