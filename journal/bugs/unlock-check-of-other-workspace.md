@@ -30,3 +30,24 @@ If the mount fails, as without FUSE, the unlock warns and goes on, as for any da
 The workspace stays mounted if the unlock is killed, or, with a warning, if a process enters it meanwhile. A `weir mount` that starts and ends during the check is undone.
 
 **Tests.** `unlock-ignores-edit-in-unmounted-workspace.sh`, `test_unlock_checks_an_unmounted_workspace` and `test_unlock_finds_a_commit_in_a_dead_mount`. All fail without the fix.
+
+## A refused unmount made the index unreadable
+
+Found by a model that had not written the code, testing the fix above. While `weir unmount` was refused repeatedly, 11 to 16 of 300 `git status` in the mount failed with `EIO` on the index.
+Of two parallel unlocks, one got that error during the other's refused unmount, warned, and released its lock beside an edit.
+
+**Cause.** The mount process closed the `IndexGate`, tried to unmount, and opened the gate again after a refusal. A reader in between was led to `unavailable-index`.
+
+**Fix.** `IndexGate::close_for_unmount` holds the gate's mutex during the attempt, and closes the gate only after a success. A reader waits, and then gets the index or, if the files are gone, `EIO`.
+The index is still pending before any unmount. The attempt cannot wait for that mutex, since only the control file system takes it, and the attempt unmounts the tree. The process's own stop, which cannot be refused, closes the gate first, as before.
+
+**Rejected.** Unmounting before the index is suspended would give Git a usable index beside absent files. A test for a busy mount before the attempt would be a race.
+
+**Cost.** A reader of the index waits for one `umount2`, or one run of `fusermount3`.
+
+**Remaining windows**, from reading the code:
+
+- `run_while_mounted` opens the root just after it has seen a live mount. If another command unmounts between the two, the unlock warns and goes on. 120 rounds of two unlocks, started 0 to 350 ms apart, gave no warning.
+- A refused attempt still makes the index pending. A Git that resolves the link for its lock file during two successive attempts may fail to take the lock. That was not tested.
+
+**Tests.** `refused-unmount-fails-git-with-eio.sh` and `parallel-unlocks-miss-edit-in-unmounted-workspace.sh`. Both fail without the fix.

@@ -136,7 +136,8 @@ class Mount {
     }
     server_.stop();
     flush_mappings();
-    gate_.set_closed(true);
+    // Outside the gate's mutex, which requests of the control file system may wait for.
+    gate_.close_for_unmount([] {});
     workspace_.remove_mounts();
     nodes_.sync();
     history_.save();
@@ -289,10 +290,8 @@ class Mount {
   }
 
   Bytes unmount(bool detaches_if_busy) {
-    gate_.set_closed(true);
-    absl::Cleanup reopen = [this] { gate_.set_closed(false); };
-    remove_mount(workspace_.locate().work_tree, detaches_if_busy);
-    std::move(reopen).Cancel();
+    const Path work_tree = workspace_.locate().work_tree;
+    gate_.close_for_unmount([&] { remove_mount(work_tree, detaches_if_busy); });
     request_process_stop();
     return {};
   }

@@ -268,12 +268,11 @@ void IndexGate::suspend_index(const VirtualStatePaths& paths) {
   sync_directory(paths.git_dir);
 }
 
-void IndexGate::set_closed(bool is_closed) {
+void IndexGate::close_for_unmount(absl::FunctionRef<void()> unmount) {
   const std::scoped_lock lock(mutex_);
-  is_closed_ = is_closed;
-  if (is_closed) {
-    suspend_index(paths_);
-  }
+  suspend_index(paths_);
+  unmount();
+  is_closed_ = true;
 }
 
 proto::CheckoutState IndexGate::get_checkout() {

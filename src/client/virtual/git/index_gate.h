@@ -49,8 +49,9 @@ class IndexGate {
   // Makes the index pending, so that Git fails while the files are absent. It needs no mount, and
   // does nothing before the first IndexGate of this release.
   static void suspend_index(const VirtualStatePaths& paths);
-  // For an unmount: suspends the index and refuses to materialize it, or accepts again.
-  void set_closed(bool is_closed);
+  // Suspends the index, calls `unmount`, and refuses to materialize the index from then on. Readers
+  // of the index block during `unmount`, and succeed if that throws.
+  void close_for_unmount(absl::FunctionRef<void()> unmount);
 
  private:
   proto::CheckoutState get_checkout();
