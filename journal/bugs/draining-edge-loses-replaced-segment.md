@@ -18,3 +18,6 @@ and a voter whose disk is full ignores the notices. A notice only delays removal
 **Cost.** Voters remove no replaced segment while a node drains. A voter that joins during the drain gets no notice.
 
 **Test.** `draining-edge-loses-replaced-segment.sh`, which fails on 11c93507.
+
+**A mistake in the fix.** The route first accepted any name from an edge's key, so an edge could make the voters keep segments in the name of another node. `test_key_of_an_edge_changes_nothing` showed it.
+An edge now reports only its own drain, which gives it nothing that its answers to `borrowed-segments` do not.

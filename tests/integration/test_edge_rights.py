@@ -53,6 +53,15 @@ def test_key_of_an_edge_changes_nothing(secure, edge_context):
     assert checked_count > 30
 
 
+def test_an_edge_reports_only_its_own_drain(secure, edge_context):
+    voter, edge = secure.cluster.voters[0], secure.cluster.edges[0]
+    for node, status in ((edge, 200), (secure.cluster.voters[1], 403)):
+        response = voter.send_request(
+            "POST", "/peer/v1/draining", body=node.name.encode(), tls_context=edge_context
+        )
+        assert response.status == status
+
+
 def test_etcd_refuses_the_key_of_an_edge(secure, edge_context):
     voter = secure.cluster.voters[0]
     etcd = tomllib.loads(voter.config.read_text())["etcd"]

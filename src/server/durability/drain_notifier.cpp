@@ -36,6 +36,10 @@ DrainNotifier::DrainNotifier(PeerClient& peers) {
 void register_drain_route(Router& router, replication::Replica& replica, SegmentCleaner& cleaner) {
   const auto record_notice = [&replica, &cleaner](net::Request& request, net::Response& response) {
     const std::string name = request.read_body(kMaxNameBytes);
+    if (!request.edge_name.empty() && name != request.edge_name) {
+      throw Error(ErrorCode::permission_denied, "edge {} can report only its own drain",
+                  request.edge_name);
+    }
     if (std::ranges::count(replica.get_membership().members, name, &Peer::name) > 0) {
       cleaner.record_drain_notice(name, Clock::now());
     }
