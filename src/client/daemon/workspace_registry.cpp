@@ -108,6 +108,8 @@ void write_registered_id(const Path& work_tree) {
     if (!id.empty() && !VirtualWorkspace::find_at(work_tree) && is_directory(path.parent_path()) &&
         read_file_if_exists(path) != id) {
       write_file(path, id);
+      // No repository is open to apply core.sharedRepository, which the directory's mode follows.
+      permissions(path, status(path.parent_path()).permissions() & std::filesystem::perms{0666});
     }
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): it is only a search hint.
   }
