@@ -28,3 +28,8 @@ That voter deleted its marker, which was the only evidence. The cluster served t
 **What remains.** A marker of 0.4.0 or earlier has no record and is kept, so it can block the recovered voter as before, until its machine reboots.
 
 **Test.** The case `marker-of-recovered-history-is-discarded`, which fails with the first fix alone.
+
+## A second deletion of the marker
+
+Another model, testing that fix, took the image before `etcd/` was deleted. The voter archived that log of the earlier history and deleted its marker with it, so the old ref was served again. That deletion is older than both fixes.
+It now spares a marker whose recorded number is that of the current history. A marker with no record is deleted as before. The case `image-with-old-log-discards-current-marker` failed before that.

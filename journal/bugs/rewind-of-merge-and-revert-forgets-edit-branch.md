@@ -20,3 +20,9 @@ Treating both like a deletion was rejected, since it would leave them unprotecte
 **Cost.** Such a rewind walks the trunk's commits since the fork point once more for each reverted branch. Not measured.
 
 **Tests.** `rewind-of-merge-and-revert-forgets-edit-branch.sh` and `test_force_push_protects_a_reverted_branch_only_if_it_drops_the_squash`, which fail on 11c93507. `test_lock_model.py` passed with 24 seeds.
+
+## Open: a landed copy of a mode change keeps the edit branch
+
+Found by a model that had not written the code, testing that fix. Release 0.3.0 has it too. A copy of a mode change or gitlink, and a later edit of that path, reach the trunk through a review branch. The lock is then refused at the newest version.
+By reading, `list_missing_paths` asks only the history index about stored commits, and that has neither. No fix was tried: reading trees there would put a walk of the trunk into lock requests.
+The case `landed-mode-change-keeps-edit-branch` is expected to fail.

@@ -161,7 +161,10 @@ std::optional<EtcdBootstrap> EtcdSupervisor::try_rejoin(const std::stop_token& s
     if (std::ranges::none_of(survey.reports, &VoterReport::has_quorum)) {
       // The later history lists this voter, and the position of its log would block the others.
       const std::scoped_lock archive_lock(mutex_);
-      marker_file_.remove();
+      // The directory may be an image that is older than the marker.
+      if (marker_file_.read_recovery_number().value_or(0) < count_recoveries(membership_)) {
+        marker_file_.remove();
+      }
       archive_etcd_directory(options_);
       throw Error(ErrorCode::unavailable, "{} was from before a recovery, and has been renamed",
                   quote_text(get_etcd_directory(options_).string()));
