@@ -28,3 +28,6 @@ A backup copy on another local disk counts as the moved workspace once the origi
 **Tests.** `kc35-pins-stop-after-move-to-other-disk` and `test_renewal_follows_moves_between_file_systems_but_no_copy`. Both fail without the fix.
 
 `registered-id` was first written with the umask, so a group could not write it in a shared repository; `test_a_shared_repository_stays_writable_for_the_group` showed that. It now takes the read and write bits of its directory.
+
+Another model, testing the registration of every copy, found two more faults. A backup without `.git/objects` was registered, and each later renewal exited with 6; only a copy that Git opens is now registered (`incomplete-backup-fails-renew-pins`).
+Rewriting the id of a `cp -al` snapshot also changed the workspace's file, so the search skipped the workspace; the file is now unlinked first (`hard-linked-snapshot-hides-moved-workspace`).

@@ -34,3 +34,8 @@ and the writer passes only checked-out attribute files to the filter drivers. By
 **Cost.** A partial, sparse submodule makes one fetch for each batch. As in a workspace, patterns that were edited by hand apply only to the files that change, until `git sparse-checkout reapply`.
 
 **Tests.** That case and `test_a_sparse_submodule_keeps_a_save_and_its_cone`, which fail without the fix. `test_a_partial_submodule_of_another_server_is_updated` checks which blobs are fetched.
+
+## Open: cone patterns without the setting
+
+Found by a model that had not written the code, testing the check of the patterns. If `core.sparseCheckoutCone` is unset, Git checks the submodule out, and a save is lost as with other patterns.
+No fix was tried: `weir` would have to prove that Git's other matcher selects the same files, and a first guess at that wrote excluded files. `save-is-lost-in-submodule-without-cone-setting` is expected to fail.

@@ -51,3 +51,11 @@ The index is still pending before any unmount. The attempt cannot wait for that 
 - A refused attempt still makes the index pending. A Git that resolves the link for its lock file during two successive attempts may fail to take the lock. That was not tested.
 
 **Tests.** `refused-unmount-fails-git-with-eio.sh` and `parallel-unlocks-miss-edit-in-unmounted-workspace.sh`. Both fail without the fix.
+
+## Open: two finds in the last fixes
+
+A model that had not written the code found both. Neither loses anything, and no further fix was tried.
+
+- With two loops of refused unmounts, 3 of 150 `git add` commands could not create `index.lock`. One loop gave none in 400. This is the window between two attempts. The case is `refused-unmount-fails-git-add`.
+- On a never-pushed branch with its own scope, a local branch whose edit was squashed refuses the unlock. Comparing with the default branch had avoided that, but released a lock beside an unpushed backport, which is worse.
+  The case is `unlock-on-new-release-branch-counts-squashed-edit`.

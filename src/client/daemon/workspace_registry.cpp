@@ -12,6 +12,7 @@
 #include "client/daemon/daemon_client.h"
 #include "client/location/virtual_workspace.h"
 #include "client/location/workspace_id.h"
+#include "client/store/git_directory.h"
 #include "client/store/staged_file.h"
 #include "git/hasher.h"
 #include "util/schema.h"
@@ -93,6 +94,15 @@ std::optional<Bytes> read_registered_id(const Path& work_tree) {
   }
 }
 
+bool is_repository(const Path& work_tree) {
+  try {
+    GitDirectory::open(work_tree);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 std::optional<Path> locate_workspace(const proto::WorkspaceRequest& record) {
   const auto locate = record.is_missing() ? find_workspace : search_for_workspace;
   return locate(record.workspace_id(), record.work_tree());
@@ -107,6 +117,9 @@ void write_registered_id(const Path& work_tree) {
     // The mount of a virtual workspace may not answer.
     if (!id.empty() && !VirtualWorkspace::find_at(work_tree) && is_directory(path.parent_path()) &&
         read_file_if_exists(path) != id) {
+      if (exists(path)) {
+        remove_file(path);  // It may be a hard link that a snapshot shares with the workspace.
+      }
       write_file(path, id);
       // No repository is open to apply core.sharedRepository, which the directory's mode follows.
       permissions(path, status(path.parent_path()).permissions() & std::filesystem::perms{0666});
@@ -148,7 +161,8 @@ void WorkspaceRegistry::add_relocated_workspaces() const {
   for (RecordsById& records : missing_records_by_device | std::views::values) {
     const auto register_copy = [&](const Path& directory) {
       const std::optional<Bytes> id = read_registered_id(directory);
-      if (const auto match = id ? records.find(*id) : records.end(); match != records.end()) {
+      if (const auto match = id ? records.find(*id) : records.end();
+          match != records.end() && is_repository(directory)) {
         proto::WorkspaceRequest new_record = match->second;
         new_record.set_work_tree(directory.native());
         new_record.set_workspace_id(read_workspace_id(directory));
