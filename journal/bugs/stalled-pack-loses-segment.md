@@ -9,4 +9,4 @@ or after the retention period if that is shorter, and nobody asks for its reader
 
 **No fix was tried,** and it was not reproduced. The leader could keep the object while any node borrows the segment, as voters do with files.
 
-**Test.** That fault run counts as an expected failure if its only violations are cuts with this message. Its faults, limits and workload are unchanged, and any other violation still fails it. Remove that exception with the fix.
+**Test.** That fault run counts as an expected failure if its only violations are cuts with this message. Its faults, limits and workload are unchanged, and any other violation still fails it. A second model noted that a cut with this message and another cause passes too. Remove that exception with the fix.

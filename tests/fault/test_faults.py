@@ -33,9 +33,12 @@ def has_only_cuts_at_absent_segments(report_path: Path) -> bool:
     if not report_path.exists():
         return False
     report = json.loads(report_path.read_text())
-    cut_count = json.dumps(report["examples"]).count("upload-pack: none of 2 peers supplied")
-    absence_count = json.dumps(report["examples"]).count("is not whole on this node")
-    return report["violations"] == {"never_truncated": cut_count} and absence_count == 2 * cut_count
+    cut_count = sum(
+        "upload-pack: none of 2 peers supplied" in example
+        and example.count("is not whole on this node") == 2
+        for example in report["examples"]
+    )
+    return report["violations"] == {"never_truncated": cut_count}
 
 
 @pytest.mark.parametrize("group", FAULT_GROUPS)
@@ -52,7 +55,8 @@ def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
 
     report_path = directory / "record.report.json"
     shows_known_issue = group == "store-stalls" and has_only_cuts_at_absent_segments(report_path)
-    assert exit_code == 0 or shows_known_issue, f"see the captured output and {directory}"
+    expected_exit_code = 1 if shows_known_issue else 0
+    assert exit_code == expected_exit_code, f"see the captured output and {directory}"
     report = json.loads(report_path.read_text())
     assert set(report["faults"]) == set(FAULT_GROUPS[group])
     for operation in OPERATIONS:
