@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(weir VERSION 0.5.0 DESCRIPTION "Replicated Git server and partial-clone client" LANGUAGES C CXX)
+project(weir VERSION 0.6.0 DESCRIPTION "Replicated Git server and partial-clone client" LANGUAGES C CXX)
 
 option(WEIR_BUILD_TESTS "Build the unit tests" ON)
 # It saves about 1 ms of each client command (journal/start-up-time.md). It is off because a fix in

@@ -8,7 +8,7 @@ from support.packs import push_change
 from support.releases import needs_release, use_release
 
 pytestmark = needs_release
-REFUSAL = "version 5 is not among the supported versions 1 to 2"
+REFUSAL = "version 6 is not among the supported versions 1 to 2"
 
 
 @pytest.mark.parametrize("role", ["voters", "edges"])

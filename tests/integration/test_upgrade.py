@@ -14,7 +14,7 @@ from support.releases import (
 from support.users import HERO, User
 from support.waiting import wait_until
 
-FORMAT_LEVEL = 5
+FORMAT_LEVEL = 6
 
 
 def read_format_status(node):

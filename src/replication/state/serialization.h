@@ -12,7 +12,7 @@ using FormatLevel = uint64_t;
 inline constexpr FormatLevel kFirstFormatLevel = 1;
 // Below this level the log is replayed and read, but requests that write are refused.
 inline constexpr FormatLevel kMinWritableFormatLevel = 2;
-inline constexpr FormatLevel kSupportedFormatLevel = 5;
+inline constexpr FormatLevel kSupportedFormatLevel = 6;
 
 // The result of a command that has nothing to return.
 struct Empty {
