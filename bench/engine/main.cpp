@@ -39,6 +39,7 @@ struct GenerateOptions {
   uint32_t extra_merge_count = 0;
   bool ends_before_merge = false;
   std::optional<std::string> size;
+  std::optional<std::string> large_file_size;
 };
 
 Json run_generate(const GenerateOptions& options) {
@@ -55,6 +56,9 @@ Json run_generate(const GenerateOptions& options) {
                   options.preset);
     }
     shape.blob_bytes = parse_byte_count(*options.size);
+  }
+  if (options.large_file_size) {
+    shape.large_file_bytes = parse_byte_count(*options.large_file_size);
   }
   const git::HashAlgorithm algorithm = git::parse_hash_algorithm(options.object_format);
   return options.directory.empty()
@@ -84,6 +88,10 @@ void add_generate_command(CLI::App& app, Json& result) {
       ->check(CLI::Range(100));
   CLI::Option* size =
       command.add_option("--size", options->size, "Total size of all blob versions, such as 5GiB");
+  command
+      .add_option("--large-file", options->large_file_size,
+                  "The size of one art file that the final merge changes")
+      ->excludes(size);
   command
       .add_flag("--before-merge", options->ends_before_merge,
                 "Omit the final merge and its parents")

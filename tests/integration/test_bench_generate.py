@@ -103,6 +103,18 @@ def test_a_history_that_ends_before_the_merge_keeps_its_ids(git, tmp_path):
     part.run("fsck", "--unreachable")
 
 
+@pytest.mark.parametrize("preset", ["full", "art", "art-4gb"])
+def test_the_merge_of_a_whole_tree_storm_changes_the_large_file(git, tmp_path, preset):
+    options = [f"--preset={preset}", "--commits=50", "--files=200", "--large-file=33MiB"]
+    generate(tmp_path / "r.git", *options)
+    repository = git.open(tmp_path / "r.git")
+
+    paths = repository.get_output("diff", "--name-only", "HEAD^", "HEAD").splitlines()
+    rows = [line.split() for line in repository.get_output("ls-tree", "-rl", "HEAD").splitlines()]
+    assert len(paths) == 180
+    assert [path in paths for *_, size, path in rows if int(size) == 33 * 2**20] == [True]
+
+
 def test_size_option_scales_the_art(tmp_path):
     options = ["--preset=standin", "--commits=100", "--files=200", "--size=32MiB"]
     result = generate(tmp_path / "r.git", *options)
@@ -118,6 +130,7 @@ def test_size_option_scales_the_art(tmp_path):
         ("new", ["--commits=1"], "--commits"),
         ("new", ["--object-format=md5"], "md5"),
         ("new", ["--preset=deep", "--size=1GiB"], "preset deep has none"),
+        ("new", ["--preset=deep", "--commits=9", "--large-file=1MiB"], "--large-file needs art"),
     ],
 )
 def test_bad_input_is_named_and_changes_nothing(tmp_path, name, options, message):

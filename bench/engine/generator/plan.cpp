@@ -9,6 +9,7 @@
 
 #include "bench/engine/generator/file_planner.h"
 #include "bench/engine/random.h"
+#include "util/error.h"
 
 namespace weir::bench {
 namespace {
@@ -51,6 +52,9 @@ class HistoryPlanner {
       plan_step(limit - plan_.commits.size());
     }
     add_refs();
+    if (shape_.large_file_bytes > 0) {
+      enlarge_art_file();
+    }
     if (!shape_.ends_before_merge) {
       plan_last_commits();
     }
@@ -58,6 +62,19 @@ class HistoryPlanner {
   }
 
  private:
+  // Selects the art file with the fewest versions, since each version is stored whole.
+  void enlarge_art_file() {
+    const auto file = std::ranges::min_element(plan_.files, {}, [](const PlannedFile& candidate) {
+      return candidate.kind == FileKind::art ? candidate.version_count : kNone;
+    });
+    if (file->kind != FileKind::art) {
+      throw Error(ErrorCode::invalid_input, "--large-file needs art, and the {} files have none",
+                  shape_.file_count);
+    }
+    file->size_bytes = shape_.large_file_bytes;
+    large_file_ = static_cast<uint32_t>(file - plan_.files.begin());
+  }
+
   void plan_last_commits() {
     if (shape_.final_merge_fraction > 0) {
       plan_final_merge();
@@ -116,7 +133,11 @@ class HistoryPlanner {
   void plan_final_merge() {
     const auto file_count =
         static_cast<size_t>(std::lround(shape_.final_merge_fraction * shape_.file_count));
-    const Topic topic = plan_topic({files_.draw_uniform_files(file_count)});
+    std::vector<uint32_t> files = files_.draw_uniform_files(file_count);
+    if (large_file_ != kNone && std::ranges::find(files, large_file_) == files.end()) {
+      files.back() = large_file_;
+    }
+    const Topic topic = plan_topic({files});
     edit_main();
     merge_topic(topic);
   }
@@ -189,6 +210,7 @@ class HistoryPlanner {
   Random random_;
   FilePlanner files_;
   uint32_t main_ = kNone;
+  uint32_t large_file_ = kNone;
   uint32_t release_count_ = 0;
   std::deque<Topic> open_topics_;
 };

@@ -45,6 +45,27 @@ constexpr Shape kStorm{
     .final_merge_fraction = 0.4,
 };
 
+// The last merge changes 40,000 files, which are 90% of the tree.
+constexpr Shape kFull{
+    .commit_count = 2000,
+    .file_count = 44'444,
+    .ref_count = 200,
+    .text_sizes = kSourceSizes,
+    .art_sizes = kStorm.art_sizes,
+    .art_file_fraction = 0.02,
+    .art_commit_fraction = 0.01,
+    .final_merge_fraction = 0.9,
+};
+
+// Like kFull, but most bytes of the merge are in large, incompressible files.
+constexpr Shape make_art_shape(uint64_t large_file_bytes) {
+  Shape shape = kFull;
+  shape.commit_count = 1000;
+  shape.art_sizes = {.median_bytes = 500'000, .sigma = 1.8, .max_bytes = 512 * kMebibyte};
+  shape.large_file_bytes = large_file_bytes;
+  return shape;
+}
+
 constexpr Shape kDeep{
     .commit_count = 2'000'000,
     .file_count = 100'000,
@@ -74,11 +95,10 @@ constexpr Shape kStudio{
 }  // namespace
 
 const std::map<std::string, Shape>& get_presets() {
-  static const std::map<std::string, Shape> kPresets{{"small", kSmall},
-                                                     {"standin", kStandin},
-                                                     {"storm", kStorm},
-                                                     {"deep", kDeep},
-                                                     {"studio", kStudio}};
+  static const std::map<std::string, Shape> kPresets{
+      {"small", kSmall}, {"standin", kStandin},      {"storm", kStorm},
+      {"full", kFull},   {"art", make_art_shape(0)}, {"art-4gb", make_art_shape(4'000'000'000)},
+      {"deep", kDeep},   {"studio", kStudio}};
   return kPresets;
 }
 

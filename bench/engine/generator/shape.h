@@ -40,6 +40,8 @@ struct Shape {
   double final_merge_fraction = 0;
   // If positive, art sizes are scaled so that all blob versions total about this many bytes.
   uint64_t blob_bytes = 0;
+  // If positive, one art file has this size, and each final merge changes it.
+  uint64_t large_file_bytes = 0;
   // Further merges like the last commit, each after 300 small commits. They add to `commit_count`.
   uint32_t extra_merge_count = 0;
   uint32_t commits_before_extra_merge = 300;
@@ -47,7 +49,7 @@ struct Shape {
   bool ends_before_merge = false;
 };
 
-// Returns the presets by name: small, standin, storm, deep and studio.
+// Returns the presets by name. docs/benchmarks.md lists them.
 const std::map<std::string, Shape>& get_presets();
 
 }  // namespace weir::bench
