@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from support.installers import install_or_skip
 from support.programs import PROJECT_ROOT, get_binary_directory
-from support.releases import FOURTH_RELEASE_DIRECTORY, RELEASE_DIRECTORY, THIRD_RELEASE_DIRECTORY
+from support.releases import RELEASE_DIRECTORY
 
 CASE_DIRECTORY = Path(__file__).parent
 SCRIPTS = sorted(path for path in CASE_DIRECTORY.glob("*/*.sh") if path.name != "lib.sh")
@@ -54,8 +54,6 @@ def make_environment(script):
     directories = {
         "GIT_CLIENTS": PROJECT_ROOT / "build" / "git-clients",
         "RELEASE_BIN": Path(RELEASE_DIRECTORY),
-        "THIRD_RELEASE_BIN": Path(THIRD_RELEASE_DIRECTORY),
-        "FOURTH_RELEASE_BIN": Path(FOURTH_RELEASE_DIRECTORY),
     }
     for name, directory in directories.items():
         if name in text and not directory.exists():

@@ -9,8 +9,7 @@ import pytest
 from support import run_weir, wait_until
 from support.damage import find_largest_file, flip_bit
 from support.packs import push_change
-from support.releases import FIRST_RELEASE_DIRECTORY, FOURTH_RELEASE_DIRECTORY, ROLLING_RELEASES
-from support.releases import needs_first_release, needs_fourth_release, needs_release, use_release
+from support.releases import needs_release, use_release
 from test_backup import MAIN, create_backup, run_backup
 
 
@@ -19,18 +18,12 @@ def source(start_cluster):
     return start_cluster(voters=1)
 
 
-@pytest.mark.parametrize(
-    "release",
-    [
-        pytest.param(FIRST_RELEASE_DIRECTORY, marks=needs_first_release, id="0.1.0"),
-        *ROLLING_RELEASES,
-    ],
-)
-def test_a_backup_of_an_earlier_release_is_verified_restored_and_continued(
-    start_cluster, git, tmp_path, release
+@needs_release
+def test_a_backup_of_the_previous_release_is_verified_restored_and_continued(
+    start_cluster, git, tmp_path
 ):
     directory = tmp_path / "backup"
-    with use_release(release):
+    with use_release():
         old = start_cluster(voters=1)
         name = old.create_repository(allows_any_path=False)
         tip = push_change(old.get_url(name), MAIN, random.Random(1).randbytes(6 << 20))[0].id
@@ -48,14 +41,14 @@ def test_a_backup_of_an_earlier_release_is_verified_restored_and_continued(
     run_weir("admin", "backup", "verify", directory)
 
 
-@needs_fourth_release
+@needs_release
 def test_a_backup_of_a_higher_level_is_restored_only_after_the_upgrade(
     source, start_cluster, git, tmp_path
 ):
     name = source.create_repository(allows_any_path=False)
     tip = push_change(source.get_url(name), MAIN, b"content")[0].id
     create_backup(source.nodes[0], tmp_path / "backup")
-    with use_release(FOURTH_RELEASE_DIRECTORY):
+    with use_release():
         target = start_cluster(voters=2)
     upgraded, old = target.voters
     upgraded.stop()
@@ -209,15 +202,6 @@ def test_pruning_keeps_replaced_segments_while_the_missing_ids_are_unknown(start
 
     assert "incomplete" in run_backup(node, "create", directory, "--keep", "1", check=False).stderr
     assert (directory / "files" / segment.name).exists()
-
-
-@needs_release
-def test_pruning_spares_the_snapshots_of_a_cluster_with_no_history_id(start_cluster, tmp_path):
-    with use_release():
-        clusters = [start_cluster(voters=1) for _ in range(2)]
-    for cluster in clusters:
-        create_backup(cluster.nodes[0], tmp_path, "--keep", "1")
-    assert len(list(tmp_path.glob("snapshots/*"))) == 2
 
 
 def test_a_segment_is_saved_from_the_restored_copy_of_a_damaged_repository(source, git, tmp_path):

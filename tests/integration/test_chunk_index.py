@@ -3,13 +3,10 @@
 import json
 import random
 import shutil
-import struct
 
 from support import run_command, run_weir, wait_until
-from support.cluster import is_process_group_running
-from support.packs import push_change
+from support.packs import push_change, upload_chunk
 from support.programs import find_program, inject_faults
-from support.releases import FIRST_RELEASE_DIRECTORY, needs_first_release, use_release
 
 SEGMENT_COUNT = 300
 CHUNKS_PER_SEGMENT = 1024
@@ -137,32 +134,3 @@ def test_edge_with_a_failing_disk_serves_clones_through_a_voter(start_cluster, g
     edge.restart()
     assert (git.clone(url, tmp_path / "later").path / "file").read_bytes() == content
     assert edge.get_metric("weir_edge_cache_filled_bytes_total") > 0
-
-
-def upload_chunk(node, number):
-    """Uploads chunk `number` of `weir-bench read-chunks` as a segment of its own."""
-    body = b"\x01" + struct.pack(">II", 4, 9) + b"\x00\x04\x00\xfb\xff" + struct.pack(">I", number)
-    assert node.send_request("POST", "/bench.git/weir/v1/upload-chunks", body=body).status == 200
-
-
-@needs_first_release
-def test_an_interrupted_migration_loses_nothing(start_cluster, git, tmp_path):
-    with use_release(FIRST_RELEASE_DIRECTORY):
-        cluster = start_cluster(voters=1)
-    voter = cluster.voters[0]
-    voter.call_admin("POST", "repositories", {"name": "bench"})
-    content = random.Random(3).randbytes(6 * MEBIBYTE)
-    push_change(cluster.get_url("bench"), "refs/heads/main", content)
-    for number in range(SEGMENT_COUNT):
-        upload_chunk(voter, number)
-    voter.kill()
-
-    # Each start gets further, and the last ones are killed while they write the index or merge.
-    for call_number in (10, 20, 25, 30, 35, 40, 50, 60, 80):
-        voter.start(wait=False, env=inject_faults(WEIR_KILL_AT=call_number))
-        wait_until(lambda: not is_process_group_running(voter.pid) or voter.is_ready(), "it ends")
-        voter.kill()
-    voter.start()
-    read_chunks(voter, 1000, SEGMENT_COUNT)
-    clone = git.clone(cluster.get_url("bench"), tmp_path / "clone")
-    assert (clone.path / "file").read_bytes() == content

@@ -1,14 +1,14 @@
-"""Release 0.2.0 refuses the data of a later format level, in which it would misapply the log."""
+"""The previous release refuses the data of a later format level, whose log it would misapply."""
 
 import shutil
 
 import pytest
 from support import run_weir, wait_until
 from support.packs import push_change
-from support.releases import needs_release, use_release
+from support.releases import RELEASE_FORMAT_LEVEL, needs_release, use_release
 
 pytestmark = needs_release
-REFUSAL = "version 6 is not among the supported versions 1 to 2"
+REFUSAL = f"version 6 is not among the supported versions 1 to {RELEASE_FORMAT_LEVEL}"
 
 
 @pytest.mark.parametrize("role", ["voters", "edges"])

@@ -5,7 +5,7 @@ import sys
 import pytest
 from support import run_weir, send_request
 from support.metering_proxy import DelayingProxy, MeteringProxy, ResponseDroppingProxy
-from support.releases import ROLLING_RELEASES, use_release
+from support.releases import needs_release, use_release
 from support.users import HERO, User
 
 
@@ -94,12 +94,10 @@ def test_file_that_is_saved_during_the_upload_of_a_pack_stays_locked(alice, bob,
     assert bob.list_locks() == {}
 
 
-@pytest.mark.parametrize("release", ROLLING_RELEASES)
+@needs_release
 @pytest.mark.parametrize("command", [["submit", "--unlock"], ["push", "-o", "unlock"]])
-def test_large_pack_with_unlock_reaches_an_earlier_release(
-    start_cluster, git, tmp_path, release, command
-):
-    with use_release(release):
+def test_large_pack_with_unlock_reaches_the_previous_release(start_cluster, git, tmp_path, command):
+    with use_release():
         cluster = start_cluster(voters=1)
         url = cluster.get_url(cluster.create_repository())
     seed = git.init(tmp_path / "seed")

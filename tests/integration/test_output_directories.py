@@ -2,12 +2,9 @@
 
 import os
 import re
-import shutil
 
 import pytest
-from support.mounts import get_git_directory
 from support.programs import PROJECT_ROOT, run_command, run_weir
-from support.releases import needs_release, use_release
 from support.workspaces import make_link, make_submodule, read_working_tree
 
 pytestmark = pytest.mark.usefixtures("daemon")
@@ -57,59 +54,6 @@ def test_renamed_output_directory_keeps_its_files(origin):
     workspace.run_weir("sync")
     assert os.listdir(workspace.path / "build") == []
     assert workspace.get_git_status() == ["?? build.old/game.pdb"]
-
-
-@needs_release
-def test_linked_outputs_of_the_previous_release_move_into_the_mount(origin):
-    origin.commit({"config.mk": "1", "out/readme": "tracked"})
-    options = [f"--output-directory={path}" for path in ("out/debug", "build", "renamed")]
-    with use_release():
-        workspace = origin.clone("--virtual", *options)
-        root = workspace.path
-        assert (root / "build").is_symlink()
-        write_files(root, "build/a/main.o", "out/debug/game", "renamed/game.pdb")
-        (root / "out/debug/game").chmod(0o755)
-        (root / "build/hard").hardlink_to(root / "build/a/main.o")
-        (root / "build/config.mk").symlink_to(root / "config.mk")
-        (root / "build/a").chmod(0o555)
-        (root / "renamed").rename(root / "renamed.old")
-        # This edit replaces a link in the state directory, and does not reach the workspace.
-        run_command(["sed", "-i", "s/1/edited/", "../config.mk"], cwd=root / "build")
-
-        def describe_outputs():
-            times = [(root / path).stat().st_mtime_ns for path in ("build/a/main.o", "build/a")]
-            return times, read_working_tree(root / "build"), read_working_tree(root / "out/debug")
-
-        expected = describe_outputs()
-        run_weir("daemon", "stop")
-
-    result = run_weir("mount", root)
-    assert describe_outputs() == expected
-    assert (root / "build/hard").samefile(root / "build/a/main.o")
-    assert (root / "build/..").samefile(root) and (root / "out/debug/../..").samefile(root)
-    assert workspace.get_git_status() == ["?? renamed.old"]
-    assert (root / "renamed.old/game.pdb").read_text() == "renamed/game.pdb"
-    remainder = get_git_directory(workspace) / "weir-virtual/outputs"
-    assert set(read_working_tree(remainder)) == {"config.mk", "renamed", "renamed/game.pdb"}
-    assert (remainder / "config.mk").read_text() == "edited" and str(remainder) in result.stderr
-    shutil.rmtree(remainder)
-    assert "outputs" not in workspace.run_weir("sync", "--force", "--clean").stderr
-    assert describe_outputs() == expected
-
-
-@needs_release
-def test_linked_output_that_is_open_for_writing_is_kept_and_reported(origin):
-    origin.commit({"file": "1"})
-    with use_release():
-        workspace = origin.clone("--virtual", "--output-directory=build")
-        log = open(workspace.path / "build/log", "w")
-        run_weir("daemon", "stop")
-    with log:
-        result = run_weir("mount", workspace.path)
-        log.write("after the upgrade")
-    remainder = get_git_directory(workspace) / "weir-virtual/outputs"
-    assert str(remainder) in result.stderr
-    assert (remainder / "build/log").read_text() == "after the upgrade"
 
 
 @both_kinds

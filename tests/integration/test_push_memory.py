@@ -6,15 +6,12 @@ import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import run_command
 from support.packs import (
     ZERO_ID,
     GitObject,
     encode_entry,
     encode_pack,
     encode_push,
-    encode_varint,
-    frame_pack,
     make_commit,
     make_tree,
     post_push,
@@ -22,7 +19,7 @@ from support.packs import (
     send_push,
 )
 from support.programs import find_program, is_sanitized
-from support.releases import THIRD_RELEASE_DIRECTORY, needs_third_release, use_release
+from support.releases import use_release
 
 MIB = 1 << 20
 MAIN = "refs/heads/main"
@@ -64,47 +61,6 @@ def test_push_whose_objects_exceed_half_of_the_memory_is_refused(start_cluster):
     report = send_push(url, [(ZERO_ID, blob.id, "refs/tags/blob")], pack)
     assert "the 7000000 objects of the push need" in report[0]
     push_change(url, MAIN, b"content")
-
-
-def encode_merges(roots, count):
-    """Returns a pack with a chain of `count` merges of all `roots`, and the id of its tip."""
-    base = make_merge(roots)
-    prefix = base.content.partition(b"author ")[0]
-    entries = [encode_entry(item.type, item.content) for item in [base, EMPTY_TREE, *roots]]
-    tip_id = base.id
-    for _ in range(count - 1):
-        suffix = f"parent {tip_id}\n".encode() + base.content.removeprefix(prefix)
-        sizes = encode_varint(len(base.content)) + encode_varint(len(prefix) + len(suffix))
-        copy = b"\xf0" + len(prefix).to_bytes(3, "little")
-        delta = sizes + copy + bytes([len(suffix[:100])]) + suffix[:100]
-        delta += bytes([len(suffix[100:])]) + suffix[100:]
-        entries.append(encode_entry("ref_delta", delta, base_id=base.id))
-        tip_id = GitObject("commit", prefix + suffix).id
-    return frame_pack(entries), tip_id
-
-
-@needs_third_release
-@pytest.mark.skipif(is_sanitized(), reason="a sanitizer's shadow memory counts as data")
-def test_stored_commits_with_too_many_parents_fail_only_their_own_fetch(start_cluster, tmp_path):
-    with use_release(THIRD_RELEASE_DIRECTORY):
-        node, url = start_node(start_cluster)
-    pack, tip_id = encode_merges(make_roots(20_000), 250)
-    assert send_push(url, [(ZERO_ID, tip_id, "refs/heads/merges")], pack)[0] == "unpack ok"
-    node.stop()
-    node.start(wait=False)
-    resource.prlimit(node.pid, resource.RLIMIT_DATA, (1024 * MIB, resource.RLIM_INFINITY))
-    node.wait_until_ready()
-    push_change(url, MAIN, b"content")
-
-    def clone_branch(name):
-        options = ["--bare", "--depth=1", f"--branch={name}"]
-        return run_command(["git", "clone", *options, url, tmp_path / name], check=False)
-
-    assert clone_branch("main").returncode == 0
-    assert clone_branch("merges").returncode != 0
-    assert "bad_alloc" not in node.log.read_text()
-    node.restart()
-    assert clone_branch("merges").returncode == 0
 
 
 @pytest.mark.skipif(is_sanitized(), reason="a sanitizer's shadow memory counts as data")

@@ -1,16 +1,12 @@
-"""The format level, and the upgrade of a cluster from each earlier release."""
+"""The format level, and the upgrade of a cluster from the previous release."""
 
 import itertools
-import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-from support.programs import run_command, run_weir
-from support.releases import (
-    FIRST_RELEASE_DIRECTORY, ROLLING_RELEASES, needs_first_release, needs_release, use_release
-)
+from support.programs import run_weir
+from support.releases import RELEASE_FORMAT_LEVEL, needs_release, run_release_weir, use_release
 from support.users import HERO, User
 from support.waiting import wait_until
 
@@ -39,69 +35,9 @@ def test_level_rises_only_after_the_last_member(start_cluster):
         voter.restart()
     voter, edge = cluster.voters[0], cluster.edges[0]
     output = run_weir("admin", "status", env={"WEIR_URL": voter.url}).stdout
-    assert f"Format level: 2, held back by {edge.name}" in output
+    assert f"Format level: {RELEASE_FORMAT_LEVEL}, held back by {edge.name}" in output
     edge.restart()
     wait_for_format_level(voter)
-
-
-@needs_first_release
-def test_data_of_the_first_release_opens_whole(start_cluster, git, tmp_path):
-    with use_release(FIRST_RELEASE_DIRECTORY):
-        cluster = start_cluster(voters=3, edges=1)
-        name = cluster.create_repository(allows_any_path=False)
-        url = cluster.get_url(name)
-        seed = git.init(tmp_path / "seed")
-        large_content = random.Random(1).randbytes(9 << 20)
-        commit = seed.commit_files({HERO: "v1", "aux.c": "v1", "large": large_content})
-        seed.run("push", "-q", url, "main")
-        alice = User(git, url, tmp_path / "alice", "alice:unused")
-        alice.run_weir("lock", HERO)
-    for node in cluster.nodes:
-        node.stop()
-    for node in cluster.nodes:
-        node.start(wait=False)
-    for index, node in enumerate(cluster.nodes):
-        node.wait_until_ready()
-        mirror = git.clone(node.get_repository_url(name), tmp_path / f"mirror-{index}", "--mirror")
-        mirror.run("fsck")
-        assert mirror.get_output("rev-parse", "main") == commit
-    wait_for_format_level(cluster.voters[0])
-    assert alice.list_locks() == {HERO: "alice"}
-    alice.clone.commit_files({HERO: "v2", "nul": "An upgraded repository gets no rule"})
-    alice.run_weir("submit")
-
-
-@needs_first_release
-def test_level_1_serves_reads_and_refuses_writes_by_name(start_cluster, git, tmp_path):
-    with use_release(FIRST_RELEASE_DIRECTORY):
-        cluster = start_cluster(voters=3, edges=1)
-        url = cluster.voters[0].get_repository_url(cluster.create_repository())
-        seed = git.init(tmp_path / "seed")
-        seed.commit_files({HERO: "v1"})
-        seed.run("push", "-q", url, "main")
-    for node in cluster.nodes:
-        node.stop()
-    for voter in cluster.voters:
-        voter.start(wait=False)
-    for voter in cluster.voters:
-        voter.wait_until_ready()
-    voter, edge = cluster.voters[0], cluster.edges[0]
-    assert read_format_status(voter) == (1, [edge.name])
-
-    alice = User(git, url, tmp_path / "alice", "alice:unused")
-    assert (alice.clone.path / HERO).read_text() == "v1"
-    refusal = "needs format level 2"
-    assert refusal in alice.get_weir_error("lock", HERO)
-    alice.clone.commit_files({HERO: "v2"})
-    assert refusal in alice.get_weir_error("submit")
-    assert refusal in alice.get_weir_error("push")
-    assert refusal in alice.clone.run("push", "origin", "main", check=False).stderr
-    environment = {"WEIR_URL": voter.url}
-    assert refusal in run_weir("admin", "repo", "create", "b", env=environment, check=False).stderr
-
-    run_weir("admin", "member", "remove", edge.name, env=environment)
-    wait_for_format_level(voter)
-    alice.run_weir("push")
 
 
 class Pusher:
@@ -128,15 +64,9 @@ class Pusher:
         wait_until(lambda: len(self.acknowledged) >= count, "further pushes")
 
 
-@pytest.mark.parametrize("release", ROLLING_RELEASES)
-def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
-    start_cluster, git, tmp_path, release
-):
-    def run_old_weir(*arguments, **options):
-        environment = {"PATH": f"{release}:{os.environ['PATH']}"}
-        return run_command([f"{release}/weir", *arguments], env=environment, **options)
-
-    with use_release(release):
+@needs_release
+def test_rolling_upgrade_under_load_keeps_data_and_old_clients(start_cluster, git, tmp_path):
+    with use_release():
         cluster = start_cluster(voters=3, edges=1)
     name = cluster.create_repository(allows_any_path=False)
     urls = [node.get_repository_url(name) for node in cluster.nodes]
@@ -144,8 +74,8 @@ def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
     seed.commit_files({HERO: "v1", "large": random.Random(1).randbytes(9 << 20)})
     seed.run("push", "-q", urls[0], "main")
     old = tmp_path / "old"
-    run_old_weir("clone", urls[3].replace("//", "//alice:unused@"), old)
-    run_old_weir("lock", HERO, cwd=old)
+    run_release_weir("clone", urls[3].replace("//", "//alice:unused@"), old)
+    run_release_weir("lock", HERO, cwd=old)
     bob = User(git, urls[0], tmp_path / "bob", "bob:unused")
 
     pusher = Pusher(git, tmp_path / "load", urls)
@@ -171,11 +101,11 @@ def test_rolling_upgrade_under_load_keeps_data_and_old_clients(
     assert bob.list_locks() == {HERO: "alice", "large": "bob"}
     bob.clone.commit_files({HERO: "v2"})
     assert "is locked by alice" in bob.get_weir_error("submit")
-    run_old_weir("unlock", HERO, cwd=old)
+    run_release_weir("unlock", HERO, cwd=old)
     bob.clone.commit_files({"notes": "v1"})
     bob.run_weir("submit")
-    run_old_weir("sync", cwd=old)
-    run_old_weir("lock", HERO, cwd=old)
+    run_release_weir("sync", cwd=old)
+    run_release_weir("lock", HERO, cwd=old)
     git.open(old).commit_files({HERO: "v3"})
-    run_old_weir("push", "-o", "unlock", cwd=old)
+    run_release_weir("push", "-o", "unlock", cwd=old)
     assert bob.list_locks() == {"large": "bob"}

@@ -1,29 +1,21 @@
-"""Workspaces and mounts that an earlier release made open with their edits."""
+"""Workspaces and mounts that the previous release made open with their edits."""
 
 import json
-import os
 
 import pytest
 from support.mounts import list_mount_points
 from support.programs import run_command, run_weir
-from support.releases import ROLLING_RELEASES
+from support.releases import needs_release, run_release_weir
 from support.workspaces import Workspace
 
-pytestmark = [
-    pytest.mark.parametrize("release", ROLLING_RELEASES), pytest.mark.usefixtures("daemon")
-]
+pytestmark = [needs_release, pytest.mark.usefixtures("daemon")]
 
 
-def run_release(release, *arguments, **options):
-    environment = {"PATH": f"{release}:{os.environ['PATH']}"}
-    return run_command([f"{release}/weir", *arguments], env=environment, **options)
-
-
-def create_release_workspace(release, origin, *options):
+def create_release_workspace(origin, *options):
     """It has a local commit, a staged file, an edit, a rename and an untracked file."""
     origin.commit({"edited": "base", "old-name": "renamed", "version": "1", "unread": "content"})
     workspace = Workspace(origin.git, origin.directory / "game")
-    run_release(release, "clone", origin.url, workspace.path, *options)
+    run_release_weir("clone", origin.url, workspace.path, *options)
     workspace.run("branch", "local", workspace.commit_files({"committed": "local commit"}))
     workspace.run("reset", "-q", "--hard", "origin/main")
     for name in ("edited", "staged", "untracked"):
@@ -31,7 +23,7 @@ def create_release_workspace(release, origin, *options):
     (workspace.path / "old-name").rename(workspace.path / "new-name")
     workspace.run("add", "staged")
     origin.commit({"version": "2"})
-    run_release(release, "sync", cwd=workspace.path)
+    run_release_weir("sync", cwd=workspace.path)
     return workspace
 
 
@@ -46,8 +38,8 @@ def check_work_survives_a_sync(origin, workspace):
     assert workspace.get_output("show", "local:committed") == "local commit"
 
 
-def test_real_workspace(origin, release):
-    workspace = create_release_workspace(release, origin)
+def test_real_workspace(origin):
+    workspace = create_release_workspace(origin)
     result = run_weir("--json", "daemon", "renew-pins")
     assert json.loads(result.stdout)["workspaces"] == [str(workspace.path)]
     check_work_survives_a_sync(origin, workspace)
@@ -55,10 +47,8 @@ def test_real_workspace(origin, release):
 
 @pytest.mark.parametrize("is_index_pending", [True, False])
 @pytest.mark.parametrize("state", ["mounted", "unmounted", "dead", "rebooted"])
-def test_virtual_workspace(origin, daemon, git, tmp_path, state, is_index_pending, release):
-    workspace = create_release_workspace(
-        release, origin, "--virtual", "--output-directory", "build"
-    )
+def test_virtual_workspace(origin, daemon, git, tmp_path, state, is_index_pending):
+    workspace = create_release_workspace(origin, "--virtual", "--output-directory", "build")
     (workspace.path / "build/output").write_text("built")
     if not is_index_pending:
         workspace.run("status")

@@ -175,6 +175,7 @@ class Cluster:
         settings: Sequence[str] = (),
         has_authentication: bool = False,
         has_object_store: bool = False,
+        base_port: Optional[int] = None,
     ) -> None:
         self.directory = directory
         self.nodes: list[Node] = []
@@ -183,6 +184,7 @@ class Cluster:
         self._arguments += [] if has_authentication else ["--no-auth"]
         self._arguments += ["--voters", str(voters), "--edges", str(edges)]
         self._arguments += ["--object-store"] if has_object_store else []
+        self._arguments += ["--base-port", str(base_port)] if base_port else []
         self._arguments += ["--retention", retention] if retention else []
         self._arguments += [f"--set={setting}" for setting in settings]
         self._process: Optional[subprocess.Popen] = None

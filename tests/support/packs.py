@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Mapping, Optional, Sequence
 from urllib.parse import urlsplit
 
+from support.cluster import Node
 from support.http import Response, send_request
 
 ZERO_ID = "0" * 40
@@ -121,6 +122,12 @@ def push_change(url: str, ref: str, content: bytes, old_id: str = ZERO_ID) -> li
     report = send_push(url, [(old_id, objects[0].id, ref)], encode_pack(objects))
     assert report == ["unpack ok", f"ok {ref}"], report
     return objects
+
+
+def upload_chunk(node: Node, number: int) -> None:
+    """Uploads chunk `number` of `weir-bench read-chunks` as a segment of the repository `bench`."""
+    body = b"\x01" + struct.pack(">II", 4, 9) + b"\x00\x04\x00\xfb\xff" + struct.pack(">I", number)
+    assert node.send_request("POST", "/bench.git/weir/v1/upload-chunks", body=body).status == 200
 
 
 class HeldPush:

@@ -1,41 +1,28 @@
-"""The programs of earlier releases, which scripts/build-previous-release builds."""
+"""The programs of the previous release, from which a cluster upgrades one node at a time.
+
+scripts/build-previous-release builds them. support/release_data.py has the data of older releases.
+"""
 
 import contextlib
 import os
+import subprocess
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 import pytest
 
-BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
-FIRST_RELEASE_DIRECTORY = str(BUILD_DIRECTORY / "release-0.1.0/build/bin")
-THIRD_RELEASE_DIRECTORY = str(BUILD_DIRECTORY / "release-0.3.0/build/bin")
-FOURTH_RELEASE_DIRECTORY = str(BUILD_DIRECTORY / "release-0.4.0/build/bin")
+from support.programs import PROJECT_ROOT, Argument, run_command
+
+RELEASE_VERSION = "0.5.0"
+RELEASE_FORMAT_LEVEL = 5
 RELEASE_DIRECTORY = os.environ.get(
-    "WEIR_RELEASE_BIN_DIR", str(BUILD_DIRECTORY / "release-0.2.0/build/bin")
+    "WEIR_RELEASE_BIN_DIR", str(PROJECT_ROOT / f"build/release-{RELEASE_VERSION}/build/bin")
 )
 
-needs_first_release = pytest.mark.skipif(
-    not os.path.exists(f"{FIRST_RELEASE_DIRECTORY}/weir-server"),
-    reason="release 0.1.0 is not built",
-)
 needs_release = pytest.mark.skipif(
-    not os.path.exists(f"{RELEASE_DIRECTORY}/weir-server"), reason="release 0.2.0 is not built"
+    not Path(RELEASE_DIRECTORY, "weir-server").exists(),
+    reason=f"release {RELEASE_VERSION} is not built; run scripts/build-previous-release",
 )
-needs_third_release = pytest.mark.skipif(
-    not os.path.exists(f"{THIRD_RELEASE_DIRECTORY}/weir-server"),
-    reason="release 0.3.0 is not built",
-)
-needs_fourth_release = pytest.mark.skipif(
-    not os.path.exists(f"{FOURTH_RELEASE_DIRECTORY}/weir-server"),
-    reason="release 0.4.0 is not built",
-)
-# The releases from which a cluster upgrades one node at a time.
-ROLLING_RELEASES = [
-    pytest.param(RELEASE_DIRECTORY, marks=needs_release, id="0.2.0"),
-    pytest.param(THIRD_RELEASE_DIRECTORY, marks=needs_third_release, id="0.3.0"),
-    pytest.param(FOURTH_RELEASE_DIRECTORY, marks=needs_fourth_release, id="0.4.0"),
-]
 
 
 @contextlib.contextmanager
@@ -44,3 +31,9 @@ def use_release(directory: str = RELEASE_DIRECTORY) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("WEIR_BIN_DIR", directory)
         yield
+
+
+def run_release_weir(*arguments: Argument, **options: Any) -> subprocess.CompletedProcess:
+    """Like `run_weir` for the previous release, and safe while other threads start programs."""
+    environment = {"PATH": f"{RELEASE_DIRECTORY}:{os.environ['PATH']}", **options.pop("env", {})}
+    return run_command([Path(RELEASE_DIRECTORY, "weir"), *arguments], env=environment, **options)
