@@ -2,7 +2,7 @@
 
 #pragma once
 
-#include "client/commands/sync.h"
+#include "client/commands/sync_checkout.h"
 
 namespace weir::client {
 

@@ -2,7 +2,7 @@
 
 #include "client/commands/concurrent_checkout.h"
 #include "client/commands/fetch.h"
-#include "client/commands/sync.h"
+#include "client/commands/sync_checkout.h"
 #include "client/commands/workspace_lock.h"
 #include "client/daemon/daemon_client.h"
 #include "client/fetch/checked_fetch.h"
@@ -249,7 +249,8 @@ CheckoutResult CloneBuilder::check_out_target(LocalRepository& repository, Objec
                      {{branch_, peel_to_commit(repository, fetcher, *target_)}, head.commit}, {});
   }
   if (target_ && branch_) {
-    return sync(repository, fetcher, {.fetches_refs = false});  // The branch may have moved.
+    return sync_checkout(repository, fetcher,
+                         {.fetches_refs = false});  // The branch may have moved.
   }
   return {.new_head = repository.read_head()};
 }

@@ -98,7 +98,7 @@ std::optional<git::ObjectId> download_commit_tree(LocalRepository& repository,
   ContentCopier copier;
   TransferProgress ignored_progress;
   throw_if_missing(
-      stream_objects(fetcher.get_remote(), {}, {.blobs = {{commit}}}, copier, ignored_progress)
+      stream_objects(fetcher.get_context(), {}, {.blobs = {{commit}}}, copier, ignored_progress)
           .missing);
   const git::HashAlgorithm algorithm = repository.get_algorithm();
   if (git::hash_object(algorithm, git::ObjectType::commit, copier.get_content()) != commit) {

@@ -393,7 +393,7 @@ class Eviction {
 
   void update_host_store() {
     objects_.refresh();
-    HostStore* host_store = fetcher_.get_remote().get_host_store();
+    HostStore* host_store = fetcher_.get_context().host_store.get();
     if (host_store == nullptr) {
       return;
     }

@@ -127,7 +127,7 @@ class Maintenance {
       : repository_(repository), fetcher_(fetcher) {}
 
   DueTasks find_due_tasks() {
-    HostStore* host_store = fetcher_.get_remote().get_host_store();
+    HostStore* host_store = fetcher_.get_context().host_store.get();
     DueTasks tasks{.evicts_large_blobs = size_limit_ && has_new_large_blob(repository_),
                    .bounds_host_store =
                        host_store != nullptr && host_store->get_directory().is_eviction_due()};
@@ -165,7 +165,7 @@ class Maintenance {
       write_state(directory_, state_);
     }
     if (tasks.bounds_host_store) {
-      fetcher_.get_remote().get_host_store()->get_directory().evict_if_due();
+      fetcher_.get_context().host_store->get_directory().evict_if_due();
     }
     if (tasks.extends_graph) {
       run_task("extend the commit-graph",

@@ -1,100 +1,89 @@
 #include "client/commands/sync.h"
 
-#include "client/commands/maintenance.h"
-#include "client/commands/open_working_tree.h"
-#include "client/commands/sync_target.h"
-#include "client/store/promisor_objects.h"
+#include "client/commands/after_checkout.h"
+#include "client/commands/clone_builder.h"
+#include "client/commands/read_list.h"
+#include "client/commands/workspace_lock.h"
+#include "client/daemon/daemon_client.h"
+#include "client/following/follow_client.h"
+#include "client/store/lock_file.h"
 #include "client/virtual/state/layout.h"
-#include "client/workspace/attributes/conversion_reset.h"
-#include "client/workspace/checkout/file_flusher.h"
-#include "client/workspace/checkout/preparation.h"
-#include "client/workspace/history/divergence.h"
-#include "client/workspace/history/replacements.h"
-#include "client/workspace/history/tracking.h"
-#include "git/object_walk.h"
-#include "util/text.h"
+#include "client/workspace/checkout/preconditions.h"
 
 namespace weir::client {
 namespace {
 
-// These would make `git pull --ff-only` check or skip the fast-forward.
-void check_merge_settings(const LocalRepository& repository, const std::string& branch) {
-  const std::string options = get_branch_setting(repository, branch, "mergeOptions").value_or("");
-  const bool verifies = repository.get_config().get_bool("merge.verifySignatures") == true;
-  if (verifies || options.find("--verify-signatures") != std::string::npos ||
-      options.find("--squash") != std::string::npos) {
-    throw Error(ErrorCode::invalid_input, "weir sync does not support {}; use 'git pull'",
-                verifies ? "merge.verifySignatures" : "this value of branch.NAME.mergeOptions");
-  }
+// The caller holds the workspace's lock, since another weir command may be running Git.
+void remove_git_locks(LocalRepository& repository, Progress& progress) {
+  force_remove_git_locks(repository.get_directory(),
+                         [&](std::string_view message) { progress.warn(message); });
+  repository.get_refs().remove_empty_refs();
 }
 
-void warn_of_abandoned_commits(LocalRepository& repository, Progress& progress,
-                               const CheckoutResult& result) {
-  const ObjectStore& objects = repository.get_objects();
-  const std::optional<git::ObjectId>& old_commit = result.old_head.commit;
-  if (result.old_head.branch || old_commit == result.new_head.commit ||
-      PromisorObjects(objects).contains(*old_commit)) {
-    return;
+// Returns false if another command holds the workspace's lock.
+bool try_remove_git_locks(LocalRepository& repository, Progress& progress) {
+  const auto lock = try_lock_workspace(repository.get_directory());
+  if (lock) {
+    remove_git_locks(repository, progress);
   }
-  std::vector<git::ObjectId> tips = {*result.new_head.commit};
-  for (const LocalRef& ref : repository.get_refs().list()) {
-    // A mount keeps its commits only until a later sync.
-    if (objects.contains(ref.id) && !ref.name.starts_with("refs/weir/")) {
-      tips.push_back(git::peel_tags(objects, ref.id).id);
-    }
+  return lock.has_value();
+}
+
+// Sets `marker`, whose destructor starts a deferred flush.
+SyncResult sync_under_lock(LocalRepository& repository, ObjectFetcher& fetcher,
+                           SyncRequest& request, const std::optional<ReadList>& read_list,
+                           std::optional<FlushMarker>& marker) {
+  SyncOptions& options = request.checkout;
+  Progress& progress = fetcher.get_progress();
+  // A WorkspaceLock may write the configuration, so Git's locks are removed first if possible.
+  const bool has_git_locks = options.is_forced && !try_remove_git_locks(repository, progress);
+  const WorkspaceLock lock(repository, fetcher,
+                           options.is_forced ? LockPurpose::force_checkout : LockPurpose::change);
+  if (has_git_locks) {
+    remove_git_locks(repository, progress);
   }
-  if (!find_divergence(objects, {&*old_commit, 1}, tips).only_left.empty()) {
-    progress.warn(fmt::format(
-        "no branch reaches the commit that HEAD was at; to keep it, run 'git branch NAME {}'",
-        *old_commit));
+  if (!options.revision || !options.selection) {
+    check_clone_checked_out(repository);
   }
+  const GitDirectory& directory = repository.get_directory();
+  marker.emplace(directory, FlushMarker::Options{.skips_flush = request.skips_flush &&
+                                                                !is_virtual_workspace(directory),
+                                                 .is_forced = options.is_forced,
+                                                 .weir_program = get_weir_program_path()});
+  options.flush_mode = marker->get_mode();
+  if (options.flush_mode == FlushMode::repair) {
+    progress.warn(
+        "checking every file, since a sync with --no-flush may not have reached the disk");
+  }
+  SyncResult result = sync_checkout(repository, fetcher, options);
+  marker->finish();
+  if (read_list) {
+    read_list->start_prefetch(repository, fetcher);
+  }
+  sync_submodules(repository, result, options, request.recurses_submodules, progress);
+  return result;
 }
 
 }  // namespace
 
-SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncOptions& options) {
-  const Head head = repository.read_head();
-  if (!options.revision && !head.branch && !options.selection) {
-    throw Error(ErrorCode::invalid_input,
-                "HEAD is detached, so there is no branch to fast-forward; name a revision");
+SyncReport sync(SyncRequest request, Progress& progress) {
+  const SyncOptions& options = request.checkout;
+  const std::optional<ReadList> read_list(request.read_list);
+  LocalRepository repository =
+      LocalRepository::discover(/*allows_unproven_files=*/options.is_forced);
+  check_clone_mountable(repository.get_directory());
+  if (options.clean_mode != CleanMode::none) {
+    check_case_not_ignored(repository.get_directory(), repository.get_config());
   }
-  // Agents that start together reach their checkouts at different times.
-  const uint64_t initial_dirty_bytes = read_dirty_bytes();
-  repository.get_reflog().prefetch_signature();
-  check_only_commits_replaced(repository);
-  const Bytes sparse_settings = read_sparse_settings(repository.get_directory());
-  const auto [target, matches_remote] = find_sync_target(repository, fetcher, options);
-  // Stock Git may have run during the fetch.
-  if (options.revision.value_or("HEAD") == "HEAD" && repository.read_head().branch != head.branch) {
-    throw Error(ErrorCode::conflict,
-                "the current branch changed during the fetch; run the command again");
+  if (options.is_forced) {
+    repository.disable_hooks();
   }
-  if (read_sparse_settings(repository.get_directory()) != sparse_settings) {
-    repository.reload_config();
-  }
-  const auto& [branch, commit] = target.head;
-  if (!commit) {
-    return {{.old_head = head, .new_head = head}, matches_remote};
-  }
-  const bool moves_branch = target.branch_base && target.branch_base != commit;
-  if (moves_branch && !options.is_forced) {
-    check_merge_settings(repository, *branch);
-  }
-  if (options.clean_mode == CleanMode::ignored_too &&
-      reset_conversion_settings(repository.get_directory(),
-                                is_virtual_workspace(repository.get_directory()),
-                                fetcher.get_progress())) {
-    repository.reload_config();
-  }
-  CheckoutResult result = open_working_tree(repository, fetcher)
-                              ->check_out(target, {.selection = options.selection,
-                                                   .is_forced = options.is_forced,
-                                                   .clean_mode = options.clean_mode,
-                                                   .flush_mode = options.flush_mode,
-                                                   .initial_dirty_bytes = initial_dirty_bytes});
-  warn_of_abandoned_commits(repository, fetcher.get_progress(), result);
-  run_due_maintenance(repository, fetcher);
-  return {std::move(result), matches_remote};
+  ObjectFetcher fetcher(repository, progress);
+  std::optional<FlushMarker> marker;  // A deferred flush starts after all other writes.
+  SyncResult result = sync_under_lock(repository, fetcher, request, read_list, marker);
+  run_sync_hooks(repository, result, options);
+  request_following(repository, progress);
+  return {std::move(result), fetcher.get_remote_statistics()};
 }
 
 }  // namespace weir::client

@@ -1,29 +1,23 @@
 #pragma once
 
-#include "client/fetch/object_fetcher.h"
-#include "client/workspace/working_tree.h"
+#include "client/commands/sync_checkout.h"
 
 namespace weir::client {
 
-struct SyncOptions {
-  // A branch is checked out and fast-forwarded; any other revision detaches HEAD. Unset stands for
-  // the current branch.
-  std::optional<std::string> revision;
-  std::optional<Selection> selection;  // Unset keeps the current one.
-  bool fetches_refs = true;            // False uses the refs as they were last fetched.
-  // Ends at the remote's value of the revision, and discards the local work that is in the way.
-  bool is_forced = false;
-  CleanMode clean_mode = CleanMode::none;
-  FlushMode flush_mode = FlushMode::wait;
+struct SyncRequest {
+  SyncOptions checkout;                     // Its `flush_mode` is ignored.
+  std::optional<std::string> read_list;     // The source of a ReadList.
+  bool skips_flush = false;                 // Returns before real files are on disk.
+  std::optional<bool> recurses_submodules;  // Unset follows submodule.recurse.
 };
 
-struct SyncResult : CheckoutResult {
-  // False if the revision names a branch or a tag, and HEAD is not at the remote's value of it.
-  bool matches_remote = true;
+struct SyncReport {
+  SyncResult result;
+  RemoteStatistics statistics;
 };
 
-// Fetches the refs that `options.revision` may name, and no others, then checks it out.
-// Throws conflict if the branch cannot be fast-forwarded. The caller holds the WorkspaceLock.
-SyncResult sync(LocalRepository& repository, ObjectFetcher& fetcher, const SyncOptions& options);
+// Runs `weir sync` in the workspace of the current directory. Under the WorkspaceLock it checks out
+// the revision and updates the submodules. It then runs the hooks, and wakes the follower.
+SyncReport sync(SyncRequest request, Progress& progress);
 
 }  // namespace weir::client

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/commands/sync.h"
+#include "client/commands/sync_checkout.h"
 
 namespace weir::client {
 

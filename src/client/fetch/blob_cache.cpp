@@ -68,7 +68,7 @@ void BlobCache::refresh_packs() {
   }
 }
 
-bool BlobCache::fetch(Remote& remote, std::vector<wire::RequestedObject> blobs) {
+bool BlobCache::fetch(FetchContext& context, std::vector<wire::RequestedObject> blobs) {
   std::vector<git::ObjectId> ids;
   std::promise<void> result;  // It is set after the ids are released.
   std::unique_lock lock(mutex_);
@@ -85,13 +85,13 @@ bool BlobCache::fetch(Remote& remote, std::vector<wire::RequestedObject> blobs) 
     };
     const std::optional<File> download_lock =
         host_store_ != nullptr && !ids.empty()
-            ? host_store_->get_locks().lock_ids(ids, kReadTimeouts, remote.get_stop_token())
+            ? host_store_->get_locks().lock_ids(ids, kReadTimeouts, context.remote.get_stop_token())
             : std::nullopt;
     refresh_packs();
     remove_present_blobs(blobs);
-    download(remote, blobs, /*is_shared=*/true);
+    download(context, blobs, /*is_shared=*/true);
   } catch (const std::exception&) {
-    if (remote.get_stop_token().stop_requested()) {
+    if (context.remote.get_stop_token().stop_requested()) {
       result.set_value();
     } else {
       result.set_exception(std::current_exception());
@@ -114,18 +114,18 @@ bool BlobCache::wait_for_fetch(const git::ObjectId& id) const {
   return true;
 }
 
-void BlobCache::download(Remote& remote, std::vector<wire::RequestedObject> blobs, bool is_shared) {
+void BlobCache::download(FetchContext& context, std::vector<wire::RequestedObject> blobs,
+                         bool is_shared) {
   wire::ObjectsRequest request{objects_.get_algorithm(), std::move(blobs)};
   for (Bytes response; !request.objects.empty();) {
     const Bytes body = request.encode();
     size_t count = 0;
-    remote.download({.endpoint = std::string(wire::kObjectsEndpoint),
-                     .body = body,
-                     .affinity = compute_checksum(request.objects.front().id.get_bytes()),
-                     .prefers_current_node = true,
-                     .is_shared = is_shared},
-                    response,
-                    [&](ByteView records) { count = count_answers(records, request.objects); });
+    context.download({.endpoint = std::string(wire::kObjectsEndpoint),
+                      .body = body,
+                      .affinity = compute_checksum(request.objects.front().id.get_bytes()),
+                      .prefers_current_node = true},
+                     is_shared, response,
+                     [&](ByteView records) { count = count_answers(records, request.objects); });
     add_records(response);
     request.objects.erase(request.objects.begin(),
                           request.objects.begin() + static_cast<ptrdiff_t>(count));

@@ -3,8 +3,8 @@
 #include <future>
 
 #include "client/host_store/host_store.h"
+#include "client/sources/fetch_context.h"
 #include "client/store/pack_reader.h"
-#include "client/transport/remote.h"
 #include "wire/records.h"
 
 namespace weir::client {
@@ -35,14 +35,14 @@ class BlobCache {
 
   // As download(), for those of `blobs` that this host lacks and that no other thread fetches. It
   // takes turns with other processes. Returns whether it made a request.
-  bool fetch(Remote& remote, std::vector<wire::RequestedObject> blobs);
+  bool fetch(FetchContext& context, std::vector<wire::RequestedObject> blobs);
   // Waits for the fetch() that has `id`, if any, and throws its error unless it was cancelled.
   // Returns whether there was one.
   bool wait_for_fetch(const git::ObjectId& id) const;
   // Makes one request for `blobs`, whose base ids pass is_usable_base(), unless the response is
   // cut at the server's size target. Blobs that the remote lacks are left out. `is_shared` is
-  // RemoteRequest's.
-  void download(Remote& remote, std::vector<wire::RequestedObject> blobs, bool is_shared);
+  // that of FetchContext::download().
+  void download(FetchContext& context, std::vector<wire::RequestedObject> blobs, bool is_shared);
 
  private:
   // Each delta of a chain is one more read and one more pass over the content.

@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "client/large_files/blob_stream.h"
+#include "client/sources/fetch_context.h"
 #include "client/transport/progress.h"
-#include "client/transport/remote.h"
 #include "wire/checkout.h"
 #include "wire/records.h"
 
@@ -80,8 +80,9 @@ struct BlobFetchResult {
 // durable and visible in `store`. An id may also name a tree, which is stored without its
 // subtrees. A commit or a tag is only delivered: once stored, it would be taken as proof of its
 // history, by Git and by the next fetch.
-BlobFetchResult download_objects(Remote& remote, ObjectStore& store, const BlobRequest& request,
-                                 BlobConsumer& consumer, TransferProgress& progress);
+BlobFetchResult download_objects(FetchContext& context, ObjectStore& store,
+                                 const BlobRequest& request, BlobConsumer& consumer,
+                                 TransferProgress& progress);
 
 // Thread-safe. Returns the content of a base blob, which may point into `buffer`, or nullopt if the
 // blob is absent.
@@ -91,7 +92,7 @@ using BaseReader = std::function<std::optional<ByteView>(const git::ObjectId& id
 BaseReader create_base_reader(const ObjectStore& store);
 
 // Fetches and verifies without storing anything. With an empty `read_base`, no delta is requested.
-BlobFetchResult stream_objects(Remote& remote, const BaseReader& read_base,
+BlobFetchResult stream_objects(FetchContext& context, const BaseReader& read_base,
                                const BlobRequest& request, BlobConsumer& consumer,
                                TransferProgress& progress);
 

@@ -17,7 +17,7 @@ size_t get_thread_count() {
 
 }  // namespace
 
-HistoryFetchResult download_reachable_objects(Remote& remote, ObjectStore& store,
+HistoryFetchResult download_reachable_objects(FetchContext& context, ObjectStore& store,
                                               wire::HistoryRequest request,
                                               TransferProgress& progress,
                                               const HistoryFetchHooks& hooks) {
@@ -30,15 +30,15 @@ HistoryFetchResult download_reachable_objects(Remote& remote, ObjectStore& store
   bool has_plan = false;
   const auto transfer = [&](bool is_repeated) {
     has_plan = false;
-    const wire::HistoryPlan plan = request_history_plan(remote, request, is_repeated);
+    const wire::HistoryPlan plan = request_history_plan(context.remote, request, is_repeated);
     if (hooks.accept_plan) {
       hooks.accept_plan(plan);
     }
     has_plan = true;
-    result = HistoryTransfer(remote, store, request, plan, incoming, progress)
+    result = HistoryTransfer(context, store, request, plan, incoming, progress)
                  .run(get_thread_count(), hooks);
   };
-  remote.run_operation(transfer, [&](const Error& error) {
+  context.remote.run_operation(transfer, [&](const Error& error) {
     const ErrorCode code = error.get_code();
     if (has_plan && (code == ErrorCode::corruption || code == ErrorCode::invalid_input)) {
       incoming.keep_only({});

@@ -4,8 +4,8 @@
 
 #include <functional>
 
+#include "client/sources/fetch_context.h"
 #include "client/transport/progress.h"
-#include "client/transport/remote.h"
 #include "git/object.h"
 #include "wire/history.h"
 
@@ -35,7 +35,7 @@ struct HistoryFetchHooks {
 // that the new objects refer to, and that the filter keeps, is present. It changes no ref.
 // It sets `request.allows_tree_deltas` itself. Throws
 // expired or not_found if the cluster lacks a want.
-HistoryFetchResult download_reachable_objects(Remote& remote, ObjectStore& store,
+HistoryFetchResult download_reachable_objects(FetchContext& context, ObjectStore& store,
                                               wire::HistoryRequest request,
                                               TransferProgress& progress,
                                               const HistoryFetchHooks& hooks = {});

@@ -29,8 +29,11 @@ RemoteRequest make_slice_request(const wire::HistorySlice& slice, bool is_one_of
     request.affinity = std::random_device()();
   }
   request.prefers_current_node = slice.is_thin();
-  request.is_shared = slice.is_thin() || slice.estimated_bytes >= kMinSharedBytes;
   return request;
+}
+
+bool is_shared(const wire::HistorySlice& slice) {
+  return slice.is_thin() || slice.estimated_bytes >= kMinSharedBytes;
 }
 
 // Returns the count of trees.
@@ -84,25 +87,25 @@ uint64_t estimate_bytes(const wire::HistoryPlan& plan) {
 }
 
 std::unique_ptr<Prefetch> prefetch_history_slices(
-    Remote& remote, std::span<const wire::HistorySlice* const> slices) {
-  const HostStore* host_store = remote.get_host_store();
+    const FetchContext& context, std::span<const wire::HistorySlice* const> slices) {
+  const HostStore* host_store = context.host_store.get();
   std::vector<RemoteRequest> requests;
   for (const wire::HistorySlice* slice : slices) {
     RemoteRequest request = make_slice_request(*slice, /*is_one_of_many=*/true);
-    if (request.is_shared &&
+    if (is_shared(*slice) &&
         (host_store == nullptr || !host_store->has_response(request.endpoint))) {
       requests.push_back(std::move(request));
     }
   }
-  return remote.prefetch(std::move(requests));
+  return context.prefetch(std::move(requests));
 }
 
-void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,
-                            uint64_t history_bytes, Bytes& buffer,
+void download_history_slice(FetchContext& context, const wire::HistorySlice& slice,
+                            bool is_one_of_many, uint64_t history_bytes, Bytes& buffer,
                             absl::FunctionRef<void(ByteView)> accept) {
   const RemoteRequest request = make_slice_request(slice, is_one_of_many);
-  const auto download = [&] { remote.download(request, buffer, accept); };
-  HostStore* host_store = remote.get_host_store();
+  const auto download = [&] { context.download(request, is_shared(slice), buffer, accept); };
+  HostStore* host_store = context.host_store.get();
   if (host_store != nullptr && host_store->should_keep_history(history_bytes)) {
     host_store->read_or_download(request.endpoint, buffer, accept, download);
   } else {

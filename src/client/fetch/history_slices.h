@@ -2,7 +2,7 @@
 
 #pragma once
 
-#include "client/transport/remote.h"
+#include "client/sources/fetch_context.h"
 #include "git/delta_resolver.h"
 #include "wire/history.h"
 
@@ -17,14 +17,15 @@ inline constexpr uint64_t kMaxSmallHistoryBytes = 8 * kMebibyte;
 
 uint64_t estimate_bytes(const wire::HistoryPlan& plan);
 
-// As Remote::prefetch(), for those of `slices` that other hosts may have and the host store lacks.
+// As FetchContext::prefetch(), for those of `slices` that other hosts may have and the host store
+// lacks.
 std::unique_ptr<Prefetch> prefetch_history_slices(
-    Remote& remote, std::span<const wire::HistorySlice* const> slices);
+    const FetchContext& context, std::span<const wire::HistorySlice* const> slices);
 
 // Downloads `slice` and calls `accept` with its bytes, as Remote::download() does. `history_bytes`
 // is the estimate for its plan.
-void download_history_slice(Remote& remote, const wire::HistorySlice& slice, bool is_one_of_many,
-                            uint64_t history_bytes, Bytes& buffer,
+void download_history_slice(FetchContext& context, const wire::HistorySlice& slice,
+                            bool is_one_of_many, uint64_t history_bytes, Bytes& buffer,
                             absl::FunctionRef<void(ByteView)> accept);
 
 using TreeReader = std::function<std::optional<git::Object>(const git::ObjectId&)>;

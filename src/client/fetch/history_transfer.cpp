@@ -51,11 +51,11 @@ void HistoryTransfer::BufferPool::release_buffer(Bytes buffer) {
   released_.notify_one();
 }
 
-HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
+HistoryTransfer::HistoryTransfer(FetchContext& context, ObjectStore& store,
                                  const wire::HistoryRequest& request, const wire::HistoryPlan& plan,
                                  const IncomingPacks& incoming, TransferProgress& progress)
-    : remote_(remote),
-      slice_remote_(remote.for_transfer(estimate_bytes(plan) <= kMaxSmallHistoryBytes)),
+    : context_(context),
+      slice_context_(context.for_transfer(estimate_bytes(plan) <= kMaxSmallHistoryBytes)),
       store_(store),
       request_(request),
       plan_(plan),
@@ -85,7 +85,8 @@ HistoryTransfer::HistoryTransfer(Remote& remote, ObjectStore& store,
 HistoryFetchResult HistoryTransfer::run(size_t thread_count, const HistoryFetchHooks& hooks) {
   read_have_tree_ = hooks.read_tree;
   open_packs();
-  const std::unique_ptr<Prefetch> prefetch = prefetch_history_slices(remote_, list_absent_slices());
+  const std::unique_ptr<Prefetch> prefetch =
+      prefetch_history_slices(context_, list_absent_slices());
   // The bases of tree deltas must be readable, so the other packs are finished first.
   const size_t first_tree_delta =
       std::ranges::find_if(plan_.slices, &wire::HistorySlice::is_thin) - plan_.slices.begin();
@@ -163,7 +164,7 @@ void HistoryTransfer::process_slices(size_t begin, size_t end, size_t thread_cou
       return;
     }
     buffer.reserve(kSliceReservedBytes);
-    download_history_slice(slice_remote_, plan_.slices[index], end - begin > 1,
+    download_history_slice(slice_context_, plan_.slices[index], end - begin > 1,
                            estimate_bytes(plan_), buffer,
                            [&](ByteView data) { receive_slice(index, pack, data); });
     if (--pack.pending_count == 0) {
@@ -280,7 +281,7 @@ void HistoryTransfer::record_summary(Summary& summary, size_t index, uint64_t by
 
 // A blob refers to nothing, so it can be visible at once.
 void HistoryTransfer::fetch_large_blobs() {
-  LargeBlobDownloader downloader(remote_, &store_, progress_);
+  LargeBlobDownloader downloader(context_, &store_, progress_);
   progress_.add_expected(TransferPhase::blobs, plan_.large_blobs.size());
   run_on_threads(plan_.large_blobs.size(), kLargeBlobThreadCount, [&](size_t index) {
     const wire::LargeBlob& blob = plan_.large_blobs[index];

@@ -21,7 +21,7 @@ namespace weir::client {
 class HistoryTransfer {
  public:
   // The arguments must outlive the transfer.
-  HistoryTransfer(Remote& remote, ObjectStore& store, const wire::HistoryRequest& request,
+  HistoryTransfer(FetchContext& context, ObjectStore& store, const wire::HistoryRequest& request,
                   const wire::HistoryPlan& plan, const IncomingPacks& incoming,
                   TransferProgress& progress);
 
@@ -79,8 +79,8 @@ class HistoryTransfer {
   void fetch_large_blobs();
   void check_complete();
 
-  Remote& remote_;
-  Remote slice_remote_;
+  FetchContext& context_;
+  FetchContext slice_context_;
   ObjectStore& store_;
   TreeReader read_have_tree_;  // May be empty.
   const wire::HistoryRequest& request_;

@@ -31,9 +31,9 @@ constexpr std::chrono::seconds kMinMergedPackAge{2};
 
 // Returns nullopt if no followed history is usable, or if the fetch has to be made without it.
 std::optional<HistoryFetchResult> try_download_beyond_followed_history(
-    Remote& remote, LocalRepository& repository, const wire::HistoryRequest& request,
+    FetchContext& context, LocalRepository& repository, const wire::HistoryRequest& request,
     TransferProgress& progress, HistoryFetchHooks hooks) {
-  HostStore* host_store = remote.get_host_store();
+  HostStore* host_store = context.host_store.get();
   if (host_store == nullptr) {
     return std::nullopt;
   }
@@ -45,7 +45,7 @@ std::optional<HistoryFetchResult> try_download_beyond_followed_history(
   hooks.read_tree = std::bind_front(&FollowedHistory::try_read_object, &followed);
   hooks.import_objects = std::bind_front(&FollowedHistory::import_objects, &followed);
   try {
-    return download_reachable_objects(remote, repository.get_objects(),
+    return download_reachable_objects(context, repository.get_objects(),
                                       followed.extend_request(request), progress, hooks);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::io_failure && error.get_code() != ErrorCode::corruption) {
@@ -77,9 +77,9 @@ ObjectFetcher::ObjectFetcher(LocalRepository& repository, Progress& progress)
 
 // The configuration may include a file of a mount, whose read is waiting for this call. So Git
 // loads it on another thread, and after a short wait the previous settings serve.
-Remote& ObjectFetcher::get_remote() {
+FetchContext& ObjectFetcher::get_context() {
   constexpr std::chrono::seconds kMaxReloadWait{3};
-  std::unique_lock lock(remote_mutex_);
+  std::unique_lock lock(context_mutex_);
   const auto is_reloading = [this] {
     return reload_.valid() && reload_.wait_for(Milliseconds(0)) != std::future_status::ready;
   };
@@ -94,18 +94,18 @@ Remote& ObjectFetcher::get_remote() {
     reload.wait_until(deadline);
     lock.lock();
   }
-  if (remotes_.empty()) {
-    remotes_.push_back(create_remote(repository_));
+  if (contexts_.empty()) {
+    contexts_.push_back(create_context(repository_));
   }
-  return remotes_.back();
+  return contexts_.back();
 }
 
 void ObjectFetcher::reload_settings() {
   try {
     if (const auto changed = config_monitor_->open_if_changed()) {
-      Remote remote = create_remote(*changed);
-      const std::scoped_lock lock(remote_mutex_);
-      remotes_.push_back(std::move(remote));
+      FetchContext context = create_context(*changed);
+      const std::scoped_lock lock(context_mutex_);
+      contexts_.push_back(std::move(context));
     }
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot apply the remote's new settings: {}", error.what()));
@@ -113,18 +113,18 @@ void ObjectFetcher::reload_settings() {
 }
 
 void ObjectFetcher::follow_config_changes() {
-  const std::scoped_lock lock(remote_mutex_);
+  const std::scoped_lock lock(context_mutex_);
   config_monitor_.emplace(repository_);
 }
 
-Remote ObjectFetcher::create_remote(const LocalRepository& configured_repository) {
-  RemoteOptions options = load_workspace_remote_options(configured_repository, progress_);
+FetchContext ObjectFetcher::create_context(const LocalRepository& configured_repository) {
+  RemoteOptions options = load_workspace_remote_options(configured_repository);
   if (updates_node_file_) {
     create_directories_durably(repository_.get_directory().get_weir_directory());
   }
   options.nodes.updates_node_file = updates_node_file_;
   options.retry_timeout = std::min(options.retry_timeout, max_retry_timeout_);
-  return Remote(configured_repository.get_remote_url(), std::move(options));
+  return create_fetch_context(configured_repository, std::move(options), progress_);
 }
 
 wire::RefList ObjectFetcher::list_remote_refs(const wire::RefsRequest& request) {
@@ -138,8 +138,8 @@ wire::RefList ObjectFetcher::list_remote_refs(const wire::RefsRequest& request) 
 }
 
 RemoteStatistics ObjectFetcher::get_remote_statistics() const {
-  const std::scoped_lock lock(remote_mutex_);
-  return remotes_.empty() ? RemoteStatistics() : remotes_.back().get_statistics();
+  const std::scoped_lock lock(context_mutex_);
+  return contexts_.empty() ? RemoteStatistics() : contexts_.back().get_statistics();
 }
 
 std::vector<MissingObject> ObjectFetcher::fetch_objects(std::vector<RequestedBlob> objects,
@@ -196,12 +196,12 @@ git::Object ObjectFetcher::read_object(const git::ObjectId& id, const std::stop_
 
 BlobFetchResult ObjectFetcher::fetch_blobs(const BlobRequest& request, BlobConsumer& consumer,
                                            const std::stop_token& stop_token) {
-  Remote remote = get_remote().with_stop_token(stop_token);
-  return download_objects(remote, repository_.get_objects(), request, consumer, progress_);
+  FetchContext context = get_context().with_stop_token(stop_token);
+  return download_objects(context, repository_.get_objects(), request, consumer, progress_);
 }
 
 BlobFetchResult ObjectFetcher::stream_objects(const BlobRequest& request, BlobConsumer& consumer) {
-  return client::stream_objects(get_remote(), create_base_reader(repository_.get_objects()),
+  return client::stream_objects(get_context(), create_base_reader(repository_.get_objects()),
                                 request, consumer, progress_);
 }
 
@@ -215,7 +215,7 @@ std::vector<git::ObjectId> ObjectFetcher::fetch_blob_versions(
                            &RequestedBlob::id);
     blobs = blobs.subspan(count);
     try {
-      download_reachable_objects(get_remote(), repository_.get_objects(), request, progress_);
+      download_reachable_objects(get_context(), repository_.get_objects(), request, progress_);
       stored.insert(stored.end(), request.wants.begin(), request.wants.end());
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::expired) {
@@ -252,14 +252,14 @@ uint64_t ObjectFetcher::fetch_commits(const CommitRequest& request,
       update_shallow_boundary(directory, change.added, {});
     }
   };
-  Remote remote = get_remote().with_stop_token(stop_token);
+  FetchContext context = get_context().with_stop_token(stop_token);
   const HistoryFetchHooks hooks{.accept_plan = record_boundary};
   std::optional<HistoryFetchResult> result;
   if (!history.haves.empty() && request.depth == 0) {
-    result = try_download_beyond_followed_history(remote, repository_, history, progress_, hooks);
+    result = try_download_beyond_followed_history(context, repository_, history, progress_, hooks);
   }
   if (!result) {
-    result = download_reachable_objects(remote, objects, history, progress_, hooks);
+    result = download_reachable_objects(context, objects, history, progress_, hooks);
   }
   update_shallow_boundary(directory, {}, change.removed);
   return result->object_count;
@@ -267,9 +267,9 @@ uint64_t ObjectFetcher::fetch_commits(const CommitRequest& request,
 
 void ObjectFetcher::fetch_trees(std::vector<git::ObjectId> trees,
                                 const std::stop_token& stop_token) {
-  Remote remote = get_remote().with_stop_token(stop_token);
+  FetchContext context = get_context().with_stop_token(stop_token);
   sort_and_deduplicate(trees);
-  download_reachable_objects(remote, repository_.get_objects(),
+  download_reachable_objects(context, repository_.get_objects(),
                              {.algorithm = repository_.get_algorithm(), .wants = std::move(trees)},
                              progress_);
 }
@@ -294,8 +294,8 @@ void ObjectFetcher::merge_packs() {
   } catch (const Error& error) {
     progress_.warn(fmt::format("cannot merge small packs: {}", error.what()));
   }
-  const std::scoped_lock remote_lock(remote_mutex_);
-  if (HostStore* host_store = remotes_.empty() ? nullptr : remotes_.back().get_host_store()) {
+  const std::scoped_lock context_lock(context_mutex_);
+  if (HostStore* host_store = contexts_.empty() ? nullptr : contexts_.back().host_store.get()) {
     host_store->update_packs(old_packs, repository_.get_objects());
   }
 }
@@ -332,8 +332,7 @@ RemoteOptions load_remote_options(std::string_view url, const Config& config,
   RemoteOptions options{.nodes = NodeDirectoryOptions{.cluster_file = get_user_cache_directory() /
                                                                       "weir" / "clusters"},
                         .follows_redirects = http.follows_redirects,
-                        .http = std::move(http.client),
-                        .host_store = HostStore::open(config, url)};
+                        .http = std::move(http.client)};
   for (const std::string& urls : config.get_all("weir.cluster")) {
     options.nodes.configured_clusters.push_back(
         absl::StrSplit(urls, absl::ByAnyChar(" \t,"), absl::SkipEmpty()));
@@ -348,7 +347,7 @@ RemoteOptions load_remote_options(std::string_view url, const Config& config,
   return options;
 }
 
-RemoteOptions load_workspace_remote_options(const LocalRepository& repository, Progress& progress) {
+RemoteOptions load_workspace_remote_options(const LocalRepository& repository) {
   const std::string url = repository.get_remote_url();
   const Path node_file = get_node_file_path(repository.get_directory());
   RemoteOptions options =
@@ -356,9 +355,16 @@ RemoteOptions load_workspace_remote_options(const LocalRepository& repository, P
                           {repository.get_directory().git_dir, repository.get_remote_name(),
                            !read_remembered_nodes(node_file, url).empty()});
   options.nodes.node_file = node_file;
-  options.pieces = create_swarm(SwarmSettings::load(repository.get_config()), url,
-                                std::bind_front(&Progress::warn, &progress));
   return options;
+}
+
+FetchContext create_fetch_context(const LocalRepository& repository, RemoteOptions options,
+                                  Progress& progress, StoreUse store_use) {
+  const std::string url = repository.get_remote_url();
+  return {.remote = Remote(url, std::move(options)),
+          .host_store = HostStore::open(repository.get_config(), url, store_use),
+          .peers = create_swarm(SwarmSettings::load(repository.get_config()), url,
+                                std::bind_front(&Progress::warn, &progress))};
 }
 
 }  // namespace weir::client

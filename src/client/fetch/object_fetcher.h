@@ -6,6 +6,7 @@
 #include "client/auth/http_settings.h"
 #include "client/fetch/blob_fetch.h"
 #include "client/fetch/remote_config_monitor.h"
+#include "client/host_store/store_directory.h"
 #include "client/store/git_command.h"
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
@@ -42,9 +43,10 @@ class ObjectFetcher {
   LocalRepository& get_repository() const { return repository_; }
   Progress& get_progress() const { return progress_; }
 
-  // For requests that fetch no object. Throws invalid_input if no remote is configured. The
-  // result lives as long as the fetcher.
-  Remote& get_remote();
+  // Throws invalid_input if no remote is configured. The result lives as long as the fetcher.
+  FetchContext& get_context();
+  // The same, for requests that fetch no object.
+  Remote& get_remote() { return get_context().remote; }
   // As Remote::list_refs(). Throws invalid_input if the remote has another object format.
   wire::RefList list_remote_refs(const wire::RefsRequest& request);
   // Limits how long a busy cluster is retried. Call it before any other method.
@@ -83,7 +85,7 @@ class ObjectFetcher {
   void merge_packs();
 
  private:
-  Remote create_remote(const LocalRepository& configured_repository);
+  FetchContext create_context(const LocalRepository& configured_repository);
   void reload_settings();
   std::vector<MissingObject> fetch_batch(std::vector<RequestedBlob> objects,
                                          const std::stop_token& stop_token);
@@ -95,8 +97,8 @@ class ObjectFetcher {
   RequestBatcher<RequestedBlob, MissingObject> batcher_;
   std::mutex merge_mutex_;
 
-  mutable std::mutex remote_mutex_;
-  std::list<Remote> remotes_;  // Empty until the first use. The last one is current.
+  mutable std::mutex context_mutex_;
+  std::list<FetchContext> contexts_;  // Empty until the first use. The last one is current.
   std::optional<RemoteConfigMonitor> config_monitor_;
   Deadline reload_deadline_;
   std::shared_future<void> reload_;  // Its destructor waits, so it is the last member.
@@ -109,13 +111,17 @@ void add_cluster_token_helper(const LocalRepository& repository, GitCommand& com
 // cluster get WEIR_TOKEN.
 GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command);
 
-// Returns the HTTP settings for `url`, the host store, weir.retryTimeout and weir.cluster.
+// Returns the HTTP settings for `url`, weir.retryTimeout and weir.cluster.
 RemoteOptions load_remote_options(std::string_view url, const Config& config,
                                   const UrlOwner& owner = {});
 
-// The same for the remote of `repository`, with its node file and transfer between hosts.
-// `progress` must outlive the result.
-RemoteOptions load_workspace_remote_options(const LocalRepository& repository, Progress& progress);
+// The same for the remote of `repository`, with its node file.
+RemoteOptions load_workspace_remote_options(const LocalRepository& repository);
+
+// Returns the sources of `repository`: its host store, other hosts and its remote. `progress` must
+// outlive the result.
+FetchContext create_fetch_context(const LocalRepository& repository, RemoteOptions options,
+                                  Progress& progress, StoreUse store_use = StoreUse::foreground);
 
 // Returns nullopt unless the repository is shallow or `request` has a depth.
 std::optional<wire::ShallowRequest> make_shallow_request(const LocalRepository& repository,

@@ -32,16 +32,24 @@ std::vector<size_t> RequestedBlobs::list_pending() const {
   return indexes;
 }
 
+bool RequestedBlobs::has_pending() const {
+  return std::ranges::any_of(states_, [](State state) { return state != State::resolved; });
+}
+
+bool RequestedBlobs::try_resolve_without_pack(size_t index) {
+  const bool was_pending = try_resolve(index);
+  unpacked_count_ += was_pending ? 1 : 0;
+  return was_pending;
+}
+
 void RequestedBlobs::resolve_as_missing(size_t index, bool is_expired) {
-  if (try_resolve(index)) {
-    ++large_or_missing_count_;
+  if (try_resolve_without_pack(index)) {
     add_missing({.id = blobs_[index].id, .is_expired = is_expired});
   }
 }
 
 void RequestedBlobs::resolve_as_large(size_t index, uint64_t size) {
-  if (try_resolve(index)) {
-    ++large_or_missing_count_;
+  if (try_resolve_without_pack(index)) {
     const std::scoped_lock lock(mutex_);
     large_blobs_.push_back({.index = index, .size = size});
   }

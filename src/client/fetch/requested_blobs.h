@@ -22,19 +22,22 @@ class RequestedBlobs {
   explicit RequestedBlobs(const std::vector<RequestedBlob>& blobs);
 
   size_t get_distinct_count() const { return indexes_.size(); }
-  // Without those that are known to be large or missing.
-  size_t count_small_blobs() const { return indexes_.size() - large_or_missing_count_; }
+  // Without those that are known to need no entry in a pack of small blobs.
+  size_t count_small_blobs() const { return indexes_.size() - unpacked_count_; }
   const RequestedBlob& get_blob(size_t index) const { return blobs_[index]; }
   bool contains(const git::ObjectId& id) const { return indexes_.contains(id); }
 
   bool is_pending(size_t index) const { return states_[index] != State::resolved; }
   std::optional<size_t> find_pending(const git::ObjectId& id) const;
   std::vector<size_t> list_pending() const;
+  bool has_pending() const;
 
   // Returns false if the blob was resolved already.
   bool try_resolve(size_t index) {
     return states_[index].exchange(State::resolved) != State::resolved;
   }
+  // The same, for a blob that count_small_blobs() is not to include.
+  bool try_resolve_without_pack(size_t index);
   void resolve_as_missing(size_t index, bool is_expired);
   // Leaves the blob to be streamed by the caller of take_large_blobs().
   void resolve_as_large(size_t index, uint64_t size);
@@ -54,7 +57,7 @@ class RequestedBlobs {
   const std::vector<RequestedBlob>& blobs_;
   absl::flat_hash_map<git::ObjectId, size_t> indexes_;
   std::vector<std::atomic<State>> states_;  // A repeated id is resolved from the start.
-  std::atomic<size_t> large_or_missing_count_ = 0;
+  std::atomic<size_t> unpacked_count_ = 0;
 
   std::mutex mutex_;
   std::vector<LargeBlob> large_blobs_;

@@ -90,18 +90,18 @@ bool has_all_subtrees(const ObjectStore& store, const git::ObjectId& root_tree) 
   return true;
 }
 
-void download_trees(Remote& remote, ObjectStore& store, const wire::CheckoutRequest& query,
+void download_trees(FetchContext& context, ObjectStore& store, const wire::CheckoutRequest& query,
                     TransferProgress& progress) {
   const Bytes body = query.encode();
-  remote.discover_nodes();
+  context.remote.discover_nodes();
   RemoteRequest plan_request{
       .endpoint = std::string(wire::kTreePlanEndpoint), .body = body, .prefers_current_node = true};
   plan_request.headers.set(wire::kTreeEditsHeader, "1");
-  const auto plan = remote.download_message<wire::HistoryPlan>(plan_request);
+  const auto plan = context.remote.download_message<wire::HistoryPlan>(plan_request);
   // Under this filter the transfer does not require the subtrees of a received tree.
   const wire::HistoryRequest request{.algorithm = store.get_algorithm(), .filter = "tree:0"};
   const IncomingPacks incoming(store);
-  HistoryTransfer(remote, store, request, plan, incoming, progress).run(kThreadCount, {});
+  HistoryTransfer(context, store, request, plan, incoming, progress).run(kThreadCount, {});
 }
 
 }  // namespace
@@ -125,7 +125,7 @@ void fetch_cone_trees(LocalRepository& repository, ObjectFetcher& fetcher,
   }
   const auto try_download = [&] {
     try {
-      download_trees(fetcher.get_remote(), store, query, fetcher.get_progress());
+      download_trees(fetcher.get_context(), store, query, fetcher.get_progress());
       return true;
     } catch (const Error& error) {
       constexpr std::array kPlanFailures = {ErrorCode::not_found, ErrorCode::expired,

@@ -37,11 +37,11 @@ std::optional<FollowStatus> get_follow_status(LocalRepository& repository, Objec
   }
   status.pending_count = status.patterns.size();
   try {
-    Remote& remote = fetcher.get_remote();
+    FetchContext& context = fetcher.get_context();
     read_follow_rate(repository.get_config());
     check_follow_settings(status.patterns, repository.get_remote_name(), repository.get_filter(),
-                          remote.get_host_store());
-    const Path directory = get_followed_directory(*remote.get_host_store(), repository);
+                          context.host_store.get());
+    const Path directory = get_followed_directory(*context.host_store, repository);
     const proto::FollowState state = read_follow_state(directory);
     const uint64_t basis = compute_follow_basis(directory, compute_workspace_checksum(repository));
     status.received_bytes = state.received_bytes();
@@ -55,7 +55,7 @@ std::optional<FollowStatus> get_follow_status(LocalRepository& repository, Objec
     }
     if (deadline) {
       status.pending_count = count_pending_refs(
-          state, basis, FollowedRefLister(status.patterns).list_refs(remote, *deadline));
+          state, basis, FollowedRefLister(status.patterns).list_refs(context.remote, *deadline));
     } else if (state.basis() == basis) {
       status.pending_count = state.pending_count();
     }

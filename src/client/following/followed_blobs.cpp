@@ -47,7 +47,7 @@ std::optional<git::Object> FollowedBlobs::try_read(const git::ObjectId& id) cons
   return open_objects().try_read(id);
 }
 
-void FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
+void FollowedBlobs::fetch_blobs(FetchContext& context, BlobRequest request, BlobConsumer& consumer,
                                 TransferProgress& progress) {
   ObjectStore objects = open_objects();
   const size_t planned_count = request.blobs.size();
@@ -57,7 +57,7 @@ void FollowedBlobs::fetch_blobs(Remote& remote, BlobRequest request, BlobConsume
     request.checkout.reset();  // Its slices would mostly repeat earlier rounds.
   }
   if (!request.blobs.empty()) {
-    throw_if_missing(download_objects(remote, objects, request, consumer, progress).missing);
+    throw_if_missing(download_objects(context, objects, request, consumer, progress).missing);
   }
 }
 

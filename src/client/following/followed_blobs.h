@@ -17,7 +17,7 @@ class FollowedBlobs {
   FollowedBlobs(const Path& followed_directory, LocalRepository& repository, HostStore& host_store);
 
   // Fetches those of `request.blobs` that neither it nor the workspace has.
-  void fetch_blobs(Remote& remote, BlobRequest request, BlobConsumer& consumer,
+  void fetch_blobs(FetchContext& context, BlobRequest request, BlobConsumer& consumer,
                    TransferProgress& progress);
 
   // Returns nullopt if neither it nor the workspace has `id`.

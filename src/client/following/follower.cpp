@@ -31,15 +31,15 @@ constexpr size_t kMaxActiveRefCount = 256;
 constexpr std::chrono::seconds kUnusedDataLifetime = std::chrono::hours(1);
 constexpr std::chrono::hours kSuspensionDuration{1};
 
-RemoteOptions load_background_options(LocalRepository& repository, Progress& progress) {
-  RemoteOptions options = load_workspace_remote_options(repository, progress);
+FetchContext create_background_context(LocalRepository& repository, Progress& progress) {
+  RemoteOptions options = load_workspace_remote_options(repository);
   options.nodes.updates_node_file = false;
   options.needs_idle_node = true;
-  options.host_store =
-      HostStore::open(repository.get_config(), repository.get_remote_url(), StoreUse::following);
+  FetchContext context =
+      create_fetch_context(repository, std::move(options), progress, StoreUse::following);
   check_follow_settings(read_follow_patterns(repository.get_config()), repository.get_remote_name(),
-                        repository.get_filter(), options.host_store.get());
-  return options;
+                        repository.get_filter(), context.host_store.get());
+  return context;
 }
 
 }  // namespace
@@ -195,14 +195,15 @@ class FollowRound final : private git::ObjectSource {
 
   void fetch_history(const git::ObjectId& tip) {
     if (!history_.has_history(tip)) {
-      run_transfer([&] { history_.fetch_history(follower_.remote_, tip, throttle_); });
+      run_transfer([&] { history_.fetch_history(follower_.context_, tip, throttle_); });
     }
   }
 
   void fetch_blobs(BlobRequest request) const {
     if (!request.blobs.empty()) {
-      run_transfer(
-          [&] { blobs_.fetch_blobs(follower_.remote_, std::move(request), throttle_, throttle_); });
+      run_transfer([&] {
+        blobs_.fetch_blobs(follower_.context_, std::move(request), throttle_, throttle_);
+      });
     }
   }
 
@@ -232,7 +233,7 @@ class FollowRound final : private git::ObjectSource {
   LocalRepository& repository_;
   const Path& directory_;
   proto::FollowState& state_;
-  HostStore& host_store_ = *follower_.remote_.get_host_store();
+  HostStore& host_store_ = *follower_.context_.host_store;
   const uint64_t max_bytes_ =
       host_store_.get_directory().get_options().max_bytes / kStoreShareDivisor;
   const std::optional<git::ObjectId> head_ = repository_.read_head().commit;
@@ -250,7 +251,7 @@ class FollowRound final : private git::ObjectSource {
 Follower::Follower(LocalRepository& repository)
     : settings_(repository.get_config().list("")),
       bytes_per_second_(read_follow_rate(repository.get_config())),
-      remote_(repository.get_remote_url(), load_background_options(repository, progress_)),
+      context_(create_background_context(repository, progress_)),
       lister_(read_follow_patterns(repository.get_config())) {}
 
 bool Follower::has_settings_of(const LocalRepository& repository) const {
@@ -258,7 +259,7 @@ bool Follower::has_settings_of(const LocalRepository& repository) const {
 }
 
 void Follower::run_round(LocalRepository& repository, bool is_urgent) {
-  HostStore& host_store = *remote_.get_host_store();
+  HostStore& host_store = *context_.host_store;
   // The store may be deleted at any time, and must come back private. Through the descriptor, the
   // round fails instead of creating it as a parent of its own files.
   const Path& store_path = host_store.get_directory().get_options().user_directory;
@@ -273,9 +274,9 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
   create_directories(scratch_directory);
   const File lock = lock_directory(scratch_directory, LOCK_EX);
   proto::FollowState state = read_follow_state(directory);
-  const RemoteStatistics old_statistics = remote_.get_statistics();
+  const RemoteStatistics old_statistics = context_.get_statistics();
   const auto save_state = [&] {
-    const RemoteStatistics statistics = remote_.get_statistics();
+    const RemoteStatistics statistics = context_.get_statistics();
     proto::FollowState saved = state;
     saved.set_received_bytes(state.received_bytes() + statistics.received_bytes -
                              old_statistics.received_bytes);
@@ -284,8 +285,8 @@ void Follower::run_round(LocalRepository& repository, bool is_urgent) {
     write_follow_state(directory, saved);
   };
   try {
-    remote_.discover_nodes();
-    const std::vector<wire::Ref> refs = lister_.list_refs(remote_);
+    context_.remote.discover_nodes();
+    const std::vector<wire::Ref> refs = lister_.list_refs(context_.remote);
     if (is_urgent) {
       schedule_ = {};
     }

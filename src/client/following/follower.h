@@ -4,6 +4,7 @@
 
 #include "client/following/follow_schedule.h"
 #include "client/following/followed_refs.h"
+#include "client/sources/fetch_context.h"
 #include "client/store/local_repository.h"
 #include "client/transport/progress.h"
 
@@ -39,7 +40,7 @@ class Follower {
   const std::vector<std::pair<std::string, std::string>> settings_;
   const uint64_t bytes_per_second_;
   Progress progress_;
-  Remote remote_;
+  FetchContext context_;
   FollowedRefLister lister_;
   FollowSchedule schedule_;
   std::map<std::string, Suspension> suspensions_;       // By the ref's name.

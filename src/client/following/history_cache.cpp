@@ -79,7 +79,7 @@ bool HistoryCache::has_history(const git::ObjectId& tip) const {
   return history_->find_increment(tip) || PromisorObjects(repository_.get_objects()).contains(tip);
 }
 
-void HistoryCache::fetch_history(Remote& remote, const git::ObjectId& tip,
+void HistoryCache::fetch_history(FetchContext& context, const git::ObjectId& tip,
                                  TransferProgress& progress) {
   const wire::HistoryRequest request =
       history_->extend_request({.algorithm = repository_.get_algorithm(),
@@ -89,7 +89,7 @@ void HistoryCache::fetch_history(Remote& remote, const git::ObjectId& tip,
                                 .shallow = make_shallow_request(repository_, {})});
   ObjectStore objects(create_scratch_directory("incoming"), request.algorithm);
   wire::BoundaryChange change;
-  download_reachable_objects(remote, objects, request, progress,
+  download_reachable_objects(context, objects, request, progress,
                              {.accept_plan = [&](const wire::HistoryPlan& plan) {
                                change = plan.boundary_change.value_or(wire::BoundaryChange());
                              }});

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/fetch/followed_history.h"
+#include "client/sources/fetch_context.h"
 #include "client/transport/progress.h"
-#include "client/transport/remote.h"
 
 namespace weir::client {
 
@@ -24,7 +24,7 @@ class HistoryCache {
   bool has_history(const git::ObjectId& tip) const;
 
   // Fetches `tip` as a new increment. It stores nothing if `tip` is no commit.
-  void fetch_history(Remote& remote, const git::ObjectId& tip, TransferProgress& progress);
+  void fetch_history(FetchContext& context, const git::ObjectId& tip, TransferProgress& progress);
 
   // Removes the increments that are unusable or imported, and those from before `min_unix_time`
   // that none of `tips` needs. Then it bounds their number.

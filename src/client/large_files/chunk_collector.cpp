@@ -25,21 +25,22 @@ std::vector<size_t> find_batch_boundaries(const git::Manifest& manifest) {
   return boundaries;
 }
 
-StoredChunks* get_stored_chunks(const Remote& remote) {
-  HostStore* host_store = remote.get_host_store();
+StoredChunks* get_stored_chunks(const FetchContext& context) {
+  HostStore* host_store = context.host_store.get();
   return host_store == nullptr ? nullptr : &host_store->get_chunks();
 }
 
-std::optional<File> lock_chunks(const Remote& remote, std::span<const git::ChunkReference> chunks,
+std::optional<File> lock_chunks(const FetchContext& context,
+                                std::span<const git::ChunkReference> chunks,
                                 const DownloadTimeouts& timeouts) {
-  HostStore* host_store = remote.get_host_store();
+  HostStore* host_store = context.host_store.get();
   if (host_store == nullptr || chunks.empty()) {
     return std::nullopt;
   }
   std::vector<git::ObjectId> ids(chunks.size());
   std::ranges::transform(chunks, ids.begin(), &git::ChunkReference::id);
   std::optional<File> lock =
-      host_store->get_locks().lock_ids(ids, timeouts, remote.get_stop_token());
+      host_store->get_locks().lock_ids(ids, timeouts, context.remote.get_stop_token());
   host_store->get_chunks().refresh_packs(ids.front().get_algorithm());
   return lock;
 }
@@ -72,7 +73,7 @@ void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const
   const bool needs_lock =
       sources_.adds_to_stored && sources_.stored != nullptr && !sources_.stored->has_chunks(chunks);
   const std::optional<File> lock =
-      needs_lock ? lock_chunks(remote_, chunks, kReadTimeouts) : std::nullopt;
+      needs_lock ? lock_chunks(context_, chunks, kReadTimeouts) : std::nullopt;
   std::vector<Slot> slots;
   MutableByteView rest = batch.content;
   for (const git::ChunkReference& chunk : chunks) {
@@ -130,21 +131,21 @@ void ChunkCollector::download_absent(std::span<Slot> slots, Bytes& response) con
   const Bytes body = list.encode();
   const RemoteRequest request{.endpoint = std::string(wire::kChunksEndpoint),
                               .body = body,
-                              .affinity = compute_checksum(body),
-                              .is_shared = absent_bytes >= kMinSharedBytes};
-  remote_.download(request, response, [&](ByteView bytes) {
-    Decoder decoder(bytes, "chunk stream", ErrorCode::corruption);
-    decoder.expect_version(wire::kChunkStreamHeader.front());
-    for (Slot* slot : absent_slots) {
-      slot->encoded_size = wire::ChunkHeader::decode(decoder).encoded_size;
-      slot->downloaded = decoder.read_raw(slot->encoded_size);
-      if (!slot->try_decode(slot->downloaded)) {
-        throw Error(ErrorCode::corruption, "the bytes received for chunk {} do not match its id",
-                    slot->id);
-      }
-    }
-    progress_.add_received(TransferPhase::blobs, 0, bytes.size());
-  });
+                              .affinity = compute_checksum(body)};
+  context_.download(
+      request, /*is_shared=*/absent_bytes >= kMinSharedBytes, response, [&](ByteView bytes) {
+        Decoder decoder(bytes, "chunk stream", ErrorCode::corruption);
+        decoder.expect_version(wire::kChunkStreamHeader.front());
+        for (Slot* slot : absent_slots) {
+          slot->encoded_size = wire::ChunkHeader::decode(decoder).encoded_size;
+          slot->downloaded = decoder.read_raw(slot->encoded_size);
+          if (!slot->try_decode(slot->downloaded)) {
+            throw Error(ErrorCode::corruption,
+                        "the bytes received for chunk {} do not match its id", slot->id);
+          }
+        }
+        progress_.add_received(TransferPhase::blobs, 0, bytes.size());
+      });
   if (sources_.adds_to_stored && sources_.stored != nullptr) {
     for (const Slot* slot : absent_slots) {
       sources_.stored->add_chunk(slot->id, slot->downloaded);

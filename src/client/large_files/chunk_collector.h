@@ -3,8 +3,8 @@
 #include "client/host_store/download_locks.h"
 #include "client/host_store/stored_chunks.h"
 #include "client/large_files/local_chunks.h"
+#include "client/sources/fetch_context.h"
 #include "client/transport/progress.h"
-#include "client/transport/remote.h"
 
 namespace weir::client {
 
@@ -17,11 +17,12 @@ size_t find_batch_end(const git::Manifest& manifest, size_t begin);
 // Returns the index of the first chunk of each batch, and then the number of chunks.
 std::vector<size_t> find_batch_boundaries(const git::Manifest& manifest);
 
-// Null if `remote` has no host store.
-StoredChunks* get_stored_chunks(const Remote& remote);
+// Null if `context` has no host store.
+StoredChunks* get_stored_chunks(const FetchContext& context);
 
 // Takes the host store's download lock for `chunks`, and finds the packs that were added meanwhile.
-std::optional<File> lock_chunks(const Remote& remote, std::span<const git::ChunkReference> chunks,
+std::optional<File> lock_chunks(const FetchContext& context,
+                                std::span<const git::ChunkReference> chunks,
                                 const DownloadTimeouts& timeouts);
 
 // Where chunks are sought before they are downloaded, in this order. Each may be null.
@@ -40,9 +41,9 @@ class ChunkCollector {
   };
 
   // The arguments must outlive it.
-  ChunkCollector(Remote& remote, const git::Manifest& manifest, const LocalChunkSources& sources,
-                 TransferProgress& progress)
-      : remote_(remote), manifest_(manifest), sources_(sources), progress_(progress) {}
+  ChunkCollector(FetchContext& context, const git::Manifest& manifest,
+                 const LocalChunkSources& sources, TransferProgress& progress)
+      : context_(context), manifest_(manifest), sources_(sources), progress_(progress) {}
 
   // Fills `batch` with the chunks from index `begin` to `end`, with at most one request.
   void collect_batch(size_t begin, size_t end, Batch& batch) const;
@@ -54,7 +55,7 @@ class ChunkCollector {
   void find_locally(size_t index, Slot& slot, Bytes& encoded) const;
   void download_absent(std::span<Slot> slots, Bytes& response) const;
 
-  Remote& remote_;
+  FetchContext& context_;
   const git::Manifest& manifest_;
   const LocalChunkSources sources_;
   TransferProgress& progress_;

@@ -25,9 +25,9 @@ size_t count_threads(uint64_t blob_size) {
   return std::clamp<size_t>(blob_size / kBatchBytes, 1, kMaxThreadsPerBlob);
 }
 
-std::optional<PreviousVersion> open_previous_version(Remote& remote,
+std::optional<PreviousVersion> open_previous_version(FetchContext& context,
                                                      const LargeBlobRequest& request) {
-  const StoredChunks* stored = get_stored_chunks(remote);
+  const StoredChunks* stored = get_stored_chunks(context);
   if (request.base_id && stored != nullptr && stored->open_pack(*request.base_id)) {
     return std::nullopt;  // Its chunks are encoded already.
   }
@@ -37,15 +37,15 @@ std::optional<PreviousVersion> open_previous_version(Remote& remote,
     return std::nullopt;
   }
   try {
-    return PreviousVersion(std::move(*file), download_manifest(remote, *request.base_id));
+    return PreviousVersion(std::move(*file), download_manifest(context.remote, *request.base_id));
   } catch (const Error&) {
     return std::nullopt;  // The base is local, has expired or is not chunked.
   }
 }
 
-std::unique_ptr<BlobStream> open_stream(Remote& remote, const LargeBlobRequest& request) {
+std::unique_ptr<BlobStream> open_stream(FetchContext& context, const LargeBlobRequest& request) {
   std::unique_ptr<BlobStream> stream = request.open_stream ? request.open_stream() : nullptr;
-  StoredChunks* stored = get_stored_chunks(remote);
+  StoredChunks* stored = get_stored_chunks(context);
   return stream && stored != nullptr
              ? share_blocks(std::move(stream), *stored, request.blob, request.base_id)
              : std::move(stream);
@@ -60,10 +60,10 @@ bool has_intact_encoding(const Pack& pack) {
 }
 
 // Verifies the blob in another workspace's pack, and hard-links that pack.
-bool try_link_stored_blob(Remote& remote, const ObjectStore& store, const LargeBlobRequest& request,
-                          TransferProgress& progress) {
+bool try_link_stored_blob(FetchContext& context, const ObjectStore& store,
+                          const LargeBlobRequest& request, TransferProgress& progress) {
   const git::ObjectId& id = request.blob.id;
-  StoredChunks& stored = *get_stored_chunks(remote);
+  StoredChunks& stored = *get_stored_chunks(context);
   const PackPointer pack = stored.open_pack(id);
   if (!pack || !can_link_pack(*pack, store)) {
     return false;
@@ -72,7 +72,7 @@ bool try_link_stored_blob(Remote& remote, const ObjectStore& store, const LargeB
     stored.remove_blob(id);
     return false;
   }
-  const std::unique_ptr<BlobStream> stream = open_stream(remote, request);
+  const std::unique_ptr<BlobStream> stream = open_stream(context, request);
   git::Hasher hasher(id.get_algorithm(), git::ObjectType::blob, request.blob.size);
   CallbackSink sink([&](ByteView content) {
     hasher.write(content);
@@ -104,25 +104,26 @@ bool try_link_stored_blob(Remote& remote, const ObjectStore& store, const LargeB
 }
 
 // Returns false if the chunks of `manifest` are not the blob.
-bool download_chunks(Remote& remote, const ObjectStore* store, const LargeBlobRequest& request,
-                     const git::Manifest& manifest, TransferProgress& progress) {
+bool download_chunks(FetchContext& context, const ObjectStore* store,
+                     const LargeBlobRequest& request, const git::Manifest& manifest,
+                     TransferProgress& progress) {
   const auto& [id, size] = request.blob;
   if (manifest.compute_blob_size() != size) {
     return false;
   }
-  const std::optional<PreviousVersion> previous = open_previous_version(remote, request);
-  const std::unique_ptr<BlobStream> stream = open_stream(remote, request);
-  StoredChunks* stored = get_stored_chunks(remote);
+  const std::optional<PreviousVersion> previous = open_previous_version(context, request);
+  const std::unique_ptr<BlobStream> stream = open_stream(context, request);
+  StoredChunks* stored = get_stored_chunks(context);
   // Without a pack, the collector locks and stores each batch.
   const std::optional<File> chunk_lock =
-      store != nullptr ? lock_chunks(remote, manifest.chunks, {}) : std::nullopt;
+      store != nullptr ? lock_chunks(context, manifest.chunks, {}) : std::nullopt;
   std::optional<PartialDownload> partial;
   std::optional<BlobPack> pack;
   if (store != nullptr) {
     partial.emplace(*store, id, size);
     pack.emplace(partial->get_file(), id.get_algorithm(), size);
   }
-  const ChunkCollector collector(remote, manifest,
+  const ChunkCollector collector(context, manifest,
                                  {.partial = partial ? &*partial : nullptr,
                                   .stored = stored,
                                   .previous = previous ? &*previous : nullptr,
@@ -185,10 +186,10 @@ bool download_chunks(Remote& remote, const ObjectStore* store, const LargeBlobRe
 }
 
 // Also returns false if the manifest is wrong or outdated, and names a chunk that does not exist.
-bool try_download(Remote& remote, const ObjectStore* store, const LargeBlobRequest& request,
+bool try_download(FetchContext& context, const ObjectStore* store, const LargeBlobRequest& request,
                   const git::Manifest& manifest, TransferProgress& progress) {
   try {
-    return download_chunks(remote, store, request, manifest, progress);
+    return download_chunks(context, store, request, manifest, progress);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::not_found) {
       throw;
@@ -200,16 +201,16 @@ bool try_download(Remote& remote, const ObjectStore* store, const LargeBlobReque
 }  // namespace
 
 bool LargeBlobDownloader::try_use_host_store(const LargeBlobRequest& request) {
-  StoredChunks* stored = get_stored_chunks(remote_);
+  StoredChunks* stored = get_stored_chunks(context_);
   if (stored == nullptr) {
     return false;
   }
-  if (store_ != nullptr && try_link_stored_blob(remote_, *store_, request, progress_)) {
+  if (store_ != nullptr && try_link_stored_blob(context_, *store_, request, progress_)) {
     return true;
   }
   stored->refresh_packs(request.blob.id.get_algorithm());
   const std::optional<git::Manifest> manifest = stored->find_manifest(request.blob.id);
-  return manifest && try_download(remote_, store_, request, *manifest, progress_);
+  return manifest && try_download(context_, store_, request, *manifest, progress_);
 }
 
 void LargeBlobDownloader::download(const LargeBlobRequest& request) {
@@ -227,17 +228,17 @@ void LargeBlobDownloader::download(const LargeBlobRequest& request) {
   };
 
   const std::optional<File> download_lock =
-      remote_.get_host_store() == nullptr
+      context_.host_store == nullptr
           ? std::nullopt
-          : remote_.get_host_store()->get_locks().lock_key("blob " + request.blob.id.to_hex());
+          : context_.host_store->get_locks().lock_key("blob " + request.blob.id.to_hex());
   if (try_use_host_store(request)) {
     return;
   }
-  remote_.discover_nodes();
-  remote_.run_operation(
+  context_.remote.discover_nodes();
+  context_.remote.run_operation(
       [&](bool /*is_repeated*/) {
-        const git::Manifest manifest = download_manifest(remote_, request.blob.id);
-        if (!try_download(remote_, store_, request, manifest, progress_)) {
+        const git::Manifest manifest = download_manifest(context_.remote, request.blob.id);
+        if (!try_download(context_, store_, request, manifest, progress_)) {
           throw Error(ErrorCode::corruption, "the chunks received for blob {} do not match its id",
                       request.blob.id);
         }

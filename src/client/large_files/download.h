@@ -3,9 +3,9 @@
 #include <condition_variable>
 
 #include "client/large_files/blob_stream.h"
+#include "client/sources/fetch_context.h"
 #include "client/store/object_store.h"
 #include "client/transport/progress.h"
-#include "client/transport/remote.h"
 #include "wire/history.h"
 
 namespace weir::client {
@@ -25,8 +25,8 @@ class LargeBlobDownloader {
  public:
   // The arguments must outlive it. With a null `store`, blobs are verified and streamed, and
   // only the host store keeps their chunks.
-  LargeBlobDownloader(Remote& remote, const ObjectStore* store, TransferProgress& progress)
-      : remote_(remote), store_(store), progress_(progress) {}
+  LargeBlobDownloader(FetchContext& context, const ObjectStore* store, TransferProgress& progress)
+      : context_(context), store_(store), progress_(progress) {}
 
   // Chunks come from an interrupted earlier download, the host store, the base's file, or else from
   // several nodes at once. Nothing is visible until the whole blob matches its id. Throws expired
@@ -36,7 +36,7 @@ class LargeBlobDownloader {
  private:
   bool try_use_host_store(const LargeBlobRequest& request);
 
-  Remote& remote_;
+  FetchContext& context_;
   const ObjectStore* const store_;
   TransferProgress& progress_;
 

@@ -40,10 +40,11 @@ std::optional<git::Manifest> try_download_from_voter(Remote& remote, const git::
   return manifest;
 }
 
-void verify_whole_blob(Remote& remote, const git::ObjectId& id, const git::Manifest& manifest) {
+void verify_whole_blob(FetchContext& context, const git::ObjectId& id,
+                       const git::Manifest& manifest) {
   TransferProgress progress;
   const ChunkCollector collector(
-      remote, manifest, {.stored = get_stored_chunks(remote), .adds_to_stored = true}, progress);
+      context, manifest, {.stored = get_stored_chunks(context), .adds_to_stored = true}, progress);
   const std::vector<size_t> boundaries = find_batch_boundaries(manifest);
   git::Hasher hasher(id.get_algorithm(), git::ObjectType::blob, manifest.compute_blob_size());
   run_ordered_stages<ChunkCollector::Batch>(
@@ -67,18 +68,18 @@ git::Manifest download_manifest(Remote& remote, const git::ObjectId& id) {
   return manifest;
 }
 
-git::Manifest download_verified_manifest(Remote& remote, const git::ObjectId& id) {
-  HostStore* host_store = remote.get_host_store();
+git::Manifest download_verified_manifest(FetchContext& context, const git::ObjectId& id) {
+  HostStore* host_store = context.host_store.get();
   const std::string key = fmt::format("verified manifest {}", id);
   if (Bytes encoded; host_store != nullptr && host_store->try_read_response(key, encoded)) {
     return git::Manifest::decode(id.get_algorithm(), encoded);
   }
   const Clock::time_point start_time = Clock::now();
-  std::optional<git::Manifest> manifest = try_download_from_voter(remote, id);
+  std::optional<git::Manifest> manifest = try_download_from_voter(context.remote, id);
   if (!manifest) {
-    Remote fallback = remote.for_fallback(start_time);
+    Remote fallback = context.remote.for_fallback(start_time);
     manifest = download_manifest(fallback, id);
-    verify_whole_blob(remote, id, *manifest);
+    verify_whole_blob(context, id, *manifest);
   }
   if (host_store != nullptr) {
     host_store->add_response(key, manifest->encode());

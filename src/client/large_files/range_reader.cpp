@@ -41,10 +41,10 @@ void BatchBufferPool::clear() {
   batches_.clear();
 }
 
-LargeBlobReader::LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size,
-                                 BatchBufferPool& buffers)
-    : stop_callback_(remote.get_stop_token(), [this] { stop_source_.request_stop(); }),
-      remote_(remote.with_stop_token(stop_source_.get_token())),
+LargeBlobReader::LargeBlobReader(const FetchContext& context, const git::ObjectId& id,
+                                 uint64_t size, BatchBufferPool& buffers)
+    : stop_callback_(context.remote.get_stop_token(), [this] { stop_source_.request_stop(); }),
+      context_(context.with_stop_token(stop_source_.get_token())),
       id_(id),
       size_(size),
       buffers_(buffers) {}
@@ -101,12 +101,12 @@ void LargeBlobReader::load_manifest() {
   if (!offsets_.empty()) {
     return;
   }
-  manifest_ = download_verified_manifest(remote_, id_);
+  manifest_ = download_verified_manifest(context_, id_);
   if (manifest_.compute_blob_size() != size_) {
     throw Error(ErrorCode::corruption, "blob {} has {} bytes, expected {}", id_,
                 manifest_.compute_blob_size(), size_);
   }
-  if (StoredChunks* stored = get_stored_chunks(remote_)) {
+  if (StoredChunks* stored = get_stored_chunks(context_)) {
     stored->add_manifest(id_, manifest_);
     stored->refresh_packs(id_.get_algorithm());
   }
@@ -139,8 +139,8 @@ LargeBlobReader::Batches::iterator LargeBlobReader::find_or_start_batch(size_t i
 
 Bytes LargeBlobReader::collect_batch(size_t begin, size_t end) {
   ChunkCollector::Batch batch = buffers_.take_batch();
-  ChunkCollector(remote_, manifest_, {.stored = get_stored_chunks(remote_), .adds_to_stored = true},
-                 progress_)
+  ChunkCollector(context_, manifest_,
+                 {.stored = get_stored_chunks(context_), .adds_to_stored = true}, progress_)
       .collect_batch(begin, end, batch);
   Bytes content = std::exchange(batch.content, {});
   buffers_.return_batch(std::move(batch));
@@ -184,12 +184,12 @@ void LargeBlobReader::drop_old_batches() {
   }
 }
 
-void prefetch_large_blob(Remote& remote, const git::ObjectId& id, size_t thread_count) {
-  const git::Manifest manifest = download_verified_manifest(remote, id);
-  StoredChunks& stored = *get_stored_chunks(remote);
+void prefetch_large_blob(FetchContext& context, const git::ObjectId& id, size_t thread_count) {
+  const git::Manifest manifest = download_verified_manifest(context, id);
+  StoredChunks& stored = *get_stored_chunks(context);
   stored.refresh_packs(id.get_algorithm());
   TransferProgress progress;
-  const ChunkCollector collector(remote, manifest, {.stored = &stored, .adds_to_stored = true},
+  const ChunkCollector collector(context, manifest, {.stored = &stored, .adds_to_stored = true},
                                  progress);
   const std::vector<size_t> boundaries = find_batch_boundaries(manifest);
   run_on_threads(boundaries.size() - 1, thread_count, [&](size_t index) {

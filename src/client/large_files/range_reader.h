@@ -29,7 +29,7 @@ class LargeBlobReader {
   static constexpr size_t kMaxBatchCount = 16;
 
   // It makes no request. `buffers` must outlive it.
-  LargeBlobReader(const Remote& remote, const git::ObjectId& id, uint64_t size,
+  LargeBlobReader(const FetchContext& context, const git::ObjectId& id, uint64_t size,
                   BatchBufferPool& buffers);
   // Cancels the reads ahead.
   ~LargeBlobReader();
@@ -61,7 +61,7 @@ class LargeBlobReader {
 
   std::stop_source stop_source_;
   const std::stop_callback<std::function<void()>> stop_callback_;
-  Remote remote_;
+  FetchContext context_;
   const git::ObjectId id_;
   const uint64_t size_;
   TransferProgress progress_;
@@ -76,7 +76,7 @@ class LargeBlobReader {
   Batches batches_;  // Last: its destructor waits for the threads that use the other members.
 };
 
-// Gives the host store all that a LargeBlobReader of the blob `id` needs. `remote` has a store.
-void prefetch_large_blob(Remote& remote, const git::ObjectId& id, size_t thread_count);
+// Gives the host store all that a LargeBlobReader of the blob `id` needs. `context` has a store.
+void prefetch_large_blob(FetchContext& context, const git::ObjectId& id, size_t thread_count);
 
 }  // namespace weir::client

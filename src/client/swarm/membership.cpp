@@ -94,8 +94,8 @@ std::vector<ClaimedPiece> SwarmMembership::claim_pieces(Remote& remote,
   const Clock::time_point start_time = Clock::now();
   const auto claim =
       std::make_shared<const wire::proto::ClaimResponse>(parse_message<wire::proto::ClaimResponse>(
-          remote.call_tracker(wire::kClaimEndpoint, request.SerializeAsString(),
-                              get_tracker_affinity(position_.site), kClaimStallTimeout),
+          remote.call_owner(wire::kClaimEndpoint, request.SerializeAsString(),
+                            get_tracker_affinity(position_.site), kClaimStallTimeout),
           ErrorCode::corruption));
   policy_.record_claim(Clock::now() - start_time);
   if (std::cmp_not_equal(claim->sources_size(), ids.size())) {
@@ -132,7 +132,6 @@ void SwarmMembership::download_piece(Remote& remote, const RemoteRequest& reques
   if (!bytes) {
     RemoteRequest piece_request = request;
     piece_request.endpoint.insert(0, wire::kPiecePrefix);
-    piece_request.is_shared = false;
     remote.download(piece_request, bytes.emplace(), wire::get_piece_content);
   }
   store_piece(path, *bytes);

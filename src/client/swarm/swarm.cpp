@@ -21,6 +21,8 @@ class Swarm final : public PieceSource {
         repository_url_(std::move(repository_url)),
         warn_(std::move(warn)) {}
 
+  bool is_enabled(const Remote& /*remote*/) const override { return true; }
+
   std::optional<uint64_t> find_tracker_affinity() override {
     const std::shared_ptr<SwarmMembership> membership = find_membership();
     return membership ? std::optional(get_tracker_affinity(membership->get_position().site))

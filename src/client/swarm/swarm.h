@@ -1,11 +1,11 @@
 #pragma once
 
+#include "client/sources/piece_source.h"
 #include "client/swarm/settings.h"
-#include "client/transport/piece_source.h"
 
 namespace weir::client {
 
-// Returns the source through which a Remote for `repository_url` shares pieces with other hosts, or
+// Returns the source through which a fetch from `repository_url` shares pieces with other hosts, or
 // null if `settings` name no network. If the daemon cannot listen, `warn` is told and nodes are
 // used.
 std::shared_ptr<PieceSource> create_swarm(SwarmSettings settings, std::string repository_url,

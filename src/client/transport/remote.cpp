@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "client/transport/hedge.h"
-#include "client/transport/piece_source.h"
 #include "client/transport/retry_policy.h"
 #include "client/transport/transfer_turn.h"
 #include "net/write_outcome.h"
@@ -123,7 +122,7 @@ Remote Remote::for_transfer(bool is_small) const {
       state_->nodes.has_busy_node() ? kMaxBusyNearRoundTripTime : kMaxNearRoundTripTime;
   const bool is_serial = is_small && get_round_trip_time() <= max_time;
   Remote copy = *this;
-  copy.queue_ = state_->options.pieces ? nullptr : std::make_shared<TransferQueue>(is_serial);
+  copy.queue_ = std::make_shared<TransferQueue>(is_serial);
   return copy;
 }
 
@@ -177,10 +176,6 @@ void Remote::verify_entry_history() {
 
 void Remote::download(const RemoteRequest& request, Bytes& buffer,
                       absl::FunctionRef<void(ByteView)> accept) {
-  PieceSource* pieces = request.is_shared ? state_->options.pieces.get() : nullptr;
-  if (pieces != nullptr && pieces->try_download(*this, request, buffer, accept)) {
-    return;
-  }
   // A repetition waits on any node, since the others may be unreachable.
   std::optional<RemoteRequest> first_request;
   if (request.prefers_current_node && state_->nodes.get_count() > 1) {
@@ -207,24 +202,11 @@ void Remote::download(const RemoteRequest& request, Bytes& buffer,
   }
 }
 
-std::unique_ptr<Prefetch> Remote::prefetch(std::vector<RemoteRequest> requests) {
-  PieceSource* pieces = state_->options.pieces.get();
-  return pieces == nullptr ? nullptr : pieces->prefetch(*this, std::move(requests));
-}
-
-std::optional<uint64_t> Remote::find_tracker_affinity() const {
-  PieceSource* pieces = state_->options.pieces.get();
-  return pieces == nullptr ? std::nullopt : pieces->find_tracker_affinity();
-}
-
-// It is not hedged: a second tracker would start a second swarm.
-Bytes Remote::call_tracker(std::string_view endpoint, ByteView body, uint64_t affinity,
-                           Milliseconds stall_timeout) {
+Bytes Remote::call_owner(std::string_view endpoint, ByteView body, uint64_t affinity,
+                         Milliseconds stall_timeout) {
   discover_nodes();
-  const RemoteRequest request{.endpoint = std::string(endpoint),
-                              .body = body,
-                              .affinity = affinity,
-                              .is_for_tracker = true};
+  const RemoteRequest request{
+      .endpoint = std::string(endpoint), .body = body, .affinity = affinity, .needs_owner = true};
   const Clock::time_point start_time = Clock::now();
   Bytes response;
   run_with_retries(request, [&](Attempt& attempt) {
@@ -317,7 +299,7 @@ void Remote::run_with_retries(const RemoteRequest& request, absl::FunctionRef<vo
   int redirect_count = 0;
   std::optional<Clock::time_point> refusal_time;
   const Clock::time_point start_time = Clock::now() - spent_retry_time_;
-  bool has_other_choice = state_->nodes.get_count() > 1 && !request.is_for_tracker;
+  bool has_other_choice = state_->nodes.get_count() > 1 && !request.needs_owner;
   while (true) {
     if (turn.acquire_if_serial()) {
       policy = create_retry_policy();  // The wait for the first turn does not count as retrying.
@@ -405,7 +387,7 @@ std::optional<NodeIndex> Remote::acquire_node(const RemoteRequest& request,
   std::vector<NodeIndex> excluded = list_excluded_nodes(state_->nodes, request);
   std::ranges::copy(policy.get_failed_nodes(), std::back_inserter(excluded));
   const std::optional<NodeIndex> node =
-      request.is_for_tracker
+      request.needs_owner
           ? state_->nodes.acquire_owner(*request.affinity, excluded)
           : state_->nodes.acquire(is_serial ? std::nullopt : request.affinity, excluded);
   if (!node && policy.get_failed_nodes().empty()) {
@@ -443,10 +425,6 @@ const std::string& Remote::get_url() const {
   return state_->url;
 }
 
-HostStore* Remote::get_host_store() const {
-  return state_->options.host_store.get();
-}
-
 RemoteStatistics& RemoteStatistics::operator+=(const RemoteStatistics& other) {
   request_count += other.request_count;
   retry_count += other.retry_count;
@@ -458,13 +436,11 @@ RemoteStatistics& RemoteStatistics::operator+=(const RemoteStatistics& other) {
 }
 
 RemoteStatistics Remote::get_statistics() const {
-  const PieceSource* pieces = state_->options.pieces.get();
   return {.request_count = state_->request_count,
           .retry_count = state_->retry_count,
           .hedge_count = state_->hedge_count,
           .sent_bytes = state_->sent_bytes,
-          .received_bytes = state_->received_bytes,
-          .peer_received_bytes = pieces == nullptr ? 0 : pieces->get_received_bytes()};
+          .received_bytes = state_->received_bytes};
 }
 
 }  // namespace weir::client

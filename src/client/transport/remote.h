@@ -14,8 +14,6 @@
 
 namespace weir::client {
 
-class HostStore;
-class PieceSource;
 class TransferQueue;
 class TransferTurn;
 
@@ -25,13 +23,8 @@ struct RemoteOptions {
   // How long one request is retried while nodes answer but are busy or have no quorum.
   Milliseconds retry_timeout = std::chrono::minutes(2);
   net::HttpClientOptions http = {.proxy = std::nullopt};
-  std::shared_ptr<HostStore> host_store;  // If set, the fetchers look in it first.
-  std::shared_ptr<PieceSource> pieces;    // If set, shared requests go to other hosts first.
-  bool needs_idle_node = false;           // If set, a busy node refuses every request.
+  bool needs_idle_node = false;  // If set, a busy node refuses every request.
 };
-
-// A smaller response is cheaper for a node to send than for other hosts to find.
-inline constexpr uint64_t kMinSharedBytes = 256 * kKibibyte;
 
 // A request of the native protocol. It must be safe to repeat. The views must outlive the call.
 struct RemoteRequest {
@@ -51,17 +44,10 @@ struct RemoteRequest {
   bool needs_idle_node = false;  // If set, a busy node refuses the request.
   // For download(): it needs the newest objects, so it first avoids a voter that lacks them.
   bool prefers_current_node = false;
-  // For download(): many hosts make exactly this request, and its response never changes.
-  bool is_shared = false;
   // If set, no copy is sent but by a retry or a hedge, which the statistics count.
   bool is_write = false;
-  bool is_for_tracker = false;  // If set, `affinity` holds whatever this client's load.
-};
-
-// Downloads go on while this exists.
-class Prefetch {
- public:
-  virtual ~Prefetch() = default;
+  // If set, the owner of `affinity` is asked, whatever this client's load on it.
+  bool needs_owner = false;
 };
 
 struct RemoteStatistics {
@@ -70,7 +56,7 @@ struct RemoteStatistics {
   uint64_t hedge_count = 0;
   uint64_t sent_bytes = 0;           // Bodies only.
   uint64_t received_bytes = 0;       // From nodes.
-  uint64_t peer_received_bytes = 0;  // From other hosts.
+  uint64_t peer_received_bytes = 0;  // From other hosts. A Remote leaves it zero.
 
   RemoteStatistics& operator+=(const RemoteStatistics& other);
 };
@@ -95,7 +81,7 @@ class Remote {
   // take turns on one connection, since a TLS handshake costs both ends more than it could gain.
   // Those of any transfer take turns while the nodes refuse them as overloaded.
   Remote for_transfer(bool is_small) const;
-  // Whether they always take turns.
+  // Whether the downloads of this copy always run one at a time.
   bool uses_one_connection() const;
 
   // Returns values that were current at some moment during the call.
@@ -122,14 +108,10 @@ class Remote {
     return message;
   }
 
-  // Announces shared requests, which download() should then get in about this order. Returns null
-  // unless hosts serve each other here.
-  [[nodiscard]] std::unique_ptr<Prefetch> prefetch(std::vector<RemoteRequest> requests);
-  // Returns the affinity of this site's tracker, or nullopt unless hosts serve each other here.
-  std::optional<uint64_t> find_tracker_affinity() const;
-  // Returns the response of the tracker that has `affinity`, or of its successor.
-  Bytes call_tracker(std::string_view endpoint, ByteView body, uint64_t affinity,
-                     Milliseconds stall_timeout);
+  // Returns the response of the node that owns `affinity`, or of its successor. Every client thus
+  // reaches one node, so the request is not hedged.
+  Bytes call_owner(std::string_view endpoint, ByteView body, uint64_t affinity,
+                   Milliseconds stall_timeout);
 
   // Calls `read` with a response of any size. If `read` throws corruption or unavailable, it is
   // called again with another node's response.
@@ -152,7 +134,6 @@ class Remote {
   // includes the distance behind a proxy. It is Clock::duration::max() before the first response.
   Clock::duration get_round_trip_time() const;
   const std::string& get_url() const;
-  HostStore* get_host_store() const;
   RemoteStatistics get_statistics() const;
 
  private:

@@ -300,7 +300,7 @@ class Mount {
     objects_.refresh();
     alternate_.release_if_idle();
     blobs_.close_idle_blobs();
-    if (HostStore* host_store = fetcher_.get_remote().get_host_store()) {
+    if (HostStore* host_store = fetcher_.get_context().host_store.get()) {
       host_store->get_bundles().close_files();
       host_store->get_directory().evict_if_due();
     }

@@ -37,12 +37,12 @@ void SimulatedFollower::fetch_history(const git::ObjectId& tip) {
     return source_.get_objects().try_read(id);
   };
   const uint64_t byte_count = client::estimate_bytes(plan);
-  client::Remote remote = remote_.for_transfer(/*is_small=*/true);
+  client::FetchContext context{remote_.for_transfer(/*is_small=*/true)};
   bool has_tip = false;
   Bytes buffer;
   for (const wire::HistorySlice& slice : plan.slices) {
     client::download_history_slice(
-        remote, slice, plan.slices.size() > 1, byte_count, buffer, [&](ByteView data) {
+        context, slice, plan.slices.size() > 1, byte_count, buffer, [&](ByteView data) {
           client::resolve_history_slice(
               request.algorithm, slice, data, read_tree,
               [&](const git::ResolvedObject& object) { has_tip |= object.id == tip; });
@@ -63,8 +63,9 @@ void SimulatedFollower::fetch_blobs(const git::ObjectId& tip) {
   };
   client::BlobConsumer discarding_consumer;
   client::TransferProgress silent_progress;
+  client::FetchContext context{remote_};
   client::throw_if_missing(
-      client::stream_objects(remote_, read_base, request, discarding_consumer, silent_progress)
+      client::stream_objects(context, read_base, request, discarding_consumer, silent_progress)
           .missing);
 }
 

@@ -98,7 +98,7 @@ void Agent::fetch_history(client::Remote& remote) const {
 
 void Agent::fetch_slices(client::Remote& remote, const wire::HistoryPlan& plan) const {
   const uint64_t byte_count = client::estimate_bytes(plan);
-  client::Remote transfer = remote.for_transfer(byte_count <= client::kMaxSmallHistoryBytes);
+  client::FetchContext transfer{remote.for_transfer(byte_count <= client::kMaxSmallHistoryBytes)};
   run_on_threads(plan.slices.size(), get_thread_count(scenario_.options), [&](size_t index) {
     const wire::HistorySlice& slice = plan.slices[index];
     Bytes buffer;
@@ -117,8 +117,9 @@ Agent::SyncResult Agent::sync_with_native_protocol() const {
   };
   client::BlobConsumer discarding_consumer;
   client::TransferProgress silent_progress;
+  client::FetchContext context{remote};
   const client::BlobFetchResult result =
-      client::stream_objects(remote, read_base, *request_, discarding_consumer, silent_progress);
+      client::stream_objects(context, read_base, *request_, discarding_consumer, silent_progress);
   client::throw_if_missing(result.missing);
   const wire::Ref* ref = refs.find(kStormRef);
   return {ref != nullptr ? ref->id : git::ObjectId(), result.blob_count};

@@ -66,9 +66,9 @@ void BackgroundLoad::read_blob(Samples& samples) {
     client::BlobConsumer discarding_consumer;
     client::TransferProgress silent_progress;
     const client::BlobRequest request{.blobs = {{.id = id}}, .thread_count = 1};
+    client::FetchContext context{remotes_[node]};
     client::throw_if_missing(
-        client::stream_objects(remotes_[node], {}, request, discarding_consumer, silent_progress)
-            .missing);
+        client::stream_objects(context, {}, request, discarding_consumer, silent_progress).missing);
   });
 }
 

@@ -3,7 +3,7 @@
 #include "cli/weir/commands.h"
 #include "cli/weir/reports.h"
 #include "client/commands/after_checkout.h"
-#include "client/commands/sync.h"
+#include "client/commands/sync_checkout.h"
 #include "client/commands/workspace_lock.h"
 #include "client/store/paths.h"
 #include "client/workspace/history/revision.h"
@@ -110,7 +110,8 @@ void change_profiles(Arguments& arguments, bool keeps_current, Console& console)
     selection = current->selection;
   }
   selection.add(arguments.get_selection());
-  const client::CheckoutResult result = client::sync(repository, fetcher, {"HEAD", selection});
+  const client::CheckoutResult result =
+      client::sync_checkout(repository, fetcher, {"HEAD", selection});
   client::sync_submodules(repository, result, {}, std::nullopt, console.get_progress());
   print_checkout(console, result, fetcher.get_remote_statistics());
 }

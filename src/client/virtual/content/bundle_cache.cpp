@@ -33,7 +33,7 @@ BundleCache::BundleCache(const ObjectStore& objects, ObjectFetcher& fetcher, Tre
       catalog_(catalog),
       history_(history),
       joins_blobs_(joins_blobs),
-      blobs_(std::make_unique<BlobCache>(objects, fetcher.get_remote().get_host_store())),
+      blobs_(std::make_unique<BlobCache>(objects, fetcher.get_context().host_store.get())),
       layouts_(kLayoutCacheBytes, /*shard_count=*/1) {}
 
 BundleCache::~BundleCache() = default;
@@ -111,9 +111,9 @@ LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
   LoadedBlob loaded;
   if (is_first_miss) {
     try {
-      Remote remote = fetcher_.get_remote().for_fallback(start_time);
+      FetchContext context = fetcher_.get_context().for_fallback(start_time);
       std::vector<RequestedBlob> blobs = plan_request(key, directory);
-      loaded.was_missed = !blobs.empty() && blobs_->fetch(remote, std::move(blobs));
+      loaded.was_missed = !blobs.empty() && blobs_->fetch(context, std::move(blobs));
     } catch (const Error& error) {
       // A node that cannot read one blob refuses the whole bundle, as in an outage.
       if (key == id.get_bytes() || !is_outage(error.get_code())) {
@@ -125,8 +125,8 @@ LoadedBlob BundleCache::load_blob(const git::ObjectId& id, const BundleKey& key,
   std::move(remember_miss).Invoke();
   loaded.content = try_read_blob(id);
   if (!loaded.content) {
-    Remote remote = fetcher_.get_remote().for_fallback(start_time);
-    blobs_->download(remote, {{id}}, key == id.get_bytes());
+    FetchContext context = fetcher_.get_context().for_fallback(start_time);
+    blobs_->download(context, {{id}}, key == id.get_bytes());
     loaded = {try_read_blob(id), /*was_missed=*/true};
   }
   return loaded;
@@ -163,8 +163,8 @@ std::vector<RequestedBlob> BundleCache::list_absent_blobs(const BundleKey& key,
 }
 
 bool BundleCache::fetch_blobs(std::vector<RequestedBlob> blobs, const std::stop_token& stop_token) {
-  Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
-  return !blobs.empty() && blobs_->fetch(remote, std::move(blobs));
+  FetchContext context = fetcher_.get_context().with_stop_token(stop_token);
+  return !blobs.empty() && blobs_->fetch(context, std::move(blobs));
 }
 
 uint64_t BundleCache::get_capacity_bytes() const {
@@ -176,7 +176,7 @@ void BundleCache::refresh_packs() {
 }
 
 bool BundleCache::has_peers() const {
-  return fetcher_.get_remote().find_tracker_affinity().has_value();
+  return fetcher_.get_context().find_tracker_affinity().has_value();
 }
 
 std::vector<RequestedBlob> BundleCache::plan_request(const BundleKey& key,

@@ -106,7 +106,7 @@ void OpenLargeBlobs::open_source(Blob& blob) {
     blob.is_stored = error.get_code() == ErrorCode::io_failure;
     set_extracted(false);
   }
-  blob.remote_reader.emplace(fetcher_.get_remote(), blob.id, blob.size, buffers_);
+  blob.remote_reader.emplace(fetcher_.get_context(), blob.id, blob.size, buffers_);
 }
 
 // The cluster lacks a blob that was never pushed. Then each window costs a pass over the whole

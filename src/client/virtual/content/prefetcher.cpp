@@ -182,10 +182,10 @@ void Prefetcher::prefetch_paths(const git::ObjectId& root_tree,
     }
   });
   // The history does not say how much of a large file was read.
-  Remote remote = fetcher_.get_remote().with_stop_token(stop_token);
-  if (is_read_list && remote.get_host_store() != nullptr) {
+  FetchContext context = fetcher_.get_context().with_stop_token(stop_token);
+  if (is_read_list && context.host_store != nullptr) {
     for (const git::ObjectId& id : batches.get_large_blobs()) {
-      prefetch_large_blob(remote, id, std::min(choose_request_count(), kMaxParallelChunkRequests));
+      prefetch_large_blob(context, id, std::min(choose_request_count(), kMaxParallelChunkRequests));
     }
   }
 }

@@ -149,10 +149,10 @@ class BlobFetchTest : public testing::Test {
   }
 
   BlobFetchResult fetch(const FakeNode& node, const BlobRequest& request) {
-    Remote remote(node.get_url(), make_direct_options());
-    remote.discover_nodes();
+    FetchContext context{Remote(node.get_url(), make_direct_options())};
+    context.remote.discover_nodes();
     consumer_.contents.clear();
-    return download_objects(remote, store_, request, consumer_, progress_);
+    return download_objects(context, store_, request, consumer_, progress_);
   }
 
   void expect_delivered_and_stored(const BlobRequest& request) {

@@ -78,8 +78,8 @@ class HistoryFetchTest : public testing::Test {
   }
 
   HistoryFetchResult fetch(const FakeNode& node) {
-    Remote remote(node.get_url(), make_direct_options());
-    return download_reachable_objects(remote, store_, {.wants = {ids_.back()}}, progress_);
+    FetchContext context{Remote(node.get_url(), make_direct_options())};
+    return download_reachable_objects(context, store_, {.wants = {ids_.back()}}, progress_);
   }
 
   // Leaves the packs of the first three slices finished.

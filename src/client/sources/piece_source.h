@@ -4,15 +4,24 @@
 
 namespace weir::client {
 
+// Downloads go on while this exists.
+class Prefetch {
+ public:
+  virtual ~Prefetch() = default;
+};
+
 // Gets responses that many hosts need from those hosts. Thread-safe.
 class PieceSource {
  public:
   virtual ~PieceSource() = default;
 
+  // Whether the other methods may succeed for `remote`. It makes no request and starts no process.
+  virtual bool is_enabled(const Remote& remote) const = 0;
+
   // Returns the affinity of this site's tracker, or nullopt if hosts do not serve each other here.
   virtual std::optional<uint64_t> find_tracker_affinity() = 0;
 
-  // As Remote::prefetch().
+  // As FetchContext::prefetch().
   virtual std::unique_ptr<Prefetch> prefetch(const Remote& remote,
                                              std::vector<RemoteRequest> requests) = 0;
 

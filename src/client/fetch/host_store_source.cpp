@@ -1,12 +1,9 @@
-#include "client/fetch/stored_blobs.h"
-
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "client/fetch/blob_cache.h"
-#include "client/fetch/blob_packs.h"
+#include "client/fetch/blob_source.h"
 #include "client/fetch/workers.h"
 #include "client/store/pack_reader.h"
 #include "client/store/pack_writer.h"
@@ -21,40 +18,11 @@ constexpr uint64_t kBaseCacheBytes = 16 * kMebibyte;
 // A pack is hard-linked if this part of its entries is requested. Most can be delta bases.
 constexpr size_t kLinkedPackDivisor = kMaxCopiedChainLength + 2;
 
-// Passes the blobs of a part of a request to the consumer of the whole.
-class PartConsumer final : public BlobConsumer {
- public:
-  PartConsumer(BlobConsumer& consumer, const std::vector<size_t>& indexes)
-      : consumer_(consumer), indexes_(indexes) {}
-
-  void consume(size_t index, ByteView content) override {
-    consumer_.consume(indexes_[index], content);
-  }
-  std::optional<ByteView> read_base(size_t index, const git::ObjectId& base_id,
-                                    Bytes& buffer) override {
-    return consumer_.read_base(indexes_[index], base_id, buffer);
-  }
-  void consume_delta(size_t index, ByteView content, ByteView delta) override {
-    consumer_.consume_delta(indexes_[index], content, delta);
-  }
-  std::unique_ptr<BlobStream> open_stream(size_t index, uint64_t size) override {
-    return consumer_.open_stream(indexes_[index], size);
-  }
-  std::optional<File> open_base_file(size_t index) override {
-    return consumer_.open_base_file(indexes_[index]);
-  }
-
- private:
-  BlobConsumer& consumer_;
-  const std::vector<size_t>& indexes_;
-};
-
 // A pack of the host store, and the requested blobs that it has.
 struct SourcePack {
   struct Hit {
     uint64_t offset = 0;
     size_t index = 0;  // In the request.
-    bool is_delivered = false;
   };
 
   PackPointer pack;
@@ -80,40 +48,34 @@ bool has_intact_data(const Pack& pack) {
 
 class StoredBlobCopier {
  public:
-  StoredBlobCopier(HostStore& host_store, const ObjectStore& store, const BlobRequest& request,
-                   BlobConsumer& consumer, TransferProgress& progress)
-      : host_store_(host_store),
-        stored_packs_(host_store.get_packs()),
-        store_(store),
-        request_(request),
-        consumer_(consumer),
-        progress_(progress),
-        reader_(store.get_algorithm(), kBaseCacheBytes) {
-    const PackList packs = stored_packs_.open_other_packs(store);
-    StoredBundles& bundles = host_store.get_bundles();
+  // `pending` are indexes in the request of `transfer`.
+  StoredBlobCopier(BlobTransfer& transfer, std::span<const size_t> pending)
+      : transfer_(transfer), reader_(store_.get_algorithm(), kBaseCacheBytes) {
+    const PackList packs = stored_packs_.open_other_packs(store_);
+    StoredBundles& bundles = host_store_.get_bundles();
     const bool has_bundles = !bundles.is_empty();
     if (packs.empty() && !has_bundles) {
       return;
     }
-    for (size_t index = 0; index < request.blobs.size(); ++index) {
-      missed_.try_emplace(request.blobs[index].id, index);
+    for (const size_t index : pending) {
+      missed_.try_emplace(request_.blobs[index].id, index);
     }
     for (const PackPointer& pack : packs) {
       find_hits(pack);
     }
-    for (size_t index = 0; index < request.blobs.size() && has_bundles; ++index) {
-      const git::ObjectId& id = request.blobs[index].id;
+    for (const size_t index : has_bundles ? pending : std::span<const size_t>()) {
+      const git::ObjectId& id = request_.blobs[index].id;
       if (missed_.contains(id) && bundles.read_entry(id, /*max_size=*/0)) {
-        bundled_hits_.push_back({.index = index});
+        bundled_indexes_.push_back(index);
         missed_.erase(id);
       }
     }
   }
 
-  bool has_any_blob() const { return !sources_.empty() || !bundled_hits_.empty(); }
+  bool has_any_blob() const { return !sources_.empty() || !bundled_indexes_.empty(); }
 
-  // Adds to `totals`. Returns the indexes of the blobs that are left to download.
-  std::vector<size_t> copy_blobs(BlobFetchResult& totals) {
+  // Leaves the damaged blobs pending.
+  void copy_blobs() {
     run_on_threads(sources_.size(), get_core_count(),
                    [&](size_t index) { prepare_source(sources_[index]); });
     std::vector<std::pair<SourcePack*, size_t>> tasks;
@@ -125,17 +87,14 @@ class StoredBlobCopier {
     run_on_workers<Buffers>(tasks.size(), get_core_count(), [&](size_t task, Buffers& buffers) {
       const auto [source, start] = tasks[task];
       const std::span hits = std::span(source->hits).subspan(start);
-      for (SourcePack::Hit& hit : hits.first(std::min(hits.size(), kBlobsPerTask))) {
-        hit.is_delivered = try_deliver_blob(*source, hit, buffers);
+      for (const SourcePack::Hit& hit : hits.first(std::min(hits.size(), kBlobsPerTask))) {
+        deliver_packed_blob(*source, hit, buffers);
       }
     });
     copy_bundled_blobs();
     if (writer_) {
       writer_->commit();
     }
-    totals.blob_count += blob_count_;
-    totals.content_bytes += content_bytes_;
-    return list_missed_indexes();
   }
 
  private:
@@ -233,55 +192,54 @@ class StoredBlobCopier {
       return false;
     }
     consumer_.consume_delta(hit.index, buffers.result, delta);
-    count_blob(buffers.result.size());
+    count_blob(hit.index, buffers.result.size());
     return true;
   }
 
-  bool try_deliver_blob(const SourcePack& source, const SourcePack::Hit& hit, Buffers& buffers) {
+  void deliver_packed_blob(const SourcePack& source, const SourcePack::Hit& hit, Buffers& buffers) {
     if (source.is_linked && try_deliver_delta(*source.pack, hit, buffers)) {
-      return true;
+      return;
     }
     const git::ObjectId& id = request_.blobs[hit.index].id;
     const std::optional<git::Object> object = try_read_blob(*source.pack, hit.offset, id);
     if (!object) {
       stored_packs_.remove_pack(*source.pack);
-      return false;
+      return;
     }
     if (!source.is_linked) {
       copy_entry(source, hit.offset, id, object->data);
     }
     deliver_blob(hit.index, object->data);
-    return true;
   }
 
   void copy_bundled_blobs() {
-    if (bundled_hits_.empty()) {
+    if (bundled_indexes_.empty()) {
       return;
     }
     BlobCache cache(store_, &host_store_);
     cache.refresh_packs();
-    run_on_threads(bundled_hits_.size(), choose_thread_count(bundled_hits_.size(), kBlobsPerTask),
+    run_on_threads(bundled_indexes_.size(),
+                   choose_thread_count(bundled_indexes_.size(), kBlobsPerTask),
                    [&](size_t position) {
-                     SourcePack::Hit& hit = bundled_hits_[position];
-                     const git::ObjectId& id = request_.blobs[hit.index].id;
+                     const size_t index = bundled_indexes_[position];
+                     const git::ObjectId& id = request_.blobs[index].id;
                      if (const std::optional<BlobCache::Blob> blob = cache.try_read(id)) {
                        write_blob(id, blob->whole_entry, blob->content);
-                       deliver_blob(hit.index, blob->content);
-                       hit.is_delivered = true;
+                       deliver_blob(index, blob->content);
                      }
                    });
   }
 
   void deliver_blob(size_t index, ByteView content) {
     consumer_.consume(index, content);
-    count_blob(content.size());
+    count_blob(index, content.size());
   }
 
-  void count_blob(uint64_t size) {
-    ++blob_count_;
-    content_bytes_ += size;
-    progress_.add_expected(TransferPhase::blobs, 1);
-    progress_.add_received(TransferPhase::blobs, 1, 0);
+  void count_blob(size_t index, uint64_t size) {
+    if (request_.uses_only_host_store) {
+      transfer_.get_progress().add_expected(TransferPhase::blobs, 1);
+    }
+    transfer_.resolve_as_delivered(index, size);
   }
 
   void copy_entry(const SourcePack& source, uint64_t offset, const git::ObjectId& id,
@@ -301,90 +259,97 @@ class StoredBlobCopier {
     }
   }
 
-  std::vector<size_t> list_missed_indexes() const {
-    std::vector<size_t> indexes;
-    for (const auto& [id, index] : missed_) {
-      indexes.push_back(index);
-    }
-    const auto add_undelivered = [&](const std::vector<SourcePack::Hit>& hits) {
-      for (const SourcePack::Hit& hit : hits) {
-        if (!hit.is_delivered) {
-          indexes.push_back(hit.index);
-        }
-      }
-    };
-    add_undelivered(bundled_hits_);
-    for (const SourcePack& source : sources_) {
-      add_undelivered(source.hits);
-    }
-    std::ranges::sort(indexes);
-    return indexes;
-  }
-
-  HostStore& host_store_;
-  StoredPacks& stored_packs_;
-  const ObjectStore& store_;
-  const BlobRequest& request_;
-  BlobConsumer& consumer_;
-  TransferProgress& progress_;
+  BlobTransfer& transfer_;
+  HostStore& host_store_ = *transfer_.get_context().host_store;
+  StoredPacks& stored_packs_ = host_store_.get_packs();
+  const ObjectStore& store_ = *transfer_.get_store();
+  const BlobRequest& request_ = transfer_.get_request();
+  BlobConsumer& consumer_ = transfer_.get_consumer();
   PackReader reader_;
 
   absl::flat_hash_map<git::ObjectId, size_t> missed_;  // The first index of each id.
   std::vector<SourcePack> sources_;
-  std::vector<SourcePack::Hit> bundled_hits_;
+  std::vector<size_t> bundled_indexes_;
   std::once_flag writer_flag_;
   std::optional<PackWriter> writer_;
-  std::atomic<uint64_t> blob_count_ = 0;
-  std::atomic<uint64_t> content_bytes_ = 0;
 };
 
-std::optional<File> lock_blobs(HostStore& host_store, const BlobRequest& request) {
-  std::vector<git::ObjectId> ids(request.blobs.size());
-  std::ranges::transform(request.blobs, ids.begin(), &RequestedBlob::id);
-  return request.uses_only_host_store ? std::nullopt : host_store.get_locks().lock_ids(ids);
+// Resolves the large blobs whose manifests the host store has.
+void fetch_stored_large_blobs(BlobTransfer& transfer) {
+  RequestedBlobs& blobs = transfer.get_blobs();
+  StoredChunks& chunks = transfer.get_context().host_store->get_chunks();
+  for (const size_t index : blobs.list_pending()) {
+    if (const auto manifest = chunks.find_manifest(blobs.get_blob(index).id)) {
+      blobs.resolve_as_large(index, manifest->compute_blob_size());
+      transfer.get_progress().add_expected(TransferPhase::blobs, 1);
+    }
+  }
+  try {
+    transfer.fetch_large_blobs();
+  } catch (const Error& error) {
+    // A damaged manifest can give a wrong size. The cluster then tells the right one.
+    if (error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+  }
 }
+
+class HostStoreSource final : public BlobSource {
+ public:
+  void supply_blobs(BlobTransfer& transfer) override {
+    std::vector<size_t> pending = transfer.get_blobs().list_pending();
+    // Copying needs no lock, and meanwhile another command may download more of the rest. A round
+    // that finds only damaged blobs is the last.
+    for (bool has_progress = true; !pending.empty();) {
+      lock_blobs(transfer, pending);
+      if (!has_progress) {
+        break;
+      }
+      StoredBlobCopier copier(transfer, pending);
+      if (!copier.has_any_blob()) {
+        break;
+      }
+      download_lock_.reset();
+      copier.copy_blobs();
+      has_progress = std::erase_if(pending, [&](size_t index) {
+                       return !transfer.get_blobs().is_pending(index);
+                     }) > 0;
+    }
+    if (pending.empty()) {
+      return;
+    }
+    old_packs_ = transfer.get_store()->get_packs();
+    if (transfer.get_request().uses_only_host_store) {
+      fetch_stored_large_blobs(transfer);
+    }
+  }
+
+  // Offers the packs that the later sources have written to other workspaces.
+  void finish_transfer(BlobTransfer& transfer) override {
+    if (old_packs_) {
+      transfer.get_context().host_store->update_packs(*old_packs_, *transfer.get_store());
+    }
+  }
+
+ private:
+  void lock_blobs(BlobTransfer& transfer, std::span<const size_t> indexes) {
+    if (transfer.get_request().uses_only_host_store) {
+      return;
+    }
+    std::vector<git::ObjectId> ids(indexes.size());
+    std::ranges::transform(indexes, ids.begin(),
+                           [&](size_t index) { return transfer.get_blobs().get_blob(index).id; });
+    download_lock_ = transfer.get_context().host_store->get_locks().lock_ids(ids);
+  }
+
+  std::optional<File> download_lock_;  // Of the blobs that are left to the later sources.
+  std::optional<PackList> old_packs_;  // Set if any are.
+};
 
 }  // namespace
 
-BlobFetchResult fetch_blobs_through_host_store(HostStore& host_store, const ObjectStore& store,
-                                               const BlobRequest& request, BlobConsumer& consumer,
-                                               TransferProgress& progress, BlobDownload download) {
-  BlobRequest rest = request;
-  std::vector<size_t> indexes(request.blobs.size());  // Of each of `rest` in `request`.
-  std::iota(indexes.begin(), indexes.end(), 0);
-  PartConsumer rest_consumer(consumer, indexes);
-  BlobFetchResult copied;
-  std::optional<File> lock;
-  // Copying needs no lock, and meanwhile another command may download more of the rest. A round
-  // that finds only damaged blobs is the last.
-  for (bool has_progress = true; !rest.blobs.empty();) {
-    lock = lock_blobs(host_store, rest);
-    if (!has_progress) {
-      break;
-    }
-    StoredBlobCopier copier(host_store, store, rest, rest_consumer, progress);
-    if (!copier.has_any_blob()) {
-      break;
-    }
-    lock.reset();
-    std::vector<size_t> missed_indexes = copier.copy_blobs(copied);
-    has_progress = missed_indexes.size() < indexes.size();
-    rest.blobs.clear();
-    for (size_t& index : missed_indexes) {
-      index = indexes[index];
-      rest.blobs.push_back(request.blobs[index]);
-    }
-    indexes = std::move(missed_indexes);
-  }
-  if (rest.blobs.empty()) {
-    return copied;
-  }
-  const PackList old_packs = store.get_packs();
-  BlobFetchResult result = download(rest, rest_consumer);
-  host_store.update_packs(old_packs, store);
-  result.blob_count += copied.blob_count;
-  result.content_bytes += copied.content_bytes;
-  return result;
+std::unique_ptr<BlobSource> create_host_store_source() {
+  return std::make_unique<HostStoreSource>();
 }
 
 }  // namespace weir::client
