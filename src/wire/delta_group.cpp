@@ -7,43 +7,83 @@ namespace {
 
 // A longer delta compresses well by itself, and the client stores it as it came.
 constexpr uint64_t kMaxGroupedDeltaBytes = 4 * kKibibyte;
-// Once a group has half of this size, further deltas are sent as separate records.
+// Once a group of kind delta_group has half of this size, further deltas are separate records.
 constexpr uint64_t kMaxGroupBytes = kMebibyte;
+// The size of deflate's window, so a longer group would compress no better.
+constexpr uint64_t kGroupWithBasesBytes = 32 * kKibibyte;
 
-}  // namespace
+struct OpenGroup {
+  RecordKind kind;
+  std::vector<git::ObjectId> ids;
+  Bytes base_ids;
+  Bytes deltas;
+};
 
-Bytes group_deltas(git::HashAlgorithm algorithm, ByteView records) {
+// Appends `group` to `records` unless it is empty, and leaves it empty.
+void finish_group(OpenGroup& group, Bytes& records) {
+  if (group.ids.empty()) {
+    return;
+  }
+  Bytes encoded = encode_fields(group.ids);
+  if (group.kind == RecordKind::delta_group_with_bases) {
+    encoded += group.base_ids;
+  }
+  Encoder(encoded).write_varint(group.deltas.size());
+  git::append_deflated(encoded, group.deltas, git::kDefaultCompression);
+  append_record(records, {.kind = group.kind, .entry = encoded});
+  group = {.kind = group.kind};
+}
+
+Bytes group_records(git::HashAlgorithm algorithm, ByteView records, RecordKind kind) {
   const Bytes message = encode_records_header(algorithm).append(records);
   RecordReader reader(message);
   Bytes result;
-  std::vector<git::ObjectId> ids;
-  Bytes deltas;
+  OpenGroup group{.kind = kind};
   while (const std::optional<Record> record = reader.read_next()) {
     const git::EntryHeader header = record->kind == RecordKind::entry
                                         ? git::parse_entry_header(algorithm, record->entry)
                                         : git::EntryHeader();
     if (header.is_delta() && header.inflated_size <= kMaxGroupedDeltaBytes &&
-        deltas.size() <= kMaxGroupBytes / 2) {
-      ids.push_back(record->id);
-      Encoder(deltas).write_string(
-          git::inflate_bytes(record->entry.substr(header.encoded_size), header.inflated_size));
+        group.deltas.size() <= kMaxGroupBytes / 2) {
+      group.ids.push_back(record->id);
+      group.base_ids += header.base_id.get_bytes();
+      Encoder(group.deltas)
+          .write_string(
+              git::inflate_bytes(record->entry.substr(header.encoded_size), header.inflated_size));
     } else {
       append_record(result, *record);
     }
+    if (kind == RecordKind::delta_group_with_bases && group.deltas.size() >= kGroupWithBasesBytes) {
+      finish_group(group, result);
+    }
   }
-  if (!ids.empty()) {
-    Bytes group = encode_fields(ids, uint64_t{deltas.size()});
-    git::append_deflated(group, deltas, git::kDefaultCompression);
-    append_record(result, {.kind = RecordKind::delta_group, .entry = group});
-  }
+  finish_group(group, result);
   result.shrink_to_fit();
   return result;
+}
+
+}  // namespace
+
+Bytes group_deltas(git::HashAlgorithm algorithm, ByteView records) {
+  return group_records(algorithm, records, RecordKind::delta_group);
+}
+
+Bytes group_deltas_with_bases(git::HashAlgorithm algorithm, ByteView records) {
+  return group_records(algorithm, records, RecordKind::delta_group_with_bases);
 }
 
 std::vector<GroupedDelta> decode_delta_group(const Record& group, Bytes& buffer) {
   try {
     MessageDecoder decoder(group.entry, "delta group", group.id.get_algorithm());
-    const auto ids = decoder.read<std::vector<git::ObjectId>>();
+    std::vector<GroupedDelta> result;
+    for (const git::ObjectId& id : decoder.read<std::vector<git::ObjectId>>()) {
+      result.push_back({.id = id});
+    }
+    if (group.kind == RecordKind::delta_group_with_bases) {
+      for (GroupedDelta& delta : result) {
+        delta.base_id = decoder.read<git::ObjectId>();
+      }
+    }
     const uint64_t size = decoder.read_varint();
     if (size > kMaxGroupBytes) {
       decoder.fail(fmt::format("it declares {} bytes; the limit is {}", size, kMaxGroupBytes));
@@ -53,10 +93,8 @@ std::vector<GroupedDelta> decode_delta_group(const Record& group, Bytes& buffer)
     decoder.expect_end();
 
     Decoder deltas(buffer, "delta group");
-    std::vector<GroupedDelta> result;
-    result.reserve(ids.size());
-    for (const git::ObjectId& id : ids) {
-      result.push_back({id, deltas.read_string()});
+    for (GroupedDelta& delta : result) {
+      delta.delta = deltas.read_string();
     }
     deltas.expect_end();
     return result;

@@ -54,7 +54,7 @@ void RecordReceiver::receive(ByteView message, Buffers& buffers) {
   try {
     wire::RecordReader reader(message);
     while (const std::optional<wire::Record> record = reader.read_next()) {
-      if (record->kind == wire::RecordKind::delta_group) {
+      if (record->is_group()) {
         receive_group(*record, buffers);
       } else {
         receive_record(*record, buffers);
@@ -74,9 +74,12 @@ void RecordReceiver::receive(ByteView message, Buffers& buffers) {
 
 // A delta on another base than the requested one gives a wrong hash, and is rejected.
 void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers) {
-  for (const auto& [id, delta] : wire::decode_delta_group(group, buffers.group)) {
+  for (const auto& [id, delta, named_base_id] : wire::decode_delta_group(group, buffers.group)) {
     const std::optional<size_t> index = requested_.find_pending(id);
-    if (const auto base_id = index ? requested_.get_blob(*index).base_id : std::nullopt) {
+    if (!index) {
+      continue;
+    }
+    if (const auto base_id = named_base_id ? named_base_id : requested_.get_blob(*index).base_id) {
       buffers.grouped_entry.clear();
       git::append_ref_delta_entry(buffers.grouped_entry, *base_id, delta, git::kNoCompression);
       receive_record({.id = id, .entry = buffers.grouped_entry}, buffers);

@@ -5,6 +5,7 @@
 #include "git/pack_format.h"
 #include "git/tree.h"
 #include "wire/backup_stream.h"
+#include "wire/bundles.h"
 #include "wire/checkout.h"
 #include "wire/delta_group.h"
 #include "wire/large_files.h"
@@ -23,7 +24,7 @@ void run_records(ByteView input) {
   RecordReader reader(input);
   Bytes buffer;
   while (const std::optional<Record> record = reader.read_next()) {
-    if (record->kind == RecordKind::delta_group) {
+    if (record->is_group()) {
       decode_delta_group(*record, buffer);
     }
   }
@@ -76,7 +77,8 @@ Bytes make_records() {
   git::append_ref_delta_entry(entry, get_sample_id(), "delta");
   Bytes delta_record;
   append_record(delta_record, {RecordKind::entry, get_sample_id(), entry});
-  return message + group_deltas(kAlgorithm, delta_record);
+  return message + group_deltas(kAlgorithm, delta_record) +
+         group_deltas_with_bases(kAlgorithm, delta_record);
 }
 
 Bytes make_backup_stream() {
@@ -100,6 +102,8 @@ std::vector<FuzzTarget> list_wire_targets() {
       make_codec_target("history-plan", HistoryPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
       make_codec_target("checkout-request", CheckoutRequest{id, id, {{"a/b"}}}),
       make_codec_target("checkout-plan", CheckoutPlan{.slices = {{"key"}}, .large_blobs = {{id}}}),
+      make_codec_target("bundle-request", BundleRequest{{id, id, {{"a/b"}}}, id, id, 10, 1}),
+      make_codec_target("bundle-plan", BundlePlan{{{"key", 1, 2, "digest"}}, {{id, 100}}}),
       make_codec_target("objects-request", ObjectsRequest{.objects = {{id, id}}}),
       make_codec_target("id-list", IdList{.ids = {id}}),
       make_codec_target("blob-list", BlobList{.blobs = {{id, {{{id, 100}}}}}}),

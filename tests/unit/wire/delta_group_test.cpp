@@ -43,6 +43,27 @@ TEST(DeltaGroupTest, GroupsOnlyShortDeltas) {
   EXPECT_EQ(decode_delta_group(group, buffer), expected);
 }
 
+TEST(DeltaGroupTest, GroupsWithBasesKeepTheOrderAndHaveABoundedSize) {
+  Bytes records;
+  std::vector<Bytes> deltas;
+  for (int index = 0; index < 100; ++index) {
+    records += make_delta_record(deltas.emplace_back(fmt::format("{:1000}", index)));
+  }
+  const Bytes message =
+      encode_records_header(kAlgorithm) + group_deltas_with_bases(kAlgorithm, records);
+  RecordReader reader(message);
+  Bytes buffer;
+  size_t index = 0;
+  while (const std::optional<Record> group = reader.read_next()) {
+    for (const GroupedDelta& delta : decode_delta_group(*group, buffer)) {
+      const Bytes& expected = deltas.at(index++);
+      EXPECT_EQ(delta, (GroupedDelta{make_id(expected), expected, make_id("base")}));
+    }
+    EXPECT_LT(buffer.size(), 34 * kKibibyte);
+  }
+  EXPECT_EQ(index, deltas.size());
+}
+
 TEST(DeltaGroupTest, ATruncatedGroupIsCorruption) {
   const Bytes message =
       encode_records_header(kAlgorithm) + group_deltas(kAlgorithm, make_delta_record("delta"));
