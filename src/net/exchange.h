@@ -7,6 +7,7 @@
 #include <map>
 
 #include "net/http.h"
+#include "net/ip_network.h"
 #include "net/request_body.h"
 
 namespace weir::net {
@@ -27,6 +28,8 @@ struct Request {
   Bytes client_key_digest;
   // Set instead if that certificate is an edge's, which grants far less.
   std::string edge_name;
+  // The other end of the connection, which may be a proxy. Unset if it has already closed.
+  std::optional<IpAddress> peer_address;
   // Since when the connection has carried requests without a pause, as it does during one sync.
   Clock::time_point burst_start_time = Clock::now();
 

@@ -56,6 +56,12 @@ nlohmann::json to_json(const client::LocalChanges& changes) {
           {"deleted", changes.deleted}};
 }
 
+std::string describe_host_share(uint64_t node_bytes, uint64_t host_bytes) {
+  const uint64_t total_bytes = node_bytes + host_bytes;
+  return fmt::format("{}, {}% from hosts", format_byte_count(total_bytes),
+                     100 * host_bytes / std::max<uint64_t>(total_bytes, 1));
+}
+
 std::string describe_head(const client::Head& head) {
   const std::string name =
       head.branch ? "branch " + escape_text(get_branch_name(head)) : "detached HEAD";

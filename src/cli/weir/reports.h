@@ -22,6 +22,8 @@ nlohmann::json to_json(const client::SparseState& sparse);
 nlohmann::json to_json(const client::RemoteStatistics& statistics);
 nlohmann::json to_json(const client::LocalChanges& changes);
 
+// Returns text such as "2.0 GiB, 93% from hosts".
+std::string describe_host_share(uint64_t node_bytes, uint64_t host_bytes);
 std::string describe_head(const client::Head& head);
 std::string describe_sparse_state(const client::SparseState& sparse);
 // One line for each path, or a short sentence if there is no change.

@@ -1,13 +1,11 @@
 #include "client/swarm/settings.h"
 
 #include <absl/strings/str_split.h>
-#include <arpa/inet.h>
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netdb.h>
 
 #include <algorithm>
-#include <climits>
 
 #include "client/host_store/host_store.h"
 #include "util/c_pointer.h"
@@ -17,15 +15,14 @@
 namespace weir::client {
 namespace {
 
-// Returns 4 or 16 bytes, or none.
-Bytes parse_ip_address(const std::string& text) {
-  const bool is_ipv6 = text.find(':') != std::string::npos;
-  Bytes bytes(is_ipv6 ? sizeof(in6_addr) : sizeof(in_addr), '\0');
-  return ::inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.c_str(), bytes.data()) == 1 ? bytes : "";
-}
-
-bool get_bit(ByteView bytes, size_t index) {
-  return (static_cast<uint8_t>(bytes[index / CHAR_BIT]) & (0x80U >> (index % CHAR_BIT))) != 0;
+net::IpNetwork parse_peer_network(const std::string& text) {
+  const std::optional<net::IpNetwork> network = net::IpNetwork::try_parse(text);
+  if (!network) {
+    throw Error(ErrorCode::invalid_input,
+                "weir.peerNetwork has {}; expected a network such as 10.1.0.0/16",
+                quote_text(text));
+  }
+  return *network;
 }
 
 std::vector<std::string> list_own_addresses() {
@@ -46,35 +43,9 @@ std::vector<std::string> list_own_addresses() {
 
 }  // namespace
 
-IpNetwork IpNetwork::parse(const std::string& text) {
-  const size_t slash = text.find('/');
-  IpNetwork network;
-  network.address_ = parse_ip_address(text.substr(0, slash));
-  network.prefix_length_ = parse_unsigned(text.substr(slash + 1)).value_or(SIZE_MAX);
-  if (network.address_.empty() || network.prefix_length_ > CHAR_BIT * network.address_.size()) {
-    throw Error(ErrorCode::invalid_input,
-                "weir.peerNetwork has {}; expected a network such as 10.1.0.0/16",
-                quote_text(text));
-  }
-  return network;
-}
-
-bool IpNetwork::contains(const std::string& address) const {
-  const Bytes bytes = parse_ip_address(address);
-  if (bytes.size() != address_.size()) {
-    return false;
-  }
-  for (size_t index = 0; index < prefix_length_; ++index) {
-    if (get_bit(bytes, index) != get_bit(address_, index)) {
-      return false;
-    }
-  }
-  return true;
-}
-
 bool Site::contains(const std::string& address) const {
-  return std::ranges::any_of(networks,
-                             [&](const IpNetwork& network) { return network.contains(address); });
+  const std::optional<net::IpAddress> parsed = net::IpAddress::try_parse(address);
+  return parsed && parsed->to_string() == address && is_in_any_network(*parsed, networks);
 }
 
 SwarmSettings SwarmSettings::load(const Config& config) {
@@ -88,7 +59,7 @@ SwarmSettings SwarmSettings::load(const Config& config) {
     }
     Site& site = settings.sites.emplace_back(
         Site{.name = config.get_string("weir.peersite").value_or(words.front())});
-    std::ranges::transform(words, std::back_inserter(site.networks), IpNetwork::parse);
+    std::ranges::transform(words, std::back_inserter(site.networks), parse_peer_network);
   }
   const int64_t port = config.get_integer("weir.peerport").value_or(0);
   if (!std::in_range<uint16_t>(port)) {

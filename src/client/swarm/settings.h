@@ -4,28 +4,16 @@
 
 #include "client/host_store/store_directory.h"
 #include "client/store/config.h"
+#include "net/ip_network.h"
 
 namespace weir::client {
-
-// An IPv4 or IPv6 network.
-class IpNetwork {
- public:
-  // Parses ADDRESS/PREFIX_LENGTH. Throws invalid_input.
-  static IpNetwork parse(const std::string& text);
-
-  // False unless `address` is numeric.
-  bool contains(const std::string& address) const;
-
- private:
-  Bytes address_;
-  size_t prefix_length_ = 0;
-};
 
 // Hosts that reach each other cheaply.
 struct Site {
   std::string name;
-  std::vector<IpNetwork> networks;
+  std::vector<net::IpNetwork> networks;
 
+  // False unless `address` is numeric, in its canonical form.
   bool contains(const std::string& address) const;
 };
 

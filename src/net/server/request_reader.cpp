@@ -81,7 +81,8 @@ Request RequestReader::make_request(RequestBody& body) const {
       .body = body,
       .has_trusted_certificate = socket_.has_trusted_certificate(),
       .client_key_digest = socket_.get_client_key_digest(),
-      .edge_name = socket_.get_edge_name()};
+      .edge_name = socket_.get_edge_name(),
+      .peer_address = socket_.get_peer_address()};
   for (const auto& field : header) {
     request.headers.set(field.name_string(), field.value());
   }

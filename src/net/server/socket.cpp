@@ -48,6 +48,18 @@ void check_would_block() {
   }
 }
 
+std::optional<IpAddress> find_peer_address(const FileDescriptor& socket) {
+  sockaddr_in6 storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof(storage);
+  std::array<char, NI_MAXHOST> text = {};
+  if (::getpeername(socket.get(), address, &size) != 0 ||
+      ::getnameinfo(address, size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
+    return std::nullopt;
+  }
+  return IpAddress::try_parse(text.data());
+}
+
 }  // namespace
 
 FileDescriptor listen_on(const Address& address) {
@@ -82,7 +94,9 @@ uint16_t get_local_port(const FileDescriptor& socket) {
 }
 
 Socket::Socket(FileDescriptor descriptor, SSL_CTX* tls_context, TrafficCounters& counters)
-    : descriptor_(std::move(descriptor)), counters_(counters) {
+    : descriptor_(std::move(descriptor)),
+      peer_address_(find_peer_address(descriptor_)),
+      counters_(counters) {
   if (tls_context != nullptr) {
     tls_.reset(SSL_new(tls_context));
     if (!tls_) {

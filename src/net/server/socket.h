@@ -8,6 +8,7 @@
 #include <initializer_list>
 
 #include "net/address.h"
+#include "net/ip_network.h"
 #include "net/server/stall_timer.h"
 #include "net/tls_context.h"
 #include "util/clock.h"
@@ -61,6 +62,8 @@ class Socket {
   Bytes get_client_key_digest() const;
   // The name in the client's edge certificate of that authority. Empty if there is none.
   std::string get_edge_name() const;
+  // As Request::peer_address.
+  const std::optional<IpAddress>& get_peer_address() const { return peer_address_; }
   int get_descriptor() const { return descriptor_.get(); }
 
   // Call it before each response: its first waits for the link open no BlockingScope.
@@ -82,6 +85,7 @@ class Socket {
   void wait_until_ready(short events, Deadline deadline);
 
   FileDescriptor descriptor_;
+  const std::optional<IpAddress> peer_address_;
   CPointer<SSL, SSL_free> tls_;
   TrafficCounters& counters_;
   Clock::time_point first_wait_time_ = Clock::time_point::max();  // Of this response.

@@ -21,6 +21,7 @@
 #include "replication/model/resent_pushes.h"
 #include "replication/model/retention.h"
 #include "replication/model/rules.h"
+#include "replication/model/sites.h"
 #include "replication/model/submits.h"
 #include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
@@ -57,6 +58,7 @@ const CommandTable& get_command_table() {
       make_row<ChangeGroup>(),
       make_row<ChangeLocks>(),
       make_row<ChangeRule>(),
+      make_row<ChangeSite>(),
       make_row<BeginTierRound>(),
       make_row<CommitCompaction>(),
       make_row<CommitPush>(),

@@ -75,6 +75,8 @@ enum class TableId : uint8_t {
   former_default_branches = 72,
   last_pin_removal_clock = 73,
   pin_removal_count = 74,
+  sites = 90,
+  site_version = 91,
 };
 
 // A key, or a key prefix, under which values of type Record are stored.

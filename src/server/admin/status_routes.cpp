@@ -5,6 +5,7 @@
 #include "replication/model/history.h"
 #include "replication/model/offloaded_segments.h"
 #include "server/admin/repository_routes.h"
+#include "server/admin/site_routes.h"
 #include "server/auth/expiring_tokens.h"
 #include "server/http/json_body.h"
 #include "server/repository/segment_repair.h"
@@ -44,6 +45,8 @@ nlohmann::json describe_self(const StatusRouteParts& parts) {
           {"unreferenced_bytes", parts.cleaner.get_unreferenced_bytes()},
           {"object_store_problem", describe_tier_problem(parts)},
           {"collection_problem", parts.maintainer.describe_problems()},
+          {"saturation_problem", parts.sites.describe_saturation()},
+          {"site_traffic", parts.sites.describe_traffic()},
           {"pending_upload_bytes",
            parts.tier != nullptr ? parts.tier->uploader.get_pending_bytes() : 0},
           {"disk_capacity_bytes", parts.disk.get_capacity_bytes()},
@@ -123,6 +126,23 @@ nlohmann::json describe_expiring_tokens(const replication::State& state) {
   return tokens;
 }
 
+nlohmann::json describe_sites_with_traffic(const replication::State& state,
+                                           const std::vector<nlohmann::json>& nodes) {
+  nlohmann::json sites = describe_sites(state);
+  for (nlohmann::json& site : sites) {
+    for (const char* field : {"node_bytes", "host_bytes"}) {
+      const auto path = nlohmann::json::json_pointer("/site_traffic") /
+                        site.at("name").get<std::string>() / field;
+      uint64_t total_bytes = 0;
+      for (const nlohmann::json& node : nodes) {
+        total_bytes += node.contains(path) ? node.at(path).get<uint64_t>() : 0;
+      }
+      site[field] = total_bytes;
+    }
+  }
+  return sites;
+}
+
 void send_cluster_status(const StatusRouteParts& parts, net::Request& /*request*/,
                          net::Response& response) {
   const std::vector<Peer> members = parts.replica.get_membership().members;
@@ -140,6 +160,7 @@ void send_cluster_status(const StatusRouteParts& parts, net::Request& /*request*
   tier["pending_bytes"] = pending_bytes;
   const replication::FormatLevel level = get_format_level(*parts.replica.get_state());
   send_json(response, {{"nodes", nodes},
+                       {"sites", describe_sites_with_traffic(*parts.replica.get_state(), nodes)},
                        {"object_store", tier},
                        {"expiring_tokens", describe_expiring_tokens(*parts.replica.get_state())},
                        {"format_level", level},

@@ -8,6 +8,7 @@
 #include "server/peer/peer_client.h"
 #include "server/repository/disk_space.h"
 #include "server/repository/registry.h"
+#include "server/sites/site_service.h"
 #include "server/tier/tier.h"
 
 namespace weir::server {
@@ -23,6 +24,7 @@ struct StatusRouteParts {
   const TierWorker* tier_worker;  // Likewise.
   const ReadinessCheck& readiness;
   const Maintainer& maintainer;
+  SiteService& sites;
 };
 
 // Adds the route that reports on the whole cluster, and the peer route that it collects from. They

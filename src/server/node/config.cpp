@@ -355,6 +355,7 @@ NodeConfig parse_node_config(const Path& path, std::string_view text) {
   read_limits(table, config);
   read_logging(table, config.log);
   table.read_flag("no_auth", config.is_authentication_disabled);
+  table.read_parsed_list("trusted_proxies", config.trusted_proxies, net::IpNetwork::parse);
   table.read_duration("drain_timeout", config.drain_timeout);
   read_tls(table, config);
   table.reject_unknown_keys();

@@ -27,6 +27,8 @@ struct NodeConfig {
   replication::ReplicaOptions replica;  // Also the node's name, role, URL and data directory.
   net::Address listen_address;
   bool is_authentication_disabled = false;
+  // Proxies whose X-Forwarded-For header decides the site of a client.
+  std::vector<net::IpNetwork> trusted_proxies;
   // How long requests in progress may run after SIGTERM.
   Milliseconds drain_timeout = std::chrono::seconds(30);
 

@@ -77,6 +77,14 @@ size_t ConfigTable::get_table_count(const std::string& key) {
   return node != nullptr ? node->as_array()->size() : 0;
 }
 
+size_t ConfigTable::get_element_count(const std::string& key) {
+  const toml::node* node = find_node(key);
+  if (node != nullptr && !node->is_array()) {
+    fail(key, "expected an array in brackets");
+  }
+  return node != nullptr ? node->as_array()->size() : 0;
+}
+
 void ConfigTable::require_key(const std::string& key) const {
   if (!has_key(key)) {
     fail(key, "this key is required");

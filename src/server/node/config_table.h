@@ -48,6 +48,17 @@ class ConfigTable {
     }
   }
 
+  // An array of such texts. It appends to `values`.
+  template <typename Value, typename Parse>
+  void read_parsed_list(const std::string& key, std::vector<Value>& values, const Parse& parse) {
+    const size_t element_count = get_element_count(key);
+    for (size_t index = 0; index < element_count; ++index) {
+      std::optional<Value> value;
+      read_parsed(fmt::format("{}[{}]", key, index), value, parse);
+      values.push_back(value.value());
+    }
+  }
+
   // The number of tables in the array `key`.
   size_t get_table_count(const std::string& key);
 
@@ -59,6 +70,7 @@ class ConfigTable {
 
  private:
   const toml::node* find_node(const std::string& key);
+  size_t get_element_count(const std::string& key);
   std::optional<std::string> find_text(const std::string& key);
   std::optional<uint64_t> find_count(const std::string& key, uint64_t max_value);
   void reject_unknown_keys_below(const std::string& key, const toml::node& node) const;

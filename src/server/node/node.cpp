@@ -7,6 +7,7 @@
 #include "server/admin/member_routes.h"
 #include "server/admin/ref_routes.h"
 #include "server/admin/repository_routes.h"
+#include "server/admin/site_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
 #include "server/durability/drain_notifier.h"
@@ -130,7 +131,7 @@ Node::Node(NodeConfig config)
                       : authorize_everyone,
                   peers_.is_edge() ? std::bind_front(&WriteForwarder::forward_to_voter, &forwarder_)
                                    : net::Handler(),
-                  replica_, admission_, metrics_) {
+                  replica_, admission_, sites_, metrics_) {
   if (!peers_.is_edge()) {
     repair_task_.emplace("segment repair", kRepairInterval,
                          std::bind_front(&Node::repair_segments, this));
@@ -245,7 +246,9 @@ void Node::register_routes() {
   register_swarm_routes(router_, {replica_, peers_, repositories_, admission_, metrics_});
   register_repository_routes(router_, repositories_);
   register_status_routes(router_, {replica_, repositories_, peers_, disk_, cleaner_, tier_.get(),
-                                   tier_worker_.get(), readiness_, maintainer_});
+                                   tier_worker_.get(), readiness_, maintainer_, sites_});
+  register_site_routes(router_, replica_);
+  sites_.register_routes(router_);
   register_maintenance_routes(router_, {replica_, peers_, repositories_, maintainer_});
   register_tier_routes(router_, replica_, peers_, tier_ ? &tier_->bucket : nullptr);
   register_member_routes(router_, {replica_, repositories_, peers_});

@@ -83,6 +83,7 @@ class Node {
   SliceCaches slice_caches_;
   SliceCacheWarmer warmer_;
 
+  SiteService sites_{replica_, config_.trusted_proxies, metrics_};
   const std::unique_ptr<TokenAuthorizer> authorizer_;  // Null with no_auth.
   RequestDispatcher dispatcher_;
   Router& router_ = dispatcher_.get_router();

@@ -41,11 +41,13 @@ bool is_essential_request(const net::Request& request) {
 
 RequestDispatcher::RequestDispatcher(Authorizer authorizer, net::Handler forward,
                                      const replication::ReplicatedLog& log,
-                                     AdmissionController& admission, Metrics& metrics)
+                                     AdmissionController& admission, SiteService& sites,
+                                     Metrics& metrics)
     : router_(std::move(authorizer), std::bind_front(&RequestDispatcher::invoke_route, this)),
       forward_(std::move(forward)),
       log_(log),
       admission_(admission),
+      sites_(sites),
       metrics_(metrics),
       repository_request_count_(metrics.add_counter("weir_repository_requests_total",
                                                     "Requests for paths under NAME.git/")),
@@ -95,7 +97,14 @@ void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
   }
   if (route.pattern.starts_with("/{repository}")) {
     repository_request_count_.Increment();
-    response.on_body_sent = [this](size_t size) { repository_sent_bytes_.Increment(size); };
+    const std::shared_ptr<prometheus::Counter> source_bytes =
+        sites_.start_response(request, response, admission_.is_busy());
+    response.on_body_sent = [this, source_bytes](size_t size) {
+      repository_sent_bytes_.Increment(size);
+      if (source_bytes) {
+        source_bytes->Increment(size);
+      }
+    };
     if (const auto history = find_history(*log_.get_state())) {
       response.headers.set(wire::kHistoryHeader, history->to_string());
     }

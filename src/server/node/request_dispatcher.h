@@ -4,6 +4,7 @@
 #include "server/http/admission.h"
 #include "server/http/router.h"
 #include "server/metrics/metrics.h"
+#include "server/sites/site_service.h"
 
 namespace weir::server {
 
@@ -18,7 +19,7 @@ class RequestDispatcher {
   // outlive the dispatcher.
   RequestDispatcher(Authorizer authorizer, net::Handler forward,
                     const replication::ReplicatedLog& log, AdmissionController& admission,
-                    Metrics& metrics);
+                    SiteService& sites, Metrics& metrics);
 
   Router& get_router() { return router_; }
 
@@ -32,6 +33,7 @@ class RequestDispatcher {
   const net::Handler forward_;
   const replication::ReplicatedLog& log_;
   AdmissionController& admission_;
+  SiteService& sites_;
   Metrics& metrics_;
   prometheus::Counter& repository_request_count_;
   prometheus::Counter& repository_sent_bytes_;

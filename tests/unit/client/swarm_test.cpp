@@ -2,7 +2,6 @@
 
 #include "client/swarm/settings.h"
 #include "client/swarm/source_policy.h"
-#include "support/error_matchers.h"
 
 namespace weir::client {
 namespace {
@@ -77,17 +76,14 @@ TEST_F(SourcePolicyTest, NoPieceIsAwaitedWithoutBound) {
   EXPECT_FALSE(plan_round(10s, UINT32_MAX).waits);
 }
 
-TEST(IpNetworkTest, MatchesByPrefix) {
-  const Site site{.networks = {IpNetwork::parse("10.128.0.0/9"), IpNetwork::parse("fd00::/8")}};
+TEST(SiteTest, MatchesByPrefix) {
+  const Site site{
+      .networks = {net::IpNetwork::parse("10.128.0.0/9"), net::IpNetwork::parse("fd00::/8")}};
   for (const char* address : {"10.128.0.1", "10.255.255.255", "fd12::1"}) {
     EXPECT_TRUE(site.contains(address)) << address;
   }
   for (const char* address : {"10.127.255.255", "fe80::1", "::ffff:10.128.0.1", "host", ""}) {
     EXPECT_FALSE(site.contains(address)) << address;
-  }
-  for (const char* text : {"10.0.0.0", "10.0.0.0/33", "10.0.0/8", "/8", "10.0.0.0/"}) {
-    EXPECT_THAT([&] { IpNetwork::parse(text); },
-                ThrowsError(ErrorCode::invalid_input, "weir.peerNetwork"));
   }
 }
 

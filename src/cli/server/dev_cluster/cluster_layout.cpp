@@ -113,7 +113,7 @@ bool choose_tls(const Path& directory, const DevClusterOptions& options) {
   return has_tls;
 }
 
-// The value is an integer or a Boolean if it looks like one, and otherwise text.
+// The value is an integer, a Boolean or an array if it looks like one, and otherwise text.
 void apply_setting(toml::table& config, std::string_view setting) {
   const size_t separator = setting.find('=');
   if (separator == std::string_view::npos) {
@@ -133,6 +133,9 @@ void apply_setting(toml::table& config, std::string_view setting) {
     table->insert_or_assign(key, static_cast<int64_t>(*number));
   } else if (value == "true" || value == "false") {
     table->insert_or_assign(key, value == "true");
+  } else if (value.starts_with("[\"")) {
+    const toml::table parsed = server::parse_toml("--set", fmt::format("value = {}", value));
+    table->insert_or_assign(key, *parsed["value"].as_array());
   } else {
     table->insert_or_assign(key, value);
   }

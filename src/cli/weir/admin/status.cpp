@@ -2,6 +2,7 @@
 
 #include "cli/weir/admin/object_store.h"
 #include "cli/weir/admin/repo.h"
+#include "cli/weir/admin/site.h"
 #include "cli/weir/admin/subcommands.h"
 #include "cli/weir/admin/table.h"
 #include "util/text.h"
@@ -71,20 +72,23 @@ std::string format_status(const nlohmann::json& status) {
   std::string problems;
   for (const nlohmann::json& node : status.at("nodes")) {
     rows.push_back(make_node_row(node));
-    for (const char* field : {"problem", "object_store_problem", "collection_problem"}) {
+    for (const char* field :
+         {"problem", "object_store_problem", "collection_problem", "saturation_problem"}) {
       if (const std::string problem = node.value(field, ""); !problem.empty()) {
         problems += escape_text(fmt::format("{}: {}", rows.back().front(), problem)) + "\n";
       }
     }
   }
   problems += describe_expiring_tokens(status.value("expiring_tokens", nlohmann::json::array()));
+  const nlohmann::json sites = status.value("sites", nlohmann::json::array());
   return fmt::format(
       "{}\n\n{}Under-replicated on reachable voters: {}\nRetention: {}\nFormat level: {}\n"
-      "Last backup: {}\nObject store: {}\n\n{}",
+      "Last backup: {}\nObject store: {}\n\n{}{}",
       format_table(rows), problems, format_byte_count(status.at("under_replicated_bytes")),
       format_duration(Milliseconds(status.at("retention_ms").get<int64_t>())),
       describe_format_level(status), describe_last_backup(status),
       format_object_store(status.value("object_store", nlohmann::json::object())),
+      sites.empty() ? "" : format_sites(sites) + "\n\n",
       format_repositories(status.at("repositories")));
 }
 

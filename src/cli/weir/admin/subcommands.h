@@ -33,6 +33,7 @@ void add_member_subcommand(CLI::App& admin, const AdminClientPointer& client, Co
 void add_object_store_subcommand(CLI::App& admin, const AdminClientPointer& client,
                                  Console& console);
 void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_site_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_status_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_token_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 
