@@ -28,19 +28,6 @@ OPERATIONS += ["light submit", "weir submit", "git history", "weir watch"]
 RUN_OPTIONS = "--duration 0 --hold 2 --retention 5 --edges 1 --clients 10 --interval 0.2".split()
 
 
-def has_only_cuts_at_absent_segments(report_path: Path) -> bool:
-    """Whether each violation is the known issue of journal/bugs/stalled-pack-loses-segment.md."""
-    if not report_path.exists():
-        return False
-    report = json.loads(report_path.read_text())
-    cut_count = sum(
-        "upload-pack: none of 2 peers supplied" in example
-        and example.count("is not whole on this node") == 2
-        for example in report["examples"]
-    )
-    return report["violations"] == {"never_truncated": cut_count}
-
-
 @pytest.mark.parametrize("group", FAULT_GROUPS)
 def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
     if problem := find_sandbox_problem():
@@ -53,13 +40,8 @@ def test_guarantees_hold_under_faults(group: str, tmp_path: Path) -> None:
 
     exit_code = subprocess.call([*command, "--faults", *FAULT_GROUPS[group]])
 
-    report_path = directory / "record.report.json"
-    shows_known_issue = group == "store-stalls" and has_only_cuts_at_absent_segments(report_path)
-    expected_exit_code = 1 if shows_known_issue else 0
-    assert exit_code == expected_exit_code, f"see the captured output and {directory}"
-    report = json.loads(report_path.read_text())
+    assert exit_code == 0, f"see the captured output and {directory}"
+    report = json.loads((directory / "record.report.json").read_text())
     assert set(report["faults"]) == set(FAULT_GROUPS[group])
     for operation in OPERATIONS:
         assert report["operations"][operation]["ok"] > 0
-    if shows_known_issue:
-        pytest.xfail("a pack that waited for the object store lost its segment")

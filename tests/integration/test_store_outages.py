@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 from support import run_weir, wait_until
 from support.http import send_request
+from support.packs import ZERO_ID, push_change, send_push
 from support.tiered_project import FILE_BYTES, MEBIBYTE
 from support.upload_pack import encode_command, parse_reply, post_upload_pack
 from support.voters import start_new_voter, wait_for_log_line
@@ -170,6 +171,51 @@ def test_a_begun_pack_outlasts_the_timeout_of_other_requests(start_project, node
         reply = parse_reply(fetch.result().body)
 
     assert not reply.error and len(reply.pack) > FILE_BYTES
+
+
+@pytest.mark.parametrize("node_index", [0, 1], ids=["voter", "edge"])
+def test_a_pack_keeps_the_object_of_a_replaced_segment(start_project, node_index):
+    project = start_project(voters=1, edges=1, retention="2s")
+    project.run_admin("object-store", "enable", "--redundant")
+    url = project.cluster.get_url(project.name, node_index)
+    size_bytes = 64 * MEBIBYTE  # More than the buffers between the store and the client hold.
+    commit, _, blob = project.push_file("read", size_bytes)
+    wait_until(lambda: project.count_large_files() == 0, "the voter evicts the segment")
+    keys = list_segment_keys(project)
+
+    parts = urlsplit(f"{url}/git-upload-pack")
+    with contextlib.closing(http.client.HTTPConnection(parts.netloc)) as connection:
+        connection.request("POST", parts.path, encode_fetch(blob.id), {"Git-Protocol": "version=2"})
+        response = connection.getresponse()
+        body = response.read(MEBIBYTE)
+        send_push(url, [(commit.id, ZERO_ID, "refs/heads/read")], b"")
+        wait_until(
+            lambda: project.get_status()["object_store"]["segment_count"] == 0,
+            "a rewrite replaces the segment",
+        )
+        # The store deletes in the order of the replacements, so this shows that `keys` were due.
+        wait_for_next_deletion(project)
+        body += response.read()
+
+    reply = parse_reply(body)
+    assert not reply.error and len(reply.pack) > size_bytes
+    wait_until(lambda: not keys & set(project.list_keys()), "the objects are deleted afterwards")
+
+
+def list_segment_keys(project):
+    return {key for key in project.list_keys() if "/writers/" not in key}
+
+
+def wait_for_next_deletion(project):
+    """Offloads a file of a new repository, and waits until its object is deleted."""
+    url = project.cluster.get_url(project.cluster.create_repository(default_branch="main"))
+    earlier_keys = set(project.list_keys())
+    commit = push_change(url, "refs/heads/topic", random.Random(0).randbytes(FILE_BYTES))[0]
+    wait_until(lambda: project.get_status()["object_store"]["segment_count"], "it is uploaded")
+    keys = list_segment_keys(project) - earlier_keys
+    assert keys
+    send_push(url, [(commit.id, ZERO_ID, "refs/heads/topic")], b"")
+    wait_until(lambda: not keys & set(project.list_keys()), "its object is deleted")
 
 
 def test_a_fetch_that_cannot_wait_is_refused_with_a_retry_hint(start_project):

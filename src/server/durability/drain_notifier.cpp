@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/repository/reader_grace_period.h"
+
 namespace weir::server {
 namespace {
 
@@ -33,15 +35,16 @@ DrainNotifier::DrainNotifier(PeerClient& peers) {
   }
 }
 
-void register_drain_route(Router& router, replication::Replica& replica, SegmentCleaner& cleaner) {
-  const auto record_notice = [&replica, &cleaner](net::Request& request, net::Response& response) {
+void register_drain_route(Router& router, replication::Replica& replica, BorrowerPoll& borrowers) {
+  const auto record_notice = [&replica, &borrowers](net::Request& request,
+                                                    net::Response& response) {
     const std::string name = request.read_body(kMaxNameBytes);
     if (!request.edge_name.empty() && name != request.edge_name) {
       throw Error(ErrorCode::permission_denied, "edge {} can report only its own drain",
                   request.edge_name);
     }
     if (std::ranges::count(replica.get_membership().members, name, &Peer::name) > 0) {
-      cleaner.record_drain_notice(name, Clock::now());
+      borrowers.record_drain_notice(name, Clock::now());
     }
     response.send(net::kBinaryContentType, {});
   };

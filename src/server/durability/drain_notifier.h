@@ -5,7 +5,7 @@
 
 #include <list>
 
-#include "server/durability/segment_cleaner.h"
+#include "server/durability/borrower_poll.h"
 #include "server/http/router.h"
 #include "server/peer/peer_client.h"
 
@@ -21,6 +21,6 @@ class DrainNotifier {
   std::list<PeriodicTask> tasks_;  // One for each voter, so that a paused one delays no other.
 };
 
-void register_drain_route(Router& router, replication::Replica& replica, SegmentCleaner& cleaner);
+void register_drain_route(Router& router, replication::Replica& replica, BorrowerPoll& borrowers);
 
 }  // namespace weir::server

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "replication/model/receipts.h"
 
 namespace weir::server {
@@ -18,10 +20,6 @@ constexpr Milliseconds kMinUncommittedAge = 2s;
 // How long a file stays for the sake of another command's receipts. It exceeds the time that the
 // largest command needs to pass through the log.
 constexpr Milliseconds kMaxRevocationDelay = 2min;
-// No response is expected to last longer, so a reader is not waited for after this.
-constexpr Milliseconds kMaxBorrowDuration = 24h;
-// A member that was not asked for this long may have been reachable meanwhile.
-constexpr Milliseconds kMaxQueryGap = 1min;
 constexpr size_t kMaxFilesPerPass = 100'000;
 
 bool is_voter(Repository& repository) {
@@ -44,10 +42,10 @@ bool try_list_directory(Repository& repository) {
 
 }  // namespace
 
-SegmentCleaner::SegmentCleaner(Incarnation& incarnation, SegmentTransport& transport,
+SegmentCleaner::SegmentCleaner(Incarnation& incarnation, BorrowerPoll& borrowers,
                                const DiskSpace& disk, Metrics& metrics)
     : incarnation_(incarnation),
-      transport_(transport),
+      borrowers_(borrowers),
       disk_(disk),
       removed_count_(metrics.add_counter("weir_removed_segments_total",
                                          "Segment files that this node deleted")) {
@@ -121,8 +119,8 @@ void SegmentCleaner::clean_repository(Repository& repository, RepositoryProgress
       return !file.is_retired && file.receipt_serial == 0;
     });
   }
-  const std::optional<std::set<SegmentId>> borrowed_ids =
-      due_ids.empty() ? std::nullopt : find_borrowed_segments(repository, due_ids, now);
+  const BorrowedSegments borrowed_ids =
+      due_ids.empty() ? std::nullopt : borrowers_.find_borrowed_segments(repository, due_ids, now);
   std::erase_if(due_ids, [&](const SegmentId& id) {
     return !borrowed_ids || (borrowed_ids->contains(id) &&
                              now < progress.files.at(id).unchanged_since + kMaxBorrowDuration);
@@ -155,53 +153,6 @@ void SegmentCleaner::postpone_revocations(RepositoryProgress& progress,
     return !unreferenced.file.is_retired && unreferenced.file.receipt_serial >= min_active_serial &&
            now < unreferenced.unchanged_since + kMaxRevocationDelay;
   });
-}
-
-std::optional<std::set<SegmentId>> SegmentCleaner::find_borrowed_segments(
-    Repository& repository, std::span<const SegmentId> ids, Clock::time_point now) {
-  std::set<SegmentId> borrowed_ids;
-  if (!is_voter(repository)) {
-    return borrowed_ids;  // No node borrows from an edge.
-  }
-  const replication::ReplicaOptions& options = repository.get_replica().get_options();
-  std::vector<replication::Member> members = repository.get_replica().get_membership().members;
-  std::erase_if(members, [&](const auto& member) { return member.name == options.self.name; });
-  const auto answers = transport_.list_borrowed_segments(members, repository.get_id(), ids);
-  // Pushes that fail for lack of space matter more than the readers of an unreachable node.
-  const Milliseconds grace_period =
-      disk_.has_free_space() ? get_reader_grace_period(options.retention) : kMinGracePeriod;
-  bool has_silent_reader = false;
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (answers[index]) {
-      silences_.erase(members[index].name);
-      borrowed_ids.insert(answers[index]->begin(), answers[index]->end());
-    } else {
-      Silence& silence =
-          silences_.try_emplace(members[index].name, Silence{now, now}).first->second;
-      silence = {now - silence.last > kMaxQueryGap ? now : silence.first, now};
-      has_silent_reader =
-          has_silent_reader || now < get_grace_start(members[index].name, silence) + grace_period;
-    }
-  }
-  return has_silent_reader ? std::nullopt : std::optional(borrowed_ids);
-}
-
-void SegmentCleaner::record_drain_notice(const std::string& member_name, Clock::time_point now) {
-  const std::scoped_lock lock(mutex_);
-  drain_notice_times_[member_name] = now;
-}
-
-Clock::time_point SegmentCleaner::get_grace_start(const std::string& member_name,
-                                                  const Silence& silence) const {
-  if (!disk_.has_free_space()) {
-    return silence.first;
-  }
-  const std::scoped_lock lock(mutex_);
-  const auto notice = drain_notice_times_.find(member_name);
-  return notice == drain_notice_times_.end()
-             ? silence.first
-             : std::clamp<Clock::time_point>(notice->second, silence.first,
-                                             silence.first + kMaxBorrowDuration);
 }
 
 void SegmentCleaner::remove_files(Repository& repository, std::span<const SegmentId> ids,

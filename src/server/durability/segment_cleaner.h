@@ -13,22 +13,19 @@
 #pragma once
 
 #include <map>
-#include <mutex>
-#include <set>
 
+#include "server/durability/borrower_poll.h"
 #include "server/durability/incarnation.h"
-#include "server/durability/segment_transport.h"
 #include "server/metrics/metrics.h"
-#include "server/repository/reader_grace_period.h"
 #include "server/repository/repository.h"
 
 namespace weir::server {
 
-// Only get_unreferenced_bytes() and record_drain_notice() are thread-safe.
+// Only get_unreferenced_bytes() is thread-safe.
 class SegmentCleaner {
  public:
   // The arguments must outlive the cleaner.
-  SegmentCleaner(Incarnation& incarnation, SegmentTransport& transport, const DiskSpace& disk,
+  SegmentCleaner(Incarnation& incarnation, BorrowerPoll& borrowers, const DiskSpace& disk,
                  Metrics& metrics);
 
   // Call it about once a second, with all repositories. A failure skips only one of them.
@@ -37,9 +34,6 @@ class SegmentCleaner {
   // The size of the files outside the catalogs, as of the last call.
   uint64_t get_unreferenced_bytes() const { return unreferenced_bytes_; }
 
-  // The member answers no query, but still had requests in progress at `now`.
-  void record_drain_notice(const std::string& member_name, Clock::time_point now);
-
  private:
   struct UnreferencedFile {
     SegmentLedger::File file;
@@ -47,12 +41,6 @@ class SegmentCleaner {
     Clock::time_point unchanged_since;
   };
   using UnreferencedFiles = std::map<storage::SegmentId, UnreferencedFile>;
-
-  // The times of a member's consecutive unanswered queries.
-  struct Silence {
-    Clock::time_point first;
-    Clock::time_point last;
-  };
 
   struct RepositoryProgress {
     Deadline next_listing;
@@ -63,11 +51,6 @@ class SegmentCleaner {
 
   void clean_repository(Repository& repository, RepositoryProgress& progress,
                         Clock::time_point now);
-  // Returns nullopt if a member that does not answer may still borrow any of `ids`.
-  std::optional<std::set<storage::SegmentId>> find_borrowed_segments(
-      Repository& repository, std::span<const storage::SegmentId> ids, Clock::time_point now);
-  // From when the grace period counts for a member that has not answered since `silence.first`.
-  Clock::time_point get_grace_start(const std::string& member_name, const Silence& silence) const;
   // Takes the files out of `due_ids` whose removal would revoke a receipt that is still needed, in
   // any repository. Each file is postponed only for a limited time.
   void postpone_revocations(RepositoryProgress& progress, std::vector<storage::SegmentId>& due_ids,
@@ -76,14 +59,11 @@ class SegmentCleaner {
                     UnreferencedFiles& files);
 
   Incarnation& incarnation_;
-  SegmentTransport& transport_;
+  BorrowerPoll& borrowers_;
   const DiskSpace& disk_;
   prometheus::Counter& removed_count_;
   std::map<replication::RepositoryId, RepositoryProgress> progress_;
-  std::map<std::string, Silence> silences_;  // By member name.
   std::atomic<uint64_t> unreferenced_bytes_ = 0;
-  mutable std::mutex mutex_;                                     // Guards `drain_notice_times_`.
-  std::map<std::string, Clock::time_point> drain_notice_times_;  // By member name.
 };
 
 }  // namespace weir::server

@@ -108,7 +108,7 @@ Node::Node(NodeConfig config)
       receiver_(incarnation_, disk_),
       transport_(peers_),
       replicator_(receiver_, transport_, metrics_),
-      cleaner_(incarnation_, transport_, disk_, metrics_),
+      cleaner_(incarnation_, borrowers_, disk_, metrics_),
       repair_(disk_, metrics_),
       tier_worker_(make_tier_worker()),
       pushes_(replicator_, disk_,
@@ -204,7 +204,7 @@ std::unique_ptr<TierWorker> Node::make_tier_worker() {
   if (!tier_) {
     return nullptr;
   }
-  return std::make_unique<TierWorker>(*tier_, repositories_, replicator_,
+  return std::make_unique<TierWorker>(*tier_, repositories_, replicator_, borrowers_,
                                       get_scrub_rate(config_.storage), metrics_);
 }
 
@@ -235,7 +235,7 @@ void Node::register_routes() {
   forwarder_.register_routes(router_, repositories_);
   register_probe_routes(router_, readiness_, metrics_);
   register_segment_routes(router_, repositories_, receiver_);
-  register_drain_route(router_, replica_, cleaner_);
+  register_drain_route(router_, replica_, borrowers_);
   register_upload_pack_routes(router_, {repositories_, admission_, edge_cache_.get()});
   register_native_routes(router_, repositories_, admission_, slice_caches_);
   register_receive_pack_routes(

@@ -64,6 +64,7 @@ class Node {
   SegmentReceiver receiver_;
   HttpSegmentTransport transport_;
   const SegmentReplicator replicator_;
+  BorrowerPoll borrowers_{transport_, disk_};
   SegmentCleaner cleaner_;
   SegmentRepair repair_;
   const std::unique_ptr<TierWorker> tier_worker_;  // Null without an object store.

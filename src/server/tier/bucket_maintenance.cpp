@@ -84,6 +84,37 @@ bool has_persistent_damage(Bucket& bucket, const std::string& key, const storage
   return true;
 }
 
+// Takes the objects out of `due` that a reader of `repository` may still need. A reader of a
+// segment that is in the catalog needs none of them: a later upload or the voters have its bytes.
+void postpone_borrowed_objects(const replication::State& state, Repository& repository,
+                               BorrowQuery find_borrowed, proto::ScheduledDeletionList& due) {
+  const uint64_t clock_ms = replication::get_retention_clock_ms(state);
+  const auto may_be_borrowed = [&](const proto::ScheduledDeletion& deletion) {
+    const proto::Upload& upload = deletion.upload();
+    return upload.repository_id() == repository.get_id() &&
+           Milliseconds(clock_ms - deletion.retention_clock_ms()) < kMaxBorrowDuration &&
+           !find_segment(state, upload.repository_id(), upload.segment_id());
+  };
+  std::vector<storage::SegmentId> ids;
+  for (const proto::ScheduledDeletion& deletion : due.deletions()) {
+    if (may_be_borrowed(deletion)) {
+      ids.push_back(storage::SegmentId::from_bytes(deletion.upload().segment_id()));
+    }
+  }
+  if (ids.empty()) {
+    return;
+  }
+  const BorrowedSegments borrowed_ids = find_borrowed(repository, ids);
+  const auto is_postponed = [&](const proto::ScheduledDeletion& deletion) {
+    const auto id = storage::SegmentId::from_bytes(deletion.upload().segment_id());
+    return may_be_borrowed(deletion) &&
+           (!borrowed_ids || borrowed_ids->contains(id) || repository.is_borrowing_segment(id));
+  };
+  auto& deletions = *due.mutable_deletions();
+  deletions.erase(std::remove_if(deletions.begin(), deletions.end(), is_postponed),
+                  deletions.end());
+}
+
 }  // namespace
 
 bool scrub_upload(Bucket& bucket, Repository& repository, const proto::Upload& upload,
@@ -170,7 +201,7 @@ bool release_uploads(const SegmentReplicator& replicator, Repository& repository
 
 size_t delete_scheduled_objects(Bucket& bucket, replication::ReplicatedLog& log,
                                 std::span<const RepositoryPointer> repositories,
-                                Milliseconds grace_period) {
+                                Milliseconds grace_period, BorrowQuery find_borrowed) {
   const replication::StatePtr state = log.get_state();
   std::vector<replication::RepositoryId> incomplete_ids;
   for (const RepositoryPointer& repository : repositories) {
@@ -179,9 +210,12 @@ size_t delete_scheduled_objects(Bucket& bucket, replication::ReplicatedLog& log,
     }
   }
   const uint64_t clock_ms = replication::get_retention_clock_ms(*state);
-  const replication::CompleteDeletions command{{replication::list_due_deletions(
+  replication::CompleteDeletions command{{replication::list_due_deletions(
       *state, clock_ms - std::min<uint64_t>(clock_ms, grace_period.count()), kMaxUploadsPerCommand,
       incomplete_ids)}};
+  for (const RepositoryPointer& repository : repositories) {
+    postpone_borrowed_objects(*state, *repository, find_borrowed, command.arguments);
+  }
   if (command.arguments.deletions().empty() || !check_sole_writer(bucket, log)) {
     return 0;
   }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "replication/model/offloaded_segments.h"
+#include "server/durability/borrower_poll.h"
 #include "server/durability/segment_replicator.h"
 #include "server/tier/bucket.h"
 
@@ -24,13 +25,18 @@ bool release_erased_uploads(replication::ReplicatedLog& log);
 // any.
 bool release_uploads(const SegmentReplicator& replicator, Repository& repository);
 
+// BorrowerPoll::find_borrowed_segments().
+using BorrowQuery =
+    absl::FunctionRef<BorrowedSegments(Repository&, std::span<const storage::SegmentId>)>;
+
 // Deletes some of the objects whose deletion was scheduled at least `grace_period` ago. Returns
 // their number. It postpones those of `repositories` of which this voter misses a segment: after a
-// recovery, the copies that replaced them may be lost. It deletes no inherited object, and nothing
-// unless check_sole_writer() holds.
+// recovery, the copies that replaced them may be lost. It postpones the object of a replaced
+// segment while this or another node borrows that segment, until kMaxBorrowDuration after the
+// replacement. It deletes no inherited object, and nothing unless check_sole_writer() holds.
 size_t delete_scheduled_objects(Bucket& bucket, replication::ReplicatedLog& log,
                                 std::span<const RepositoryPointer> repositories,
-                                Milliseconds grace_period);
+                                Milliseconds grace_period, BorrowQuery find_borrowed);
 
 // Schedules the deletion of this cluster's objects that nothing needs: those of failed uploads and
 // of erased repositories. It lists them all, and makes the uploads in progress fail. Returns the

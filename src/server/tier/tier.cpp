@@ -26,9 +26,7 @@ constexpr Milliseconds kMinListingInterval = 10s;
 constexpr Milliseconds kMaxListingInterval = 24h;
 constexpr size_t kMaxLoggedKeyCount = 1000;
 constexpr double kMaxScrubPauseDays = 10'000;  // The clock's range is not much longer.
-// No response is expected to outlast kMaxDeletionGracePeriod, so none reads a deleted object.
 constexpr Milliseconds kMinDeletionGracePeriod = 2s;
-constexpr Milliseconds kMaxDeletionGracePeriod = 24h;
 // A cloned cluster must see a writer token within its deletion grace period. Each token costs a log
 // entry and four requests.
 constexpr int kWriterTokensPerGracePeriod = 4;
@@ -40,7 +38,7 @@ constexpr Milliseconds kHistoryCheckTimeout = 2s;
 constexpr Milliseconds kHistoryCheckPollInterval = 5ms;
 
 Milliseconds get_deletion_grace_period(Milliseconds retention) {
-  return std::clamp(retention, kMinDeletionGracePeriod, kMaxDeletionGracePeriod);
+  return std::clamp<Milliseconds>(retention, kMinDeletionGracePeriod, kMaxBorrowDuration);
 }
 
 Milliseconds get_writer_token_interval(Milliseconds retention) {
@@ -68,11 +66,13 @@ TierAccess::TierAccess(const TierOptions& options, replication::ReplicatedLog& l
       evictor(bucket, disk, options.cache_bytes / 2, metrics) {}
 
 TierWorker::TierWorker(TierAccess& access, RepositoryRegistry& repositories,
-                       const SegmentReplicator& replicator, ScrubRate scrub_rate, Metrics& metrics)
+                       const SegmentReplicator& replicator, BorrowerPoll& borrowers,
+                       ScrubRate scrub_rate, Metrics& metrics)
     : access_(access),
       repositories_(repositories),
       replica_(repositories.get_replica()),
       replicator_(replicator),
+      borrowers_(borrowers),
       scrub_rate_(scrub_rate),
       deleted_count_(metrics.add_counter("weir_object_store_deleted_objects_total",
                                          "Objects that this node deleted from the object store")),
@@ -192,8 +192,12 @@ void TierWorker::remove_objects(const std::stop_token& stop_token) {
   }
   const Milliseconds retention = replica_.get_retention();
   const Milliseconds grace_period = get_deletion_grace_period(retention);
-  while (const size_t count = delete_scheduled_objects(
-             access_.bucket, replica_, repositories_.list_repositories(), grace_period)) {
+  const auto find_borrowed = [this](Repository& repository, auto ids) {
+    return borrowers_.find_borrowed_segments(repository, ids, Clock::now());
+  };
+  while (const size_t count =
+             delete_scheduled_objects(access_.bucket, replica_, repositories_.list_repositories(),
+                                      grace_period, find_borrowed)) {
     deleted_count_.Increment(static_cast<double>(count));
     if (stop_token.stop_requested()) {
       return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/durability/borrower_poll.h"
 #include "server/durability/segment_replicator.h"
 #include "server/repository/scrubber.h"
 #include "server/tier/recovery_monitor.h"
@@ -31,7 +32,8 @@ class TierWorker {
  public:
   // The references must outlive the worker. Stop the bucket before destroying it.
   TierWorker(TierAccess& access, RepositoryRegistry& repositories,
-             const SegmentReplicator& replicator, ScrubRate scrub_rate, Metrics& metrics);
+             const SegmentReplicator& replicator, BorrowerPoll& borrowers, ScrubRate scrub_rate,
+             Metrics& metrics);
 
   // Returns when the bucket has been searched once for a recovery of this cluster, or that has
   // failed, or at a short timeout.
@@ -57,6 +59,7 @@ class TierWorker {
   RepositoryRegistry& repositories_;
   replication::Replica& replica_;
   const SegmentReplicator& replicator_;
+  BorrowerPoll& borrowers_;
   const ScrubRate scrub_rate_;
   prometheus::Counter& deleted_count_;
   prometheus::Counter& scrubbed_bytes_;

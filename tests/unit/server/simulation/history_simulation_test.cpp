@@ -22,6 +22,11 @@ constexpr int kPhaseCount = 6;
 constexpr int kStepsPerPhase = 400;
 constexpr int kLostPushCount = 3;
 
+BorrowedSegments find_no_borrowed_segments(Repository& /*repository*/,
+                                           std::span<const storage::SegmentId> /*ids*/) {
+  return std::set<storage::SegmentId>();
+}
+
 void advance_clock(SharedLog& log) {
   const Milliseconds tick = replication::get_tick_interval(kRetention);
   log.append(replication::AdvanceRetentionClock{get_retention_clock_ms(*log.get_head()),
@@ -114,7 +119,8 @@ class HistorySimulation {
   }
 
   void delete_objects(Process& process) {
-    deleted_count_ += delete_scheduled_objects(cluster_.bucket, process.log, {}, Milliseconds(0));
+    deleted_count_ += delete_scheduled_objects(cluster_.bucket, process.log, {}, Milliseconds(0),
+                                               find_no_borrowed_segments);
   }
 
   void run_steps() {
@@ -188,7 +194,8 @@ class HistorySimulation {
       discard_unused_objects(cluster_.bucket, *clone_->log);
       advance_clock(clone_->shared_log);
       clone_->log->read_current_state();
-      delete_scheduled_objects(cluster_.bucket, *clone_->log, {}, Milliseconds(0));
+      delete_scheduled_objects(cluster_.bucket, *clone_->log, {}, Milliseconds(0),
+                               find_no_borrowed_segments);
       check_sole_writer(cluster_.bucket, *clone_->log);
     });
     run_steps();

@@ -145,8 +145,7 @@ void SegmentSimulation::start_tier_activity(Voter& voter) {
     coverage_.evicted_byte_count += used_bytes - std::min(used_bytes, voter.get_used_bytes());
   };
   const auto remove = [this](Process& process) {
-    coverage_.store_deletion_count +=
-        delete_scheduled_objects(cluster_.bucket, process.log, {&process.repository, 1}, 0ms);
+    coverage_.store_deletion_count += delete_objects(process);
   };
   const std::pair<std::string_view, Activity> activities[] = {
       {"upload", upload_segments},
@@ -265,6 +264,14 @@ void SegmentSimulation::reclaim_space(Process& process) {
   }
 }
 
+size_t SegmentSimulation::delete_objects(Process& process) {
+  const auto find_borrowed = [&](Repository& repository, auto ids) {
+    return process.borrowers.find_borrowed_segments(repository, ids, now_);
+  };
+  return delete_scheduled_objects(cluster_.bucket, process.log, {&process.repository, 1}, 0ms,
+                                  find_borrowed);
+}
+
 void SegmentSimulation::clean_files(Process& process) {
   process.cleaner.clean_repositories({&process.repository, 1}, now_);
 }
@@ -329,7 +336,7 @@ void SegmentSimulation::converge() {
       run_alone(cluster_.voters.front(), [this](Process& process) {
         upload_segments(process);
         discard_unused_objects(cluster_.bucket, process.log);
-        delete_scheduled_objects(cluster_.bucket, process.log, {&process.repository, 1}, 0ms);
+        delete_objects(process);
       });
     }
   }

@@ -51,6 +51,7 @@ class SegmentSimulation {
 
   void collect_garbage(Process& process);
   void reclaim_space(Process& process);
+  size_t delete_objects(Process& process);
   void clean_files(Process& process);
   void configure_tier(bool is_enabled, bool is_redundant);
   void advance_clock(Milliseconds duration);

@@ -216,7 +216,7 @@ Process::Process(SimulatedCluster& cluster, Voter& voter, replication::Sequence 
       receiver(incarnation, disk),
       replicator(receiver, network, metrics,
                  {Milliseconds(0), Milliseconds(0), [this] { log.poll(); }}),
-      cleaner(incarnation, network, disk, metrics),
+      cleaner(incarnation, borrowers, disk, metrics),
       repair(disk, metrics),
       pushes(replicator, disk,
              {.target_segment_bytes = kSegmentBytes,

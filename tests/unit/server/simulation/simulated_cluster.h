@@ -78,6 +78,7 @@ struct Process {
   Incarnation incarnation;
   SegmentReceiver receiver;
   SegmentReplicator replicator;
+  BorrowerPoll borrowers{network, disk};
   SegmentCleaner cleaner;
   SegmentRepair repair;
   PushService pushes;
