@@ -10,6 +10,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "bench/engine/floor/floor_streams.h"
 #include "bench/engine/generator/generate.h"
 #include "bench/engine/generator/plan.h"
 #include "bench/engine/loads/chunk_filler.h"
@@ -210,6 +211,18 @@ void add_read_chunks_command(CLI::App& app, Json& result) {
   command.add_option("--seed", options.seed);
 }
 
+void add_floor_streams_command(CLI::App& app, Json& result) {
+  auto options = std::make_shared<FloorStreamOptions>();
+  CLI::App& command =
+      *app.add_subcommand("floor-streams", "Write the files that weir-floor serves");
+  command.add_option("--source", options->source)->required()->check(CLI::ExistingDirectory);
+  command.add_option("--output", options->output_directory)->required();
+  command.add_option("--target", options->target)->required();
+  command.add_option("--bases", options->bases, "Commit ids, the newest first")->required();
+  add_count_option(command, "--stripes", options->stripe_count);
+  command.callback([options, &result] { result = write_floor_streams(*options); });
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -248,7 +261,7 @@ int run_main(int argument_count, char** arguments) {
   Json result;
   for (const auto add_command :
        {add_generate_command, add_storm_command, add_push_command, add_poll_command,
-        add_follow_command, add_fill_command, add_read_chunks_command}) {
+        add_follow_command, add_fill_command, add_read_chunks_command, add_floor_streams_command}) {
     add_command(app, result);
   }
   CLI11_PARSE(app, argument_count, arguments);

@@ -37,6 +37,7 @@ class Programs:
         """`settings` are Git's configuration, and `variables` are added to the environment."""
         self.git = git
         self.deadline: Optional[float] = None  # A Unix time at which commands are killed.
+        self.wrapper: list[Any] = []  # A program that runs each command, and its arguments.
         self.weir = get_binary_directory() / "weir"
         self.environment = make_environment({"GIT_CONFIG_PARAMETERS": ""} | variables)
         if Path(git).is_absolute():
@@ -46,11 +47,15 @@ class Programs:
         for index, (key, value) in enumerate(all_settings.items()):
             self.environment |= {f"GIT_CONFIG_KEY_{index}": key, f"GIT_CONFIG_VALUE_{index}": value}
 
-    def run(self, *command: Any, stdin: bytes = b"", **variables: str) -> bytes:
-        environment = self.environment | variables
+    def wrap_command(self, *command: Any) -> tuple[Any, ...]:
+        command = (*self.wrapper, *command)
         if self.deadline:
             seconds = max(self.deadline - time.time(), 0.001)
             command = ("timeout", "--signal=KILL", f"{seconds:.3f}", *command)
+        return command
+
+    def run(self, *command: Any, stdin: bytes = b"", **variables: str) -> bytes:
+        command, environment = self.wrap_command(*command), self.environment | variables
         result = subprocess.run(command, input=stdin, env=environment, capture_output=True)
         if result.returncode != 0:
             output = (result.stderr + result.stdout[-2000:]).decode(errors="replace")

@@ -29,6 +29,8 @@ class Results:
     def __init__(self) -> None:
         # The value in each run, by case and metric and then by side.
         self.values: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(dict)
+        # The side that the others are compared with.
+        self.reference_side = PEER_SIDE
 
     def add_sample(self, case: str, side: str, metrics: Metrics) -> None:
         print(json.dumps({"case": case, "side": side, **metrics}), flush=True)
@@ -37,11 +39,13 @@ class Results:
 
     def format_table(self) -> str:
         """Returns medians and ranges in Markdown. A ratio is of two samples of the same run."""
-        lines = []
+        lines, is_peer = [], self.reference_side == PEER_SIDE
         for (case, metric), sides in self.values.items():
             for side, values in sides.items():
-                pairs = zip(sides.get(PEER_SIDE, []) if side != PEER_SIDE else [], values)
-                ratios = format_values([peer / value for peer, value in pairs if value > 0])
+                references = sides.get(self.reference_side, []) * (side != self.reference_side)
+                pairs = zip(references, values) if is_peer else zip(values, references)
+                ratios = format_values([first / second for first, second in pairs if second > 0])
                 lines.append(f"| {case} | {metric} | {side} | {format_values(values)} | {ratios} |")
-        header = ["| Case | Metric | Side | Median (range) | Peer / side |", "|---" * 5 + "|"]
+        ratio_name = "Peer / side" if is_peer else f"Side / {self.reference_side}"
+        header = [f"| Case | Metric | Side | Median (range) | {ratio_name} |", "|---" * 5 + "|"]
         return "\n".join(header + lines) if lines else ""

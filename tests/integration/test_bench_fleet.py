@@ -2,16 +2,21 @@
 
 import json
 import shutil
+from collections import Counter
 
 import pytest
 
+from commands.fleet.floor import assign_parents
+from commands.fleet.usage import interpolate_usage
 from support.programs import PROJECT_ROOT, run_command
+
+# In a network namespace of its own, fixed ports are free.
+FLEET_COMMAND = ["unshare", "-r", "--net", "sh", "-c", 'ip link set lo up && "$@"', "-"]
+FLEET_COMMAND += [PROJECT_ROOT / "bench" / "run", "fleet", "--git=git"]
 
 
 def run_fleet(tmp_path, *options, source="--generator=--preset small", plan_options=()):
-    # In a network namespace of its own, fixed ports are free.
-    command = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && "$@"', "-"]
-    command += [PROJECT_ROOT / "bench" / "run", "fleet", "--git=git", "--plan", tmp_path / "plan"]
+    command = [*FLEET_COMMAND, "--plan", tmp_path / "plan"]
     run_command([*command, "plan", "--servers=127.0.0.1:7443", source, *plan_options])
 
     command += ["local", "--runs=1", "--load-seconds=1", "--topic-seconds=1", *options]
@@ -25,6 +30,58 @@ def test_fleet_verifies_every_agent_on_both_sides(tmp_path):
     outcomes = [(sample["side"], sample["agents"], sample["failures"]) for sample in samples]
     assert outcomes == [("weir", 2, 0), ("peer", 2, 0)], log
     assert all(sample["push_to_tree_p99_seconds"] > 0 for sample in samples)
+
+
+def test_the_floor_relays_the_merge_to_agents_with_different_bases(tmp_path):
+    # The history has renames and deletions, and the large file has several segments.
+    source = "--generator=--preset small --large-file 1MiB"
+    options = ["--against=floor", "--agents=7", "--stripes=2", "--force", "--copy-clones"]
+    samples, log = run_fleet(tmp_path, *options, source=source)
+
+    outcomes = [(sample["side"], sample["agents"], sample["failures"]) for sample in samples]
+    assert outcomes == [("weir", 7, 0), ("floor", 7, 0)], log
+    rows = [line.strip("| ").split(" | ") for line in log.splitlines()]
+    index = next(index for index, row in enumerate(rows) if "Limit" in row)
+    weir_time = dict(zip(rows[index], rows[index + 2]))
+    assert float(weir_time["Limit"]) == pytest.approx(samples[1]["tree_p99_seconds"], rel=0.01)
+    for title in ("`files`", "Disk wait", "Calibration, ms", "Ref read", "Memory, MB"):
+        assert any(title in row for row in rows), log
+
+
+def test_one_agent_is_measured_beside_the_floor(git, tmp_path):
+    source = git.init(tmp_path / "source")
+    source.commit_files({"shrinks": "a" * 600_000, "grows": "b", "empty": "c", "old/file": "d"})
+    source.run("rm", "old/file")
+    source.commit_files({"shrinks": "a" * 300_000, "grows": "b" * 600_000, "empty": "", "a/b": ""})
+
+    options = [f"--source={source.path}", "--runs=1", "--work-dir", tmp_path / "work"]
+    result = run_command([*FLEET_COMMAND, "one-agent", *options])
+
+    samples = [json.loads(line) for line in result.stdout.splitlines()]
+    assert [(s["side"], s["failures"]) for s in samples] == [("weir", 0), ("floor", 0)], result
+    assert all(sample["process_peak_resident_bytes"] > 1e6 for sample in samples)
+
+
+@pytest.mark.parametrize("agent_count", [1, 3, 7, 200])
+@pytest.mark.parametrize("servers", [["a"], ["a", "b", "c"]])
+def test_each_agent_of_the_floor_sends_at_most_one_copy(agent_count, servers):
+    parents = assign_parents(list(range(agent_count)), servers, 4)
+
+    for stripe in range(4):
+        child_counts = Counter(row[stripe] for row in parents)
+        assert sum(child_counts.pop(server, 0) for server in servers) <= 3
+        assert all(agent % 4 == stripe and count <= 4 for agent, count in child_counts.items())
+        reached = servers
+        for _ in range(5):
+            reached = servers + [i for i, row in enumerate(parents) if row[stripe] in reached]
+        assert len(reached) == len(servers) + agent_count
+
+
+@pytest.mark.parametrize("seconds, expected_bytes", [(0, 0), (0.5, 5), (2, 30), (9, 50)])
+def test_usage_is_interpolated_between_samples(seconds, expected_bytes):
+    timeline = {"elapsed_seconds": [0, 1, 3], "sent_bytes": [0, 10, 50]}
+
+    assert interpolate_usage(timeline, seconds)["sent_bytes"] == expected_bytes
 
 
 def test_fleet_runs_the_script_of_shallow_agents_on_a_large_plan(tmp_path):

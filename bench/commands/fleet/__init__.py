@@ -6,24 +6,39 @@ and the rest are agents. The machines talk to each other only through the reposi
 reads their outputs.
 `advance` leads from one storm to the next, with another merge and without new clones.
 `watch` simulates the developers, on one more machine.
-`local` does all of that on this machine.
+`local` does all of that on this machine, and `one-agent` compares one agent there with the floor.
 """
 
 import argparse
 import dataclasses
 import json
 import os
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from commands.fleet.agents import AgentMachine
+from commands.fleet.agent_machine import AgentMachine
 from commands.fleet.developers import DeveloperMachine
 from commands.fleet.faults import FAULTS
+from commands.fleet.floor import FloorAgentMachine, FloorServerMachine
+from commands.fleet.machine import TIMEOUT_SECONDS, Machine
 from commands.fleet.observer import ObserverMachine
 from commands.fleet.plan import Plan, Scenario, create_plan
-from commands.fleet.report import add_run_results
+from commands.fleet.report import add_run_results, read_runs, summarize_run
 from commands.fleet.server import ServerMachine
-from harness.context import Context
+from commands.fleet.time_tables import format_time_tables
+from harness.context import Context, parse_count
+
+AGENT_CORE_COUNT = 2
+ONE_AGENT_METRICS = ("failures", "tree_p50", "process_", "sync_")
+
+
+def select_machine_type(side: str, index_after_servers: int) -> type[Machine]:
+    if index_after_servers < 0:
+        return FloorServerMachine if side == "floor" else ServerMachine
+    if index_after_servers == 0:
+        return Machine if side == "floor" else ObserverMachine
+    return FloorAgentMachine if side == "floor" else AgentMachine
 
 
 def run_step(context: Context, step: str, machine_index: int, side: str, label: str) -> None:
@@ -32,15 +47,19 @@ def run_step(context: Context, step: str, machine_index: int, side: str, label: 
     values = {field.name: getattr(options, field.name) for field in dataclasses.fields(Scenario)}
     scenario = dataclasses.replace(Scenario(**values), side=side)
     directory = (options.work_dir / f"machine-{machine_index}").resolve()
-    machine_types = [*[ServerMachine] * len(plan.servers), ObserverMachine, AgentMachine]
-    machine_type = machine_types[min(machine_index, len(machine_types) - 1)]
-    machine_type = DeveloperMachine if step == "watch" else machine_type
+    directory = directory / "floor" if side == "floor" else directory
+    machine_type = select_machine_type(side, machine_index - len(plan.servers))
+    if step == "watch":
+        machine_type = DeveloperMachine
     machine = machine_type(plan, scenario, machine_index, directory, context.programs.git)
     record = getattr(machine, f"run_{step}")()
     if record:
         options.output.mkdir(parents=True, exist_ok=True)
-        record |= {"label": label, "step": step, "side": options.name or side}
-        (options.output / f"{label}-{step}-{machine_index}.json").write_text(json.dumps(record))
+        name = options.name or side
+        record |= {"label": label, "step": step, "side": name, "target": plan.target}
+        record |= {"machine": machine_index, "is_floor": side == "floor"}
+        path = options.output / f"{label}-{name}-{step}-{machine_index}.json"
+        path.write_text(json.dumps(record))
 
 
 def run_locally(context: Context) -> None:
@@ -51,7 +70,7 @@ def run_locally(context: Context) -> None:
         with ThreadPoolExecutor(len(machines)) as pool:
             list(pool.map(lambda index: run_step(context, step, index, side, label), machines))
 
-    for index, side in enumerate([options.side, "peer"] * options.runs):
+    for index, side in enumerate([options.side, options.against] * options.runs):
         try:
             run_everywhere("prepare", side, f"{index:02}")
             run_everywhere("storm", side, f"{index:02}")
@@ -59,16 +78,36 @@ def run_locally(context: Context) -> None:
             run_everywhere("stop", side, "")
 
 
+def compare_one_agent(context: Context) -> None:
+    """Reports only what does not depend on this machine's other work."""
+    options = context.options
+    options.work_dir.mkdir(parents=True, exist_ok=True)
+    with context.make_work_directory() as directory:
+        cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-AGENT_CORE_COUNT:]))
+        options.agent_cores = options.agent_cores or cores
+        options.work_dir, options.plan = directory, directory / "plan"
+        options.output = directory / "output"
+        options.against, options.agent_machines, options.topic_seconds = "floor", 1, 1
+        options.load_seconds = TIMEOUT_SECONDS
+        create_plan(context)
+        run_locally(context)
+        context.results.reference_side = "floor"
+        for (_, _, side), records in read_runs(options.output).items():
+            metrics = summarize_run(records)
+            names = [name for name in metrics if name.startswith(ONE_AGENT_METRICS)]
+            context.results.add_sample("one agent", side, {name: metrics[name] for name in names})
+
+
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     steps = ["plan", "prepare", "storm", "advance", "clone", "watch", "stop", "serve"]
-    steps += ["report", "local"]
+    steps += ["report", "local", "one-agent"]
     parser.add_argument("step", choices=steps)
     parser.add_argument("--plan", type=Path, help="the directory that `plan` creates")
     parser.add_argument("--output", type=Path, default=Path("."), help="the machines' records")
     group = parser.add_argument_group("options of `plan`")
-    group.add_argument("--servers", nargs="+", metavar="HOST:PORT", help="each takes 3 ports")
+    group.add_argument("--servers", nargs="+", default=["127.0.0.1:7443"], help="4 ports each")
     group.add_argument("--edges", type=int, default=0, help="how many of the last are edges")
-    group.add_argument("--generator", default="--preset storm", help="for bench/run generate")
+    group.add_argument("--generator", default="--preset full --seed 5201", help="for `generate`")
     group.add_argument("--source", help="a repository that every server and the observer can clone")
     group.add_argument("--merges", type=int, default=1, help="one for each storm")
     group.add_argument("--bases", type=int, default=300, help="commits before each merge")
@@ -79,7 +118,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument("--agent-machines", type=int, default=0, help="to wait for; 0 uses timers")
     group.add_argument("--label", default="0", help="names the run; runs are sorted by it")
     group.add_argument("--name", help="names the side in the report")
-    group.add_argument("--side", choices=["weir", "peer"], default="weir")
+    group.add_argument("--side", choices=["weir", "peer", "floor"], default="weir")
+    group.add_argument("--against", choices=["peer", "floor"], default="peer", help="of `local`")
+    group.add_argument("--site", metavar="CIDR", help="declares a site whose hosts are peers")
+    group.add_argument("--agent-workspaces", action="store_true", help="weir clone --agent")
+    group.add_argument("--copy-clones", action="store_true", help="`prepare` clones only once")
+    group.add_argument("--agent-cores", help="binds each timed command, and measures its process")
+    group.add_argument("--stripes", type=parse_count, default=4, help="of side floor")
+    group.add_argument("--floor-option", action="append", default=[], help="for weir-floor sync")
     group.add_argument("--client", choices=["weir", "git"], default="weir", help="of side weir")
     group.add_argument("--topic-seconds", type=float, default=10, help="from the branch's push")
     group.add_argument("--follow", action="store_true", help="agents fetch the branches ahead")
@@ -112,7 +158,11 @@ def run_benchmark(context: Context) -> None:
         create_plan(context)
     elif options.step == "local":
         run_locally(context)
+    elif options.step == "one-agent":
+        compare_one_agent(context)
     elif options.step != "report":
         run_step(context, options.step, options.machine, options.side, options.label)
     if options.step in ("report", "local"):
-        add_run_results(options.output, context.results)
+        runs = read_runs(options.output)
+        add_run_results(runs, context.results)
+        print(format_time_tables(runs), file=sys.stderr)

@@ -2,7 +2,6 @@
 
 import hashlib
 import http.client
-import os
 import re
 import ssl
 import time
@@ -17,35 +16,10 @@ from support.programs import find_program
 POLL_INTERVAL_SECONDS = 0.05
 RETRY_INTERVAL_SECONDS = 1
 TIMEOUT_SECONDS = 1800
-SECTOR_BYTES = 512
 EMPTY_PACK = b"PACK\0\0\0\2\0\0\0\0"
 
 Connection = http.client.HTTPSConnection
 Record = dict[str, Any]
-
-
-def read_usage() -> dict[str, float]:
-    """Returns this machine's totals, so that daemons and the kernel's writeback count too."""
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:8]]
-    user, nice, system, _idle, _iowait, interrupt, soft_interrupt = ticks
-    disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat")]
-    rows = [row.split() for row in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    # A tunnel's bytes are on two interfaces, so only the busiest counts.
-    links = [row for row in rows if row[0] != "lo:"] or rows
-    busy_ticks = user + nice + system + interrupt + soft_interrupt
-    lines = Path("/proc/net/snmp").read_text().splitlines()
-    tcp_names, tcp_values = (line.split() for line in lines if line.startswith("Tcp:"))
-    return {
-        "accepted_connections": int(tcp_values[tcp_names.index("PassiveOpens")]),
-        "cpu_seconds": busy_ticks / os.sysconf("SC_CLK_TCK"),
-        "written_bytes": SECTOR_BYTES * max(int(disk[6]) for disk in disks),
-        "received_bytes": max(int(link[1]) for link in links),
-        "sent_bytes": max(int(link[9]) for link in links),
-    }
-
-
-def read_usage_since(start: dict[str, float]) -> dict[str, float]:
-    return {name: value - start[name] for name, value in read_usage().items()}
 
 
 class Machine:
@@ -59,6 +33,13 @@ class Machine:
         self.git = git
         self.is_peer = scenario.side == "peer"
         self.token_file = directory / "token"
+
+    def run_prepare(self) -> None:
+        """Leads to the first storm."""
+
+    def run_storm(self) -> Optional[Record]:
+        """The observer of the side `floor` has no part."""
+        return None
 
     def run_stop(self) -> None:
         """Ends what `prepare` has started."""
@@ -90,7 +71,7 @@ class Machine:
 
     def make_programs(self, settings: dict[str, str] = {}, **variables: str) -> Programs:
         variables["GIT_SSL_CAINFO"] = str(self.plan.get_ca_file(self.scenario.side))
-        if not self.is_peer:
+        if self.scenario.side == "weir":
             variables["WEIR_TOKEN"] = self.token_file.read_text()
         return Programs(self.git, settings, **variables)
 

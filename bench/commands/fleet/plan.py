@@ -54,6 +54,12 @@ class Scenario:
     base_step: int = 1
     timeout: Optional[float] = None
     watchers: int = 0
+    site: Optional[str] = None
+    agent_workspaces: bool = False
+    copy_clones: bool = False
+    agent_cores: Optional[str] = None
+    stripes: int = 4
+    floor_option: list[str] = dataclasses.field(default_factory=list)
 
 
 def parse_files(listing: bytes) -> list[ExpectedFile]:

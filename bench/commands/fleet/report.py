@@ -10,6 +10,12 @@ from typing import Iterable
 from commands.fleet.machine import Record
 from harness.results import Results, compute_percentile
 
+# The records of all machines, by label, step and side.
+Runs = dict[tuple[str, str, str], list[Record]]
+AGENT_USAGE_NAMES = ["cpu_seconds", "peak_anonymous_bytes", "read_bytes", "written_bytes"]
+AGENT_USAGE_NAMES += ["write_requests", "received_bytes", "sent_bytes"]
+AGENT_USAGE_NAMES += ["opened_connections", "accepted_connections"]
+
 
 def select_durations(samples: list[list[float]], start_time: float, end_time: float) -> list[float]:
     """Returns those of the operations that overlap the period. A failure's duration is infinite."""
@@ -20,24 +26,26 @@ def select_durations(samples: list[list[float]], start_time: float, end_time: fl
     ]
 
 
-def summarize_work_ahead(
+def summarize_agent_means(
     machines: list[Record], servers: list[Record], agents: list[Record]
 ) -> dict[str, float]:
-    """Returns, for each agent, what was spent before the merge and what its sync still received."""
+    """Returns, for each agent, what was spent before the merge and what its sync itself spent."""
     metrics = {}
 
     def add_means(prefix: str, usages: list[Record], names: Iterable[str]) -> None:
         for name in names if usages else ():
-            metrics[f"{prefix}_{name}"] = sum(usage[name] for usage in usages) / len(agents)
+            metrics[f"{prefix}_{name}"] = sum(item.get(name, 0) for item in usages) / len(agents)
 
     byte_names = ("received_bytes", "peer_received_bytes")
     transfers = [agent["report"]["transfer"] for agent in agents if agent["report"]]
     add_means("sync", transfers, ("requests", *byte_names))
+    usages = [agent["process_usage"] for agent in agents if "process_usage" in agent]
+    add_means("process", usages, usages[0] if usages else ())
     usages = [usage for machine in machines for usage in machine.get("follower_usages", [])]
     add_means("follower", usages, ("cpu_seconds", *byte_names))
     usages = [machine["ahead_usage"] for machine in machines if "ahead_usage" in machine]
     add_means("ahead_agent", usages, ("cpu_seconds", "received_bytes", "written_bytes"))
-    usages = [server["ahead_usage"] for server in servers]
+    usages = [server["ahead_usage"] for server in servers if "ahead_usage" in server]
     add_means("ahead_server", usages, ("cpu_seconds", "sent_bytes"))
     return metrics
 
@@ -74,7 +82,7 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
     for record in (record for record in records if "disconnection_times" in record):
         times = record["disconnection_times"]
         metrics["watcher_disconnections"] = sum(start_time <= time < end_time for time in times)
-    for name in ("cpu_seconds", "written_bytes", "received_bytes", "accepted_connections"):
+    for name in AGENT_USAGE_NAMES:
         metrics[f"agent_{name}"] = sum(host["agent_usage"][name] for host in machines) / len(agents)
     for name in ("cpu_seconds", "sent_bytes", "accepted_connections") if servers else ():
         total = sum(server["server_usage"][name] for server in servers)
@@ -82,18 +90,22 @@ def summarize_run(records: list[Record]) -> dict[str, float]:
     if servers:
         sent_bytes = [server["server_usage"]["sent_bytes"] for server in servers]
         metrics["busiest_server_share"] = max(sent_bytes) / max(1, sum(sent_bytes))
-    return metrics | summarize_work_ahead(machines, servers, verified)
+    return metrics | summarize_agent_means(machines, servers, verified)
 
 
-def add_run_results(directory: Path, results: Results) -> None:
+def read_runs(directory: Path) -> Runs:
     runs, developer_records = defaultdict(list), []
-    for path in directory.rglob("*-*-*.json"):
+    for path in sorted(directory.rglob("*-*-*.json")):
         record = json.loads(path.read_text())
         if record["step"] == "watch":  # It spans several runs.
             developer_records.append(record)
         else:
             runs[record["label"], record["step"], record["side"]].append(record)
-    for (label, step, side), records in sorted(runs.items()):
+    return {key: records + developer_records for key, records in sorted(runs.items())}
+
+
+def add_run_results(runs: Runs, results: Results) -> None:
+    for (label, step, side), records in runs.items():
         # Runs whose labels differ only in their last digits are of one case.
         case = f"{step} {label.rstrip('0123456789')}".rstrip(" -")
-        results.add_sample(case, side, summarize_run(records + developer_records))
+        results.add_sample(case, side, summarize_run(records))

@@ -12,8 +12,8 @@ from typing import Any
 
 from commands.fleet.faults import pause_processes
 from commands.fleet.machine import POLL_INTERVAL_SECONDS, TIMEOUT_SECONDS, Record, SourceMachine
-from commands.fleet.machine import read_usage, read_usage_since
 from commands.fleet.plan import BRANCH
+from commands.fleet.usage import UsageSampler, read_usage, read_usage_since
 from harness.git_peer import GitPeer, prepare_repository
 from harness.programs import Programs
 from harness.servers import REPOSITORY_NAME
@@ -23,6 +23,7 @@ from support.waiting import wait_until
 
 # The agents have started to poll by then.
 MERGE_DELAY_SECONDS = 4
+SITE_NAME = "farm"
 
 
 class ServerMachine(SourceMachine):
@@ -37,21 +38,37 @@ class ServerMachine(SourceMachine):
             self.start_weir()
         self.create_token()
         if self.index == 0 and not self.is_peer:
-            programs = self.make_programs()
-            command = [programs.weir, "admin", "--url", f"https://{self.plan.servers[0]}", "repo"]
-            programs.run(*command, "create", REPOSITORY_NAME, "--default-branch", BRANCH)
+            self.run_admin_command("repo", "create", REPOSITORY_NAME, "--default-branch", BRANCH)
+            self.update_site()
             if self.plan.is_large and not self.plan.source:
                 command = [find_program("weir-bench"), "generate", *self.plan.generator]
                 command += ["--url", f"https://{self.plan.servers[0]}", "--repo", REPOSITORY_NAME]
-                programs.run(*command, "--before-merge")
+                self.make_programs().run(*command, "--before-merge")
             self.push_commit(self.index, self.plan.bases[0], BRANCH)
         self.wait_for_branch(self.index, self.plan.bases[0], POLL_INTERVAL_SECONDS)
 
     def run_advance(self) -> None:
         """Moves the branch from the last storm's merge to just before this one's."""
+        if self.index == 0 and not self.is_peer:
+            self.update_site()
         if self.is_peer or self.index == 0:
             self.push_commit(self.index, self.plan.bases[0], BRANCH)
         self.wait_for_branch(self.index, self.plan.bases[0], POLL_INTERVAL_SECONDS)
+
+    def run_admin_command(self, *arguments: str) -> None:
+        url = f"https://{self.plan.servers[0]}"
+        self.make_programs().run_weir(self.directory, "admin", "--url", url, *arguments)
+
+    def update_site(self) -> None:
+        """Storms with and without --site can follow each other on one cluster."""
+        marker = self.directory / "server" / "has-site"
+        if self.scenario.site and not marker.exists():
+            options = ["--network", self.scenario.site, "--peers"]
+            self.run_admin_command("site", "add", SITE_NAME, *options)
+            marker.touch()
+        elif marker.exists() and not self.scenario.site:
+            self.run_admin_command("site", "remove", SITE_NAME)
+            marker.unlink()
 
     def start_process(self, *command: Any) -> None:
         with open(self.directory / "server.log", "wb") as log:
@@ -114,9 +131,9 @@ class ServerMachine(SourceMachine):
             self.push_commit(self.index, self.plan.target, BRANCH)
         self.wait_for_branch(self.index, self.plan.target, POLL_INTERVAL_SECONDS)
         push_seconds = time.time() - push_start_time
-        start_usage = read_usage()
         group = -int((self.directory / "pid").read_text())
-        with pause_processes([group] * (self.index == self.scenario.fault_server), self.scenario):
+        paused_groups = [group] * (self.index == self.scenario.fault_server)
+        with UsageSampler() as sampler, pause_processes(paused_groups, self.scenario):
             self.wait_for_stage("synced", time.time() + self.scenario.load_seconds)
         return {
             "is_pusher": self.index == 0,
@@ -124,5 +141,6 @@ class ServerMachine(SourceMachine):
             "push_start_time": push_start_time,
             "merge_push_seconds": push_seconds,
             "ahead_usage": ahead_usage,
-            "server_usage": read_usage_since(start_usage),
+            "server_usage": sampler.get_total(),
+            "timeline": sampler.get_timeline(),
         }

@@ -3,7 +3,8 @@
 import os
 import shutil
 
-from commands.fleet.agents import Agent, AgentMachine
+from commands.fleet.agent import Agent
+from commands.fleet.agent_machine import AgentMachine
 from commands.fleet.machine import Record
 from commands.full_size.deployment import make_machine_arguments
 from commands.full_size.history import History

@@ -3,8 +3,9 @@
 import subprocess
 import time
 
-from commands.fleet.machine import Record, read_usage, read_usage_since
+from commands.fleet.machine import Record
 from commands.fleet.server import ServerMachine
+from commands.fleet.usage import read_usage, read_usage_since
 from commands.full_size.deployment import TIER, Deployment, is_fully_stored, make_machine_arguments
 from commands.full_size.store import ACCESS_KEY, BUCKET
 from harness.context import Context

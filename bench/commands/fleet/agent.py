@@ -1,28 +1,22 @@
-"""An agent machine of the fleet: workspaces that follow the branch, each with its own store."""
+"""One agent of the fleet: a workspace with a host store of its own, and its verification."""
 
 import contextlib
 import hashlib
 import json
-import multiprocessing
 import os
 import random
-import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Callable, Optional
+from typing import Any, Optional
 
-from commands.fleet.faults import pause_processes, start_daemon
-from commands.fleet.machine import POLL_INTERVAL_SECONDS, RETRY_INTERVAL_SECONDS, Machine, Record
-from commands.fleet.machine import TIMEOUT_SECONDS, read_usage, read_usage_since
+from commands.fleet.machine import Machine, Record
 from commands.fleet.plan import BRANCH, ExpectedFile, list_cone_files
+from commands.fleet.usage import SECTOR_BYTES
 from harness.programs import BenchmarkError, check_equal
 
 SYMLINK_MODE = "120000"
 GITLINK_MODE = "160000"
 JOB_THREAD_COUNT = 8
-CLONES_PER_CORE = 2
-VERIFYING_PROCESS_COUNT = 8  # Most of their time is the wait for files that have left the cache.
-START_INTERVAL_SECONDS = 0.2  # The clones of all machines start within it.
 FOLLOWED_PATTERNS = ("HEAD", "topic/*")
 # What a tuned agent adds to harness.programs.GIT_SETTINGS.
 GIT_AGENT_SETTINGS = {"index.version": "4", "index.skipHash": "true"}
@@ -66,6 +60,7 @@ class Agent:
         self.url = machine.get_url(machine.index % len(self.plan.servers))
         self.home = machine.directory / "agents" / str(index)
         self.workspace = self.home / "workspace"
+        self.process_usage_file = self.home / "process-usage"
         settings = WEIR_AGENT_SETTINGS | dict(text.split("=", 1) for text in self.scenario.config)
         self.programs = machine.make_programs(
             {**GIT_AGENT_SETTINGS, **machine.get_token_setting()} if self.uses_git else settings,
@@ -79,6 +74,7 @@ class Agent:
         self.home.mkdir(mode=0o700, parents=True)
         options = [f"--depth={self.scenario.depth}"] if self.scenario.depth else []
         if not self.uses_git:
+            options += ["--agent"] if self.scenario.agent_workspaces else []
             options += ["--profile", self.profile] if self.profile else []
             options += ["--no-flush"] if self.scenario.no_flush else []
             options += ["--filter", self.scenario.filter] if self.scenario.filter else []
@@ -104,6 +100,10 @@ class Agent:
             self.programs.run_git(self.workspace, *command, *self.plan.profiles[self.profile])
         self.programs.run_git(self.workspace, "checkout", revision)
 
+    def copy_workspace(self, original: "Agent") -> None:
+        self.home.mkdir(mode=0o700, parents=True)
+        self.programs.run("cp", "-a", original.workspace, self.workspace)
+
     def create_empty_repository(self) -> None:
         self.programs.run(self.programs.git, "init", "--template=", self.workspace)
         command = ["remote", "add", "--no-tags", "-t", BRANCH, "origin", self.url]
@@ -128,6 +128,28 @@ class Agent:
         else:
             options = ["--force", "--no-flush"] if self.scenario.no_flush else []
             self.report = self.query_weir("sync", *options, revision)
+
+    def get_measuring_wrapper(self) -> list[Any]:
+        """GNU time reports the peak memory, since wait4() here would count this process's."""
+        if not self.scenario.agent_cores:
+            return []
+        measurement = ["time", "-qa", "-o", self.process_usage_file, "-f", "%U %S %O %M"]
+        return ["taskset", "--cpu-list", self.scenario.agent_cores, *measurement]
+
+    def finish_sync(self) -> Record:
+        """Runs when all agents have synced. Returns what get_measuring_wrapper() has measured."""
+        if not (self.process_usage_file.exists() and self.process_usage_file.read_text()):
+            return {}
+        rows = [map(float, row.split()) for row in self.process_usage_file.read_text().splitlines()]
+        self.process_usage_file.unlink()
+        user_seconds, system_seconds, written_sectors, resident_kibibytes = zip(*rows)
+        usage = {
+            "cpu_seconds": sum(user_seconds + system_seconds),
+            "user_cpu_seconds": sum(user_seconds),
+            "written_bytes": SECTOR_BYTES * sum(written_sectors),
+            "peak_resident_bytes": 1024 * max(resident_kibibytes),
+        }
+        return {"process_usage": usage}
 
     def fetch_commit(self, commit: str, options: list[str]) -> None:
         """Git offers only refs as haves, so without one the next fetch would get every tree."""
@@ -233,10 +255,12 @@ class Agent:
         self.run_earlier_job()
         path.write_bytes(self.programs.run_weir(self.workspace, "read-list"))
 
+    def read_head(self) -> str:
+        return self.programs.run_git(self.workspace, "rev-parse", "HEAD").decode().strip()
+
     def verify(self) -> None:
         """Checks HEAD, the set of paths and, unless that would download them, all contents."""
-        head = self.programs.run_git(self.workspace, "rev-parse", "HEAD").decode().strip()
-        check_equal("HEAD", head, self.plan.target)
+        check_equal("HEAD", self.read_head(), self.plan.target)
         paths: set[str] = set()
         for directory, subdirectories, names in os.walk(self.workspace):
             links = [name for name in subdirectories if os.path.islink(f"{directory}/{name}")]
@@ -254,129 +278,3 @@ class Agent:
         except (BenchmarkError, OSError) as error:
             return str(error)
         return None
-
-
-class AgentMachine(Machine):
-    def create_agents(self) -> list[Agent]:
-        return [Agent(self, index) for index in range(self.scenario.agents)]
-
-    def run_stop(self) -> None:
-        def remove_home(home: Path) -> None:
-            programs = self.make_programs({}, **make_home_variables(home))
-            # Real workspaces have no mount, and may have no daemon.
-            for arguments in (["unmount", "workspace"], ["daemon", "stop"]):
-                with contextlib.suppress(BenchmarkError):
-                    programs.run_weir(home, *arguments)
-            programs.run("rm", "-rf", home)
-
-        with ThreadPoolExecutor(CLONES_PER_CORE * len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(remove_home, list(self.directory.glob("agents/*"))))
-
-    def run_prepare(self) -> None:
-        self.run_stop()
-        # The servers of the last run are gone by then.
-        time.sleep(2 * RETRY_INTERVAL_SECONDS)
-        self.create_token()
-        self.wait_for_branch(self.index, self.plan.bases[0], RETRY_INTERVAL_SECONDS)
-        with ThreadPoolExecutor(CLONES_PER_CORE * len(os.sched_getaffinity(0))) as pool:
-            agents = self.create_agents()
-            seed = Agent(self, len(agents)).create_seed()
-            list(pool.map(lambda agent: agent.clone(agent.base, seed), agents))
-            list(pool.map(Agent.run_earlier_job, agents if self.scenario.earlier_job else []))
-        os.sync()
-
-    def run_advance(self) -> None:
-        """Moves the workspaces of the last storm to their bases before this one's merge."""
-        self.wait_for_branch(self.index, self.plan.bases[0], RETRY_INTERVAL_SECONDS)
-        with ThreadPoolExecutor(CLONES_PER_CORE * len(os.sched_getaffinity(0))) as pool:
-            list(pool.map(lambda agent: agent.sync(agent.base), self.create_agents()))
-        os.sync()
-
-    def stop_idle_daemons(self, agents: list[Agent]) -> list[Agent]:
-        """A daemon that served the clones would have ended before a real storm. A faulty
-        host's daemon is replaced in any case."""
-        idle_agents = [agent for agent in agents if agent.is_faulty or not agent.is_virtual]
-        for agent in idle_agents:
-            if any(agent.home.glob("cache/weir/**/pieces*")):
-                agent.programs.run_weir(agent.home, "daemon", "stop")
-        return idle_agents
-
-    def run_storm(self) -> Record:
-        agents = self.create_agents()
-        for agent in agents if self.scenario.read_percent else []:
-            agent.plan_job()
-        daemon_ids = [
-            start_daemon(agent.programs, agent.home, self.scenario)
-            for agent in self.stop_idle_daemons(agents)
-            if agent.is_faulty
-        ]
-        followers = [agent for agent in agents if self.scenario.follow and not agent.uses_git]
-        start_usage = read_usage()
-        for agent in followers:
-            agent.start_following()
-        self.announce_stage("ready")
-        target = self.plan.target
-        self.wait_for_branch(self.index, target, POLL_INTERVAL_SECONDS)
-        ahead_usage = read_usage_since(start_usage)
-        with pause_processes(daemon_ids, self.scenario):
-            record = self.measure_agents(agents, lambda agent: agent.sync(target), "synced")
-        follower_usages = [agent.stop_following() for agent in followers]
-        return record | {"ahead_usage": ahead_usage, "follower_usages": follower_usages}
-
-    def run_clone(self) -> Record:
-        self.create_token()
-        self.run_stop()
-        agents = self.create_agents()
-        for index, (agent, earlier_agent) in enumerate(zip(agents, self.create_agents())):
-            if self.scenario.earlier_job and agent.is_virtual:
-                agent.read_list = self.directory / f"{index}.reads"
-                earlier_agent.record_read_list(agent.read_list)
-        self.run_stop()
-        os.sync()
-        for agent in agents if self.scenario.read_percent else []:
-            agent.plan_job()
-        # The machines need different times to get here. Without a count they start at a round time.
-        period_seconds = self.scenario.load_seconds
-        timeout = TIMEOUT_SECONDS if self.scenario.agent_machines else -time.time() % period_seconds
-        self.announce_stage("empty")
-        self.wait_for_stage("empty", time.time() + timeout, START_INTERVAL_SECONDS)
-        revision = self.plan.target if self.scenario.force else BRANCH
-        return self.measure_agents(agents, lambda agent: agent.clone(revision))
-
-    def measure_agents(
-        self, agents: list[Agent], update: Callable[[Agent], None], stage: str = "cloned"
-    ) -> Record:
-        start_time, start_usage = time.time(), read_usage()
-
-        def measure_agent(agent: Agent) -> Record:
-            timeout = self.scenario.timeout
-            agent.programs.deadline = start_time + timeout if timeout else None
-            try:
-                update(agent)
-                record: Record = {"tree_seconds": time.time() - start_time, "report": agent.report}
-                record["is_paused"] = agent.is_faulty and self.scenario.fault == "pause"
-                agent.run_job()
-                return record | {"job_seconds": time.time() - start_time}
-            except (BenchmarkError, OSError) as error:
-                is_timeout = bool(timeout and time.time() >= start_time + timeout)
-                return {"failure": str(error), "is_timeout": is_timeout}
-            finally:
-                agent.programs.deadline = None
-
-        with ThreadPoolExecutor(len(agents)) as pool:
-            records = list(pool.map(measure_agent, agents))
-        usage = read_usage_since(start_usage)
-        # Verification would take the cores from peers that this machine still serves.
-        self.announce_stage(stage)
-        self.wait_for_stage(stage, start_time + self.scenario.load_seconds)
-        context = multiprocessing.get_context("spawn")
-        with ProcessPoolExecutor(VERIFYING_PROCESS_COUNT, context) as processes:
-            futures = [
-                (record, processes.submit(agent.find_failure))
-                for agent, record in zip(agents, records)
-                if "failure" not in record
-            ]
-        for record, future in futures:
-            if failure := future.result():
-                record["failure"] = failure
-        return {"start_time": start_time, "agents": records, "agent_usage": usage}
