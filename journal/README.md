@@ -58,6 +58,8 @@ later one supersedes says so at its top.
 - [Who is served first in a storm](storm-order.md)
 - [The storm of 3,000 agents, against its targets](storm-3000.md)
 - [The studio's storm and 3,000 fresh clones](studio-storm.md)
+- [Where the full storm's time goes](storm-table.md)
+- [A floor for the storm](storm-floor.md)
 - [Trees as edits](tree-edits.md)
 - [Short deltas in groups](delta-groups.md)
 - [Tree slices](tree-slices.md)

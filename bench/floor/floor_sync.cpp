@@ -77,6 +77,7 @@ class FloorSync {
 
   void run_threads() {
     std::vector<std::jthread> relay_threads;
+    relay_threads.reserve(queues_.size());
     for (size_t child = 0; child < options_.child_count; ++child) {
       relay_threads.push_back(start_thread([=, this](auto) { serve_child(queues_[child]); }));
     }

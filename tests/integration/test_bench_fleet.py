@@ -12,7 +12,7 @@ from support.programs import PROJECT_ROOT, run_command
 
 # In a network namespace of its own, fixed ports are free.
 FLEET_COMMAND = ["unshare", "-r", "--net", "sh", "-c", 'ip link set lo up && "$@"', "-"]
-FLEET_COMMAND += [PROJECT_ROOT / "bench" / "run", "fleet", "--git=git"]
+FLEET_COMMAND += [str(PROJECT_ROOT / "bench" / "run"), "fleet", "--git=git"]
 
 
 def run_fleet(tmp_path, *options, source="--generator=--preset small", plan_options=()):
