@@ -6,6 +6,7 @@
 #include "graph/index/sparse_matcher.h"
 #include "graph/index/tag_index.h"
 #include "graph/query/commit_walk.h"
+#include "graph/query/first_parent_index.h"
 #include "graph/query/selection_checkpoint.h"
 
 namespace weir::graph {
@@ -51,6 +52,7 @@ class HistoryIndex {
                                                           Ordinal blob);
 
   SelectionCheckpoints& get_checkpoints() { return checkpoints_; }
+  FirstParentIndex& get_first_parents() { return first_parents_; }
   TagIndex& get_tags() { return tags_; }
   const CommitGraph& get_graph() const { return graph_; }
   const PathTable& get_paths() const { return paths_; }
@@ -60,6 +62,7 @@ class HistoryIndex {
 
   PathTable paths_;
   CommitGraph graph_;
+  FirstParentIndex first_parents_{graph_};
   TagIndex tags_;
   LruCache<Ordinal, SparseMatcher> sparse_matchers_;
   SelectionCheckpoints checkpoints_;

@@ -5,6 +5,7 @@
 #include "server/edge/fetch_relay.h"
 #include "server/http/native_pattern.h"
 #include "server/repository/catalog_wait.h"
+#include "wire/bundles.h"
 #include "wire/large_files.h"
 #include "wire/prefetch.h"
 #include "wire/promised_objects.h"
@@ -27,6 +28,8 @@ constexpr std::string_view kUploadPackPattern = "/{repository}.git/git-upload-pa
 bool reads_objects(const Route& route) {
   static const std::array kPatterns = {std::string(kUploadPackPattern),
                                        std::string("/{repository}.git/info/refs"),
+                                       make_native_pattern(wire::kBundlePieceEndpoint),
+                                       make_native_pattern(wire::kBundlePlanEndpoint),
                                        make_native_pattern(wire::kCheckoutPlanEndpoint),
                                        make_native_pattern(wire::kCheckoutSliceEndpoint),
                                        make_native_pattern(wire::kChunksEndpoint),

@@ -14,6 +14,7 @@
 #include "server/native/record_encoder.h"
 #include "server/native/record_filler.h"
 #include "server/native/ref_listing.h"
+#include "server/native/request_objects.h"
 #include "server/native/shallow_selection.h"
 #include "server/native/tree_selection.h"
 #include "server/native/trees/tree_slice_key.h"
@@ -31,16 +32,6 @@ namespace {
 constexpr size_t kMaxSmallObjectCount = 16;
 // A response to a request by id ends with the record that takes it past this size.
 constexpr uint64_t kObjectsResponseTargetBytes = 8 * kMebibyte;
-
-Bytes read_slice_key(const net::Request& request) {
-  const std::string& hex = request.get_parameter("key");
-  std::optional<Bytes> key = decode_hex(hex);
-  if (!key || key->size() > wire::kMaxSliceKeyBytes) {
-    throw Error(ErrorCode::invalid_input, "slice key {} is not hex of at most {} bytes",
-                quote_text(hex), wire::kMaxSliceKeyBytes);
-  }
-  return std::move(*key);
-}
 
 std::optional<uint64_t> read_affinity(const net::Request& request) {
   return parse_unsigned(request.headers.find(wire::kAffinityHeader).value_or(""));
@@ -61,28 +52,6 @@ std::vector<ChangedBlob> list_requested_blobs(const storage::ObjectReader& reade
         {.id = object.id, .base_id = has_base ? *object.base_id : git::ObjectId(query.algorithm)});
   }
   return blobs;
-}
-
-// Throws not_found or expired unless each of `trees`, and so everything below it, is present.
-storage::ObjectReader open_tree_reader(Repository& repository,
-                                       std::span<const git::ObjectId> trees) {
-  storage::ObjectReader reader = repository.open_reader(trees);
-  for (const git::ObjectId& tree : trees) {
-    reader.get_ordinal(tree);
-  }
-  return reader;
-}
-
-// Calls `create_plan` again without the base of `query`, if a tree is unreadable. The client has
-// the base, so it does not need this node's copy.
-template <typename CreatePlan>
-auto plan_with_optional_base(wire::CheckoutRequest query, CreatePlan create_plan) {
-  std::invoke_result_t<CreatePlan, const wire::CheckoutRequest&> plan;
-  if (query.base_tree && run_unless_unreadable([&] { plan = create_plan(query); })) {
-    return plan;
-  }
-  query.base_tree.reset();
-  return create_plan(query);
 }
 
 // Returns the result of `read`. A plan may come from a cache, or from another node, so a slice can
@@ -184,12 +153,8 @@ class NativeService {
 
   void serve_tree_plan(Repository& repository, net::Request& request, net::Response& response) {
     const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    repository.check_algorithm(query.target_tree.get_algorithm());
-    const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
-    const storage::ObjectReader reader = open_tree_reader(repository, trees);
-    const git::SparseProfile profile =
-        query.cone_directories ? git::SparseProfile::from_directories(*query.cone_directories)
-                               : git::SparseProfile();
+    const storage::ObjectReader reader = open_checkout_reader(repository, query);
+    const git::SparseProfile profile = make_profile(query);
     const auto ticket = admission_.admit(CostClass::bulk);
     const TreeEncoder encoder = make_tree_encoder(repository, reader, request);
     const auto create_slices = [&](const wire::CheckoutRequest& used) {
@@ -203,8 +168,8 @@ class NativeService {
   }
 
   void serve_tree_slice(Repository& repository, net::Request& request, net::Response& response) {
-    const auto key = TreeSliceKey::decode(repository.get_algorithm(), read_slice_key(request));
-    const storage::ObjectReader reader = open_tree_reader(repository, key.list_trees());
+    const auto key = TreeSliceKey::decode(repository.get_algorithm(), read_key_parameter(request));
+    const storage::ObjectReader reader = open_reader_with_objects(repository, key.list_trees());
     const auto ticket = admission_.admit(CostClass::bulk);
     response.send(wire::kContentType, read_slice_trees(key.parts, ErrorCode::invalid_input, [&] {
                     return key.build_body(caches_.trees, repository.get_id(), reader);
@@ -213,13 +178,13 @@ class NativeService {
   }
 
   void serve_history_slice(Repository& repository, net::Request& request, net::Response& response) {
-    if (TreeSliceKey::has_prefix(read_slice_key(request))) {
+    if (TreeSliceKey::has_prefix(read_key_parameter(request))) {
       serve_tree_slice(repository, request, response);
       return;
     }
     std::vector<storage::SegmentPointer> segments;
     std::vector<storage::EntrySelection> selections;
-    for (const storage::HistoryRun& run : decode_history_key(read_slice_key(request))) {
+    for (const storage::HistoryRun& run : decode_history_key(read_key_parameter(request))) {
       segments.push_back(open_planned_segment(repository, run.segment_id));
       selections.push_back(storage::select_run(*segments.back(), run));
     }
@@ -232,9 +197,7 @@ class NativeService {
 
   void serve_checkout_plan(Repository& repository, net::Request& request, net::Response& response) {
     const auto query = wire::CheckoutRequest::decode(request.read_body(wire::kMaxRequestBytes));
-    repository.check_algorithm(query.target_tree.get_algorithm());
-    const std::array trees = {query.target_tree, query.base_tree.value_or(query.target_tree)};
-    const storage::ObjectReader reader = open_tree_reader(repository, trees);
+    const storage::ObjectReader reader = open_checkout_reader(repository, query);
     const auto ticket = admission_.admit(CostClass::bulk);
     TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
     const auto node_urls = list_slice_owner_urls(log_.get_membership());
@@ -246,8 +209,8 @@ class NativeService {
 
   void serve_checkout_slice(Repository& repository, net::Request& request,
                             net::Response& response) {
-    const SliceKey key = SliceKey::decode(repository.get_algorithm(), read_slice_key(request));
-    const storage::ObjectReader reader = open_tree_reader(repository, key.list_trees());
+    const SliceKey key = SliceKey::decode(repository.get_algorithm(), read_key_parameter(request));
+    const storage::ObjectReader reader = open_reader_with_objects(repository, key.list_trees());
     const auto ticket = admission_.admit(CostClass::bulk);
     TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
     const std::vector<ChangedBlob> blobs =

@@ -69,10 +69,11 @@ std::optional<git::ObjectId> find_base_of_large_push(Repository& repository,
 }  // namespace
 
 SliceCacheWarmer::SliceCacheWarmer(RepositoryRegistry& repositories, SliceCaches& caches,
-                                   Metrics& metrics)
+                                   BundlePreparer prepare_bundle, Metrics& metrics)
     : repositories_(repositories),
       log_(repositories.get_replica()),
       caches_(caches),
+      prepare_bundle_(std::move(prepare_bundle)),
       is_edge_(log_.get_options().self.role == replication::Role::edge),
       move_count_(metrics.add_counter("weir_native_tip_moves_total",
                                       "Branch moves that were checked for records to prepare")),
@@ -136,10 +137,10 @@ void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& ol
     return;
   }
   TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
-  const wire::CheckoutPlan plan = plan_checkout(differ,
-                                                {.target_tree = read_root_tree(reader, new_commit),
-                                                 .base_tree = read_root_tree(reader, old_commit)},
-                                                list_slice_owner_urls(log_.get_membership()));
+  const TreePair trees{read_root_tree(reader, old_commit), read_root_tree(reader, new_commit)};
+  const wire::CheckoutPlan plan =
+      plan_checkout(differ, {.target_tree = trees.target, .base_tree = trees.base},
+                    list_slice_owner_urls(log_.get_membership()));
   if (is_edge_ && plan.count_blobs() < kMinLargeMoveBlobCount) {
     return;
   }
@@ -156,6 +157,9 @@ void SliceCacheWarmer::warm_move(Repository& repository, const git::ObjectId& ol
                                     DeltaForm::grouped);
     }
   });
+  if (!is_edge_) {
+    prepare_bundle_(repository, trees, stop_token);
+  }
 }
 
 // Clients rank only the nodes near them, which may be just the edges, so the edges divide a plan

@@ -17,8 +17,12 @@ namespace weir::server {
 // to it, so that they cross the wide-area link before clients ask.
 class SliceCacheWarmer {
  public:
-  // The arguments must outlive the warmer.
-  SliceCacheWarmer(RepositoryRegistry& repositories, SliceCaches& caches, Metrics& metrics);
+  using BundlePreparer = std::function<void(Repository&, const TreePair&, const std::stop_token&)>;
+
+  // The arguments must outlive the warmer. A voter calls `prepare_bundle` with the trees of each
+  // branch whose records it has built.
+  SliceCacheWarmer(RepositoryRegistry& repositories, SliceCaches& caches,
+                   BundlePreparer prepare_bundle, Metrics& metrics);
 
  private:
   void follow_branches(const std::stop_token& stop_token);
@@ -32,6 +36,7 @@ class SliceCacheWarmer {
   RepositoryRegistry& repositories_;
   replication::ReplicatedLog& log_;
   SliceCaches& caches_;
+  const BundlePreparer prepare_bundle_;
   const bool is_edge_;
   prometheus::Counter& move_count_;
 

@@ -200,6 +200,7 @@ void read_storage(ConfigTable& table, NodeConfig& config) {
   config.caches.table_cache_bytes =
       (config.cache_memory_bytes - config.caches.chunk_index_cache_bytes) / kTableCacheDivisor;
   table.read_byte_count("cache.edge_disk", config.storage.edge_cache_bytes);
+  table.read_byte_count("cache.bundle_disk", config.storage.bundle_cache_bytes);
   table.read_byte_count("cache.slices", config.storage.slice_cache_bytes);
   table.read_byte_count("cache.objects", config.caches.object_cache_bytes);
   table.read_byte_count("cache.expanded_entries", config.caches.expanded_entry_cache_bytes);

@@ -45,7 +45,7 @@ void check_directory_ownership(const Path& directory) {
   if (std::filesystem::is_regular_file(directory / "lock")) {
     return;
   }
-  for (const char* name : {"cache", "object-store-cache", "repositories"}) {
+  for (const char* name : {"bundles", "cache", "object-store-cache", "repositories"}) {
     std::error_code ignored;
     for (const auto& entry : std::filesystem::directory_iterator(directory / name, ignored)) {
       if (entry.path().filename() != "lost+found") {
@@ -123,7 +123,10 @@ Node::Node(NodeConfig config)
       maintainer_(repositories_, replicator_, disk_, config_.object_store.min_segment_bytes,
                   metrics_),
       slice_caches_(config_.storage.slice_cache_bytes, peers_, edge_cache_.get(), metrics_),
-      warmer_(repositories_, slice_caches_, metrics_),
+      bundles_(config_.replica.data_directory / "bundles", config_.storage.bundle_cache_bytes,
+               {repositories_, admission_, peers_, slice_caches_, disk_, metrics_}),
+      warmer_(repositories_, slice_caches_,
+              std::bind_front(&BundleService::prepare_bundle, &bundles_), metrics_),
       authorizer_(config_.is_authentication_disabled ? nullptr
                                                      : std::make_unique<TokenAuthorizer>(replica_)),
       dispatcher_(authorizer_
@@ -238,6 +241,7 @@ void Node::register_routes() {
   register_drain_route(router_, replica_, borrowers_);
   register_upload_pack_routes(router_, {repositories_, admission_, edge_cache_.get()});
   register_native_routes(router_, repositories_, admission_, slice_caches_);
+  bundles_.register_routes(router_);
   register_receive_pack_routes(
       router_, {replica_, repositories_, admission_, peers_, disk_, replicator_, pushes_,
                 forwarder_, metrics_, authorizer_ != nullptr});

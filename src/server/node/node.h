@@ -3,6 +3,7 @@
 #include "net/server/http_server.h"
 #include "server/admin/readiness_check.h"
 #include "server/auth/token_authorizer.h"
+#include "server/bundles/bundle_service.h"
 #include "server/durability/http_segment_transport.h"
 #include "server/durability/segment_cleaner.h"
 #include "server/durability/segment_fetcher.h"
@@ -82,6 +83,7 @@ class Node {
   std::optional<RecoveryPointTracker> recovery_point_;  // Empty on an edge.
 
   SliceCaches slice_caches_;
+  BundleService bundles_;
   SliceCacheWarmer warmer_;
 
   SiteService sites_{replica_, config_.trusted_proxies, metrics_};

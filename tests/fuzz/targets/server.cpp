@@ -12,6 +12,7 @@
 #include "replication/state/command.h"
 #include "replication/state/snapshot.h"
 #include "replication/state/state_machine.h"
+#include "server/bundles/piece_key.h"
 #include "server/http/credentials.h"
 #include "server/native/checkout/slice_key.h"
 #include "server/native/history_plan.h"
@@ -150,6 +151,10 @@ std::vector<FuzzTarget> list_server_targets() {
       {"checkout-key",
        std::bind_front(SliceKey::decode, kAlgorithm),
        {SliceKey{.parts = {{trees, 0, 1}}}.encode()}},
+      {"bundle-piece-key",
+       std::bind_front(PieceKey::decode, kAlgorithm),
+       {PieceKey{SliceKey{.parts = {{trees, 0, 1}}}}.encode(),
+        wire::encode_single_blob_key({id, id})}},
       {"tree-delta-key",
        std::bind_front(TreeSliceKey::decode, kAlgorithm),
        {TreeSliceKey{.parts = {{trees, 0, 1}}}.encode()}},

@@ -1,0 +1,138 @@
+#include "server/bundles/bundle_planner.h"
+
+#include "graph/history_index.h"
+#include "server/bundles/bundle_cutter.h"
+#include "server/bundles/range_planner.h"
+#include "server/bundles/shared_work.h"
+#include "server/native/request_objects.h"
+#include "wire/fields.h"
+
+namespace weir::server {
+namespace {
+
+// A shard holds the bundle with the most excluded blobs that a checkout may have.
+constexpr uint64_t kCacheBytes = 256 * kMebibyte;
+constexpr size_t kCacheShardCount = 4;
+// A move across many large updates has many ranges, and a chain of deltas as long.
+constexpr size_t kMaxRangeCount = 64;
+
+prometheus::Counter& add_plan_counter(Metrics& metrics, const std::string& kind) {
+  return metrics.add_counter("weir_bundle_plans_total", "Plans of bundles", {{"kind", kind}});
+}
+
+uint64_t estimate_bytes(const wire::BundlePlan& plan) {
+  uint64_t bytes = plan.pieces.capacity() * sizeof(wire::BundlePiece) +
+                   plan.excluded_blobs.capacity() * sizeof(wire::LargeBlob);
+  for (const wire::BundlePiece& piece : plan.pieces) {
+    bytes += piece.key.capacity();
+  }
+  return bytes;
+}
+
+// Returns nullopt unless `commit` is a stored commit whose tree is `tree`.
+std::optional<graph::CommitPosition> find_commit(graph::HistoryIndex& history,
+                                                 const storage::ObjectReader& reader,
+                                                 const std::optional<git::ObjectId>& commit,
+                                                 const git::ObjectId& tree) {
+  if (!commit) {
+    return std::nullopt;
+  }
+  const graph::CommitList positions = history.find_positions(reader, {&*commit, 1});
+  if (positions.empty() ||
+      reader.get_id(history.get_graph().get_record(positions.front()).tree) != tree) {
+    return std::nullopt;
+  }
+  return positions.front();
+}
+
+}  // namespace
+
+struct BundlePlanner::Query {
+  Repository& repository;
+  const storage::ObjectReader& reader;
+  const wire::BundleRequest& request;
+  git::SparseProfile profile;
+  Bytes cut_hash;
+};
+
+BundlePlanner::BundlePlanner(DiffCache& diffs, Metrics& metrics)
+    : diffs_(diffs),
+      bundles_(kCacheBytes, kCacheShardCount),
+      cut_count_(metrics.add_counter("weir_bundle_cuts_total",
+                                     "Bundles whose trees this node compared and cut")),
+      shared_plan_count_(add_plan_counter(metrics, "shared")),
+      direct_plan_count_(add_plan_counter(metrics, "direct")) {}
+
+wire::BundlePlan BundlePlanner::create_plan(Repository& repository,
+                                            const storage::ObjectReader& reader,
+                                            const wire::BundleRequest& request) {
+  Query query{repository, reader, request, make_profile(request.checkout)};
+  query.cut_hash = compute_sha256(
+      wire::encode_fields(request.checkout.allows_deltas, query.profile.get_directories()));
+  std::optional<wire::BundlePlan> plan;
+  // The move itself does not need the trees between its two commits.
+  skip_if_unreadable([&] { plan = try_join_shared_bundles(query); });
+  if (plan) {
+    shared_plan_count_.Increment();
+    return std::move(*plan);
+  }
+  direct_plan_count_.Increment();
+  return plan_with_optional_base(request.checkout, [&](const wire::CheckoutRequest& used) {
+    return *get_bundle(
+        query, {used.base_tree.value_or(git::ObjectId(reader.get_algorithm())), used.target_tree});
+  });
+}
+
+std::optional<wire::BundlePlan> BundlePlanner::try_join_shared_bundles(const Query& query) {
+  const auto& [repository, reader, request, profile, cut_hash] = query;
+  const wire::CheckoutRequest& checkout = request.checkout;
+  graph::HistoryIndex& history = repository.get_history();
+  const auto target = find_commit(history, reader, request.target_commit, checkout.target_tree);
+  const auto base = checkout.base_tree
+                        ? find_commit(history, reader, request.base_commit, *checkout.base_tree)
+                        : std::nullopt;
+  if (!target || base.has_value() != checkout.base_tree.has_value() || !checkout.allows_deltas) {
+    return std::nullopt;
+  }
+  const std::vector<BundleRange> ranges =
+      plan_ranges(history.get_first_parents(), {.base = base, .target = *target});
+  if (ranges.size() > kMaxRangeCount) {
+    return std::nullopt;
+  }
+  const auto get_tree = [&](std::optional<graph::CommitPosition> commit) {
+    return commit ? query.reader.get_id(history.get_graph().get_record(*commit).tree)
+                  : git::ObjectId(query.reader.get_algorithm());
+  };
+  wire::BundlePlan plan;
+  uint64_t blob_count = 0;
+  for (const BundleRange& range : ranges) {
+    const PlanPointer bundle = get_bundle(query, {get_tree(range.base), get_tree(range.target)});
+    blob_count += bundle->count_blobs();
+    if (blob_count > request.max_blob_count) {
+      return std::nullopt;
+    }
+    std::ranges::copy(bundle->pieces, std::back_inserter(plan.pieces));
+    std::ranges::copy(bundle->excluded_blobs, std::back_inserter(plan.excluded_blobs));
+  }
+  return plan;
+}
+
+BundlePlanner::PlanPointer BundlePlanner::get_bundle(const Query& query, const TreePair& trees) {
+  const BundleKey key{query.repository.get_id(), trees.base, trees.target, query.cut_hash};
+  if (PlanPointer bundle = bundles_.find(key)) {
+    return bundle;
+  }
+  return run_shared(cuts_, key, [&] {
+    PlanPointer bundle = bundles_.find(key);
+    if (!bundle) {
+      TreeDiffer differ(query.repository.get_id(), query.reader, diffs_);
+      bundle = std::make_shared<const wire::BundlePlan>(
+          cut_bundle(differ, trees, query.profile, query.request.checkout.allows_deltas));
+      bundles_.insert(key, bundle, estimate_bytes(*bundle));
+      cut_count_.Increment();
+    }
+    return bundle;
+  });
+}
+
+}  // namespace weir::server

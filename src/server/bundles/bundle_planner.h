@@ -1,0 +1,39 @@
+#pragma once
+
+#include "server/metrics/metrics.h"
+#include "server/native/checkout/tree_differ.h"
+#include "server/repository/repository.h"
+#include "wire/bundles.h"
+
+namespace weir::server {
+
+// Makes plans, without digests. Each bundle is cut once, so a plan of known bundles takes one
+// lookup for each, and compares no trees. Thread-safe.
+class BundlePlanner {
+ public:
+  // The arguments must outlive the planner.
+  BundlePlanner(DiffCache& diffs, Metrics& metrics);
+
+  // `reader` reads `repository`, and has the trees of `request`.
+  wire::BundlePlan create_plan(Repository& repository, const storage::ObjectReader& reader,
+                               const wire::BundleRequest& request);
+
+ private:
+  struct Query;
+  // The repository, the base tree, the target tree, and the hash of the other arguments of a cut.
+  using BundleKey = std::tuple<replication::RepositoryId, git::ObjectId, git::ObjectId, Bytes>;
+  using PlanPointer = std::shared_ptr<const wire::BundlePlan>;
+
+  // Returns nullopt if the shared bundles do not suit the request.
+  std::optional<wire::BundlePlan> try_join_shared_bundles(const Query& query);
+  PlanPointer get_bundle(const Query& query, const TreePair& trees);
+
+  DiffCache& diffs_;
+  LruCache<BundleKey, wire::BundlePlan> bundles_;
+  SingleFlight<BundleKey, PlanPointer> cuts_;
+  prometheus::Counter& cut_count_;
+  prometheus::Counter& shared_plan_count_;
+  prometheus::Counter& direct_plan_count_;
+};
+
+}  // namespace weir::server

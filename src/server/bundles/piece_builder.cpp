@@ -1,0 +1,73 @@
+#include "server/bundles/piece_builder.h"
+
+#include "server/native/record_encoder.h"
+#include "util/blocking.h"
+#include "util/threads.h"
+#include "wire/delta_group.h"
+
+namespace weir::server {
+
+// Counts as a running build, except while its thread is in a BlockingScope. It then resumes without
+// waiting, since the thread may hold a lock that the running builds need.
+class PieceBuilder::Slot final : private BlockingListener {
+ public:
+  explicit Slot(PieceBuilder& builder) : builder_(builder) {
+    std::unique_lock lock(builder.mutex_);
+    builder.slot_released_.wait(
+        lock, [&] { return builder.running_count_ < builder.max_running_count_; });
+    ++builder.running_count_;
+  }
+  ~Slot() override { Slot::handle_block(); }
+
+ private:
+  void handle_block() override {
+    const std::scoped_lock lock(builder_.mutex_);
+    --builder_.running_count_;
+    builder_.slot_released_.notify_one();
+  }
+
+  void handle_unblock() override {
+    const std::scoped_lock lock(builder_.mutex_);
+    ++builder_.running_count_;
+  }
+
+  PieceBuilder& builder_;
+};
+
+PieceBuilder::PieceBuilder(SliceCaches& caches, Metrics& metrics)
+    : caches_(caches),
+      build_seconds_(metrics.add_duration_histogram("weir_bundle_build_seconds",
+                                                    "Time to build one piece of a bundle")),
+      max_running_count_(get_core_count()) {}
+
+Bytes PieceBuilder::build_piece(const Repository& repository, const storage::ObjectReader& reader,
+                                const PieceKey& key) {
+  const Slot slot(*this);
+  const Clock::time_point start_time = Clock::now();
+  TreeDiffer differ(repository.get_id(), reader, caches_.diffs);
+  const std::vector<ChangedBlob> blobs = key.list_blobs(reader, differ);
+  caches_.filler.fill_records(repository, reader, blobs, std::nullopt);
+
+  Bytes records;
+  MemorySink sink(records);
+  absl::flat_hash_set<std::pair<git::ObjectId, git::ObjectId>> written;
+  for (const ChangedBlob& blob : blobs) {
+    if (!written.emplace(blob.id, blob.base_id).second) {
+      continue;
+    }
+    // Intervals, profiles, a branch and its merge have many deltas in common, and those of small
+    // blobs are worth their memory. The other records are only copied, or are a piece of their own.
+    if ((!blob.base_id.is_zero() && blob.size <= wire::kMaxBundledBlobBytes) ||
+        caches_.records.contains(repository.get_id(), blob)) {
+      caches_.records.write_records(repository.get_id(), reader, {&blob, 1}, sink);
+    } else {
+      records += encode_record(reader, blob.id, blob.base_id);
+    }
+  }
+  Bytes piece = wire::encode_records_header(reader.get_algorithm()) +
+                wire::group_deltas_with_bases(reader.get_algorithm(), records);
+  build_seconds_.Observe(get_seconds_since(start_time));
+  return piece;
+}
+
+}  // namespace weir::server

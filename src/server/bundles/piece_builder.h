@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "server/bundles/piece_key.h"
+#include "server/native/slice_caches.h"
+
+namespace weir::server {
+
+// Encodes pieces from this node's objects. Thread-safe.
+//
+// Requests from other nodes pass no admission queue, so it limits the builds that compute at once
+// itself. A build that waits for another node or the object store does not count.
+class PieceBuilder {
+ public:
+  // The arguments must outlive the builder.
+  PieceBuilder(SliceCaches& caches, Metrics& metrics);
+
+  // `reader` reads `repository`, and has the required objects of `key`.
+  Bytes build_piece(const Repository& repository, const storage::ObjectReader& reader,
+                    const PieceKey& key);
+
+ private:
+  class Slot;
+
+  SliceCaches& caches_;
+  prometheus::Histogram& build_seconds_;
+  const size_t max_running_count_;
+
+  std::mutex mutex_;  // Guards `running_count_`.
+  std::condition_variable slot_released_;
+  size_t running_count_ = 0;
+};
+
+}  // namespace weir::server

@@ -1,0 +1,89 @@
+#include "server/bundles/piece_key.h"
+
+#include <algorithm>
+
+#include "wire/fields.h"
+
+namespace weir::server {
+namespace {
+
+// Bounds the number of blobs in a piece.
+constexpr uint64_t kCostPerBlobBytes = 512;
+// Most deltas are far smaller than this part of their blob. Those of rewritten files are not, and
+// make a piece this many times its cost.
+constexpr uint64_t kDeltaCostDivisor = 4;
+
+bool is_excluded(const ChangedBlob& blob) {
+  return blob.size > wire::kMaxBundledBlobBytes;
+}
+
+ChangedBlob find_single_blob(const storage::ObjectReader& reader,
+                             const wire::RequestedObject& object) {
+  const storage::ObjectInfo info = reader.get_info(reader.get_ordinal(object.id));
+  if (info.type != git::ObjectType::blob) {
+    throw Error(ErrorCode::invalid_input, "object {} is a {}, not a blob", object.id,
+                git::to_string(info.type));
+  }
+  return {.id = object.id,
+          .base_id = object.base_id.value_or(git::ObjectId(reader.get_algorithm())),
+          .size = info.size};
+}
+
+}  // namespace
+
+uint64_t estimate_piece_cost(const ChangedBlob& blob) {
+  const uint64_t divisor = blob.base_id.is_zero() ? 1 : kDeltaCostDivisor;
+  return kCostPerBlobBytes + (is_excluded(blob) ? 0 : blob.size / divisor);
+}
+
+Bytes PieceKey::encode() const {
+  if (const auto* ranges = std::get_if<SliceKey>(&source)) {
+    return wire::encode_fields(wire::BundlePieceKind::directory_ranges, *ranges);
+  }
+  return wire::encode_single_blob_key(std::get<wire::RequestedObject>(source));
+}
+
+PieceKey PieceKey::decode(git::HashAlgorithm algorithm, ByteView key) {
+  wire::MessageDecoder decoder(key, "key of a bundle's piece", algorithm);
+  const auto kind = static_cast<wire::BundlePieceKind>(decoder.read_fixed<uint8_t>());
+  switch (kind) {
+    case wire::BundlePieceKind::directory_ranges:
+      return {decoder.read_to_end<SliceKey>()};
+    case wire::BundlePieceKind::single_blob:
+      return {decoder.read_to_end<wire::RequestedObject>()};
+  }
+  decoder.fail(fmt::format("kind {} is unknown", static_cast<int>(kind)));
+}
+
+std::vector<git::ObjectId> PieceKey::list_required_objects() const {
+  if (const auto* ranges = std::get_if<SliceKey>(&source)) {
+    return ranges->list_trees();
+  }
+  return {std::get<wire::RequestedObject>(source).id};
+}
+
+bool PieceKey::has_required_objects(const storage::ObjectReader& reader) const {
+  return std::ranges::all_of(list_required_objects(),
+                             [&](const git::ObjectId& id) { return reader.find(id).has_value(); });
+}
+
+std::vector<ChangedBlob> PieceKey::list_blobs(const storage::ObjectReader& reader,
+                                              TreeDiffer& differ) const {
+  const auto* ranges = std::get_if<SliceKey>(&source);
+  if (ranges == nullptr) {
+    return {find_single_blob(reader, std::get<wire::RequestedObject>(source))};
+  }
+  std::vector<ChangedBlob> blobs = ranges->list_blobs(differ);
+  std::erase_if(blobs, is_excluded);
+  uint64_t cost_bytes = 0;
+  for (const ChangedBlob& blob : blobs) {
+    if (cost_bytes >= kPieceCostBytes) {
+      throw Error(ErrorCode::limit_exceeded, "the piece exceeds the limit of {} estimated bytes",
+                  kPieceCostBytes);
+    }
+    cost_bytes += estimate_piece_cost(blob);
+  }
+  return blobs;
+}
+
+}  // namespace weir::server

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <variant>
+
+#include "server/native/checkout/slice_key.h"
+#include "wire/bundles.h"
+
+namespace weir::server {
+
+// A piece ends once the costs of its blobs reach this.
+inline constexpr uint64_t kPieceCostBytes = 2 * kMebibyte;
+
+// An estimate of the bytes that `blob` adds to a piece. It follows from the trees alone, so every
+// node cuts a bundle at the same files, before anything is encoded.
+uint64_t estimate_piece_cost(const ChangedBlob& blob);
+
+// The name of a piece of a bundle. It depends on no state of a node, so any node can build the
+// piece again.
+struct PieceKey {
+  // Ranges of directories, or one blob that bundles exclude.
+  std::variant<SliceKey, wire::RequestedObject> source;
+
+  Bytes encode() const;
+  // Throws invalid_input.
+  static PieceKey decode(git::HashAlgorithm algorithm, ByteView key);
+
+  // A repository that has these objects has every blob of the piece.
+  std::vector<git::ObjectId> list_required_objects() const;
+  bool has_required_objects(const storage::ObjectReader& reader) const;
+  // Throws invalid_input or limit_exceeded for a key that no plan has.
+  std::vector<ChangedBlob> list_blobs(const storage::ObjectReader& reader,
+                                      TreeDiffer& differ) const;
+};
+
+}  // namespace weir::server

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "server/bundles/piece_builder.h"
+#include "server/bundles/piece_store.h"
+
+namespace weir::server {
+
+// Below kPeerRepositoriesPath and a repository's id, and followed by '/' and a key in hex.
+inline constexpr std::string_view kPeerPieceEndpoint = "bundle-pieces";
+// In the response of that endpoint: the SHA-256 of the piece, in hex.
+inline constexpr std::string_view kPieceDigestHeader = "Weir-Piece-Digest";
+
+// A piece whose objects a repository has now, so that it may be served.
+struct ServablePiece {
+  // Throws not_found or expired for an absent object, and invalid_input for a malformed key.
+  static ServablePiece open(Repository& repository, Bytes key);
+
+  Repository& repository;
+  Bytes key;
+  PieceKey parsed_key;
+  storage::ObjectReader reader;
+};
+
+// Gets the pieces of bundles: from this node's store, from the node that builds them, or by
+// building them. Thread-safe.
+//
+// The voter that ranks highest for a piece's affinity builds it. A voter asks only voters that rank
+// above it, and an edge only a higher edge or voters, so requests cannot form a cycle. If none of
+// them supplies the piece, this node builds it.
+class PieceSupplier {
+ public:
+  // The arguments must outlive the supplier.
+  PieceSupplier(PieceStore& store, SliceCaches& caches, PeerClient& peers, Metrics& metrics);
+
+  // Concurrent misses share one copy or build.
+  PieceContent get_piece(const ServablePiece& request);
+  // Whether this node is the first that its clients ask for the piece.
+  bool is_owner(ByteView key) const;
+
+ private:
+  PieceContent load_piece(const ServablePiece& request);
+  std::vector<Peer> list_sources(uint64_t affinity) const;
+  std::optional<PieceContent> try_copy_piece(const Repository& repository, ByteView key);
+
+  PieceStore& store_;
+  PeerClient& peers_;
+  PieceBuilder builder_;
+  SingleFlight<std::pair<replication::RepositoryId, Bytes>, PieceContent> loads_;
+  prometheus::Counter& built_bytes_;
+  prometheus::Counter& bytes_from_voters_;
+  prometheus::Counter& bytes_from_edges_;
+};
+
+}  // namespace weir::server

@@ -1,0 +1,201 @@
+"""Bundles on real nodes: their content against Git's, their sharing, and their loss."""
+
+import dataclasses
+import random
+import shutil
+
+import pytest
+from support import run_weir, wait_until
+from support.bundles import BundleClient, apply_delta, make_single_blob_key, parse_piece
+from support.damage import flip_bit
+from support.random_history import generate_history
+
+FILE_COUNT = 1200
+LOADED_BYTES = "weir_bundle_loaded_bytes_total"
+BUILT_PIECES = "weir_bundle_build_seconds_count"
+BUILT_RECORDS = "weir_native_records_built_total"
+
+
+def make_files(version, indexes=range(FILE_COUNT)):
+    def make_content(index):
+        return random.Random(index).randbytes(20_000) + f"version {version}".encode()
+
+    return {f"area{index % 3}/module{index % 40}/{index}": make_content(index) for index in indexes}
+
+
+def make_art(version):
+    return {"art": random.Random(0).randbytes(300_000) + str(version).encode()}
+
+
+@pytest.fixture(scope="module")
+def source(git, tmp_path_factory):
+    """Nine small commits follow the root. `merge` changes every file, and `moved` a few."""
+    repository = git.init(tmp_path_factory.mktemp("source"))
+    repository.commit_files(make_files(0) | make_art(0))
+    for version in range(1, 10):
+        repository.commit_files(make_files(version, range(version, 12)) | make_art(version))
+    repository.run("tag", "old")
+    repository.commit_files(make_files(10) | make_art(10))
+    repository.run("tag", "merge")
+    repository.run("checkout", "-q", "--detach", "old")
+    repository.commit_files({f"area{index}/module{index}/new": "new" for index in range(3)})
+    repository.run("tag", "moved")
+    return repository
+
+
+def publish(source, cluster, *refspecs):
+    """Returns a client for each node."""
+    name = cluster.create_repository()
+    source.run("push", "-q", cluster.get_url(name), *(refspecs or ["merge:refs/heads/main"]))
+    return [BundleClient(source, node, name) for node in cluster.nodes]
+
+
+def sum_metric(cluster, name, **labels):
+    return sum(node.get_metric(name, **labels) for node in cluster.nodes)
+
+
+def list_piece_files(node):
+    return sorted(node.data_dir.glob("bundles/*"))
+
+
+@pytest.mark.parametrize("object_format", ["sha1", "sha256"])
+def test_random_moves_give_the_blobs_of_git(git, cluster, tmp_path, object_format):
+    source = git.init(tmp_path / "source", object_format, bare=True)
+    commits = generate_history(source, seed=7, commit_count=300).commits
+    name = cluster.create_repository(object_format=object_format)
+    source.run("push", "-q", cluster.get_url(name), "refs/heads/*")
+    directories = source.get_output("ls-tree", "-rdz", "--name-only", "main").split("\0")[:-1]
+    generator = random.Random(1)
+    for index in range(30):
+        client = BundleClient(source, cluster.nodes[index % 3], name)
+        base, target = generator.sample(commits, 2)
+        cone = generator.sample(directories, 2) if index % 2 else None
+        client.check_move(None if index % 5 == 0 else base, target, cone)
+
+
+def test_every_piece_is_built_once_whatever_the_base_and_the_node(start_cluster, source):
+    cluster = start_cluster(edges=2)
+    clients = publish(source, cluster)
+    plans = [client.check_move(f"old~{age}", "merge") for age, client in enumerate(clients)]
+    merge_keys = set(plans[0].digests_by_key)
+    assert len(merge_keys) > 1 and all(merge_keys <= set(plan.digests_by_key) for plan in plans)
+    keys = {key for plan in plans for key in plan.digests_by_key}
+    assert sum_metric(cluster, BUILT_PIECES) == len(keys)
+    assert all(edge.get_metric(LOADED_BYTES, source="build") == 0 for edge in cluster.edges)
+
+
+def test_a_plan_waits_only_for_the_digests_that_it_asks_for(start_cluster, source):
+    client = publish(source, start_cluster(voters=1))[0]
+    assert not any(client.request_plan("old", "merge").digests_by_key.values())
+    first, *others = client.request_plan("old", "merge", min_digest_count=1).digests_by_key.values()
+    assert first and others and not any(others)
+    assert all(client.check_move("old", "merge", min_digest_count=99).digests_by_key.values())
+
+
+def test_a_move_whose_shared_bundles_are_too_large_gets_one_of_its_own(cluster, source):
+    client = publish(source, cluster)[0]
+    assert len(client.check_move("old~8", "old~2").digests_by_key) == 4
+    assert len(client.check_move("old~8", "old~2", max_blob_count=11).digests_by_key) == 1
+
+
+def test_an_excluded_blob_is_a_piece_of_its_own(cluster, source):
+    client = publish(source, cluster)[0]
+    base_id, blob_id = source.resolve_revision("old~9:art"), source.resolve_revision("merge:art")
+    assert blob_id in client.check_move("old~9", "merge").excluded_ids
+    piece = client.send_piece_request(make_single_blob_key(blob_id, base_id)).body
+    [(_, used_base_id, delta)] = parse_piece(piece)
+    assert used_base_id == base_id and apply_delta(make_art(0)["art"], delta) == make_art(10)["art"]
+
+
+def test_malformed_and_foreign_keys_are_refused(cluster, source):
+    client = publish(source, cluster)[0]
+    key = next(iter(client.check_move("old", "merge").digests_by_key))
+    commit_key = make_single_blob_key(source.resolve_revision("old"))
+    for malformed in [b"\x09", key[:-1], key + b"\0", key[:-1] + b"\x7f", commit_key]:
+        assert client.send_piece_request(malformed).status == 400
+    other = dataclasses.replace(client, name=cluster.create_repository())
+    assert other.send_piece_request(key).status == 404
+    assert other.send_plan_request("old", "merge").status == 404
+
+
+def test_lost_and_damaged_pieces_return_with_the_same_digests(start_cluster, source):
+    client = publish(source, start_cluster(voters=1))[0]
+    node = client.node
+    plan = client.request_plan("old", "merge", min_digest_count=99)
+    node.restart()
+    assert client.check_move("old", "merge") == plan and node.get_metric(BUILT_PIECES) == 0
+    damaged, removed, *_ = list_piece_files(node)
+    flip_bit(damaged, 100)
+    removed.unlink()
+    client.download_pieces(plan)
+    assert node.get_metric(BUILT_PIECES) == node.get_metric("weir_bundle_damaged_pieces_total") == 2
+    shutil.rmtree(node.data_dir / "bundles")
+    client.download_pieces(plan)
+    assert len(list_piece_files(node)) == len(plan.digests_by_key)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_the_loss_of_a_builder_costs_only_time(start_cluster, source, fault):
+    cluster = start_cluster(edges=1)
+    _, *clients = publish(source, cluster)
+    cluster.nodes[1].wait_for_replication()
+    getattr(cluster.nodes[0], fault)()
+    for client in clients:
+        client.check_move(None, "merge")
+
+
+def test_a_small_store_stays_within_its_bound(start_cluster, source):
+    client = publish(source, start_cluster(voters=1, settings=["cache.bundle_disk=5MiB"]))[0]
+    client.check_move(None, "old")
+    assert 0 < sum(path.stat().st_size for path in list_piece_files(client.node)) <= 5 << 20
+
+
+def test_stored_pieces_need_no_memory_cache(start_cluster, source):
+    cluster = start_cluster(voters=1, settings=["cache.slices=64k"])
+    client = publish(source, cluster)[0]
+    for _ in range(2):
+        client.check_move("old", "merge")
+    assert sum_metric(cluster, BUILT_RECORDS) == FILE_COUNT
+
+
+def test_a_large_branch_is_built_at_its_push_and_reused_by_its_merge(start_cluster, source):
+    cluster = start_cluster()
+    client = publish(source, cluster, "moved:refs/heads/main")[0]
+    url = cluster.get_url(client.name)
+    source.run("push", "-q", url, "merge:refs/heads/topic")
+    wait_until(lambda: sum_metric(cluster, "weir_native_tip_moves_total") == 3, "it is prepared")
+    piece_count = sum_metric(cluster, BUILT_PIECES)
+    record_count = sum_metric(cluster, BUILT_RECORDS)
+    # The file `art` is one more piece.
+    assert len(client.check_move("old", "merge").digests_by_key) + 1 == piece_count
+    assert sum_metric(cluster, BUILT_PIECES) == piece_count
+
+    tree = source.get_output("merge-tree", "--write-tree", "moved", "merge")
+    commit = source.get_output("commit-tree", tree, "-p", "moved", "-p", "merge", "-m", "Merge")
+    source.run("push", "-q", url, f"{commit}:refs/heads/main")
+    client.check_move("moved", commit)
+    assert sum_metric(cluster, BUILT_RECORDS) == record_count
+
+
+def test_the_pieces_of_expired_and_deleted_content_are_removed(start_cluster, source):
+    cluster = start_cluster(voters=1, edges=1, retention="2s")
+    clients = publish(source, cluster, "old:refs/heads/main", "merge:refs/tags/secret")
+    name, admin = clients[0].name, ["admin", "--url", cluster.nodes[0].url]
+    for client in clients:
+        kept = client.check_move("old~1", "old")
+        expiring = client.check_move("old", "merge")
+
+    def count_pieces():
+        return {len(list_piece_files(node)) for node in cluster.nodes}
+
+    def try_erase():
+        run_weir(*admin, "gc", name, "--erase", check=False)
+        return count_pieces() == {len(kept.digests_by_key)}
+
+    source.run("push", "-q", cluster.get_url(name), ":refs/tags/secret")
+    wait_until(try_erase, "only the pieces of main remain")
+    for client in clients:
+        assert {client.send_piece_request(key).status for key in expiring.digests_by_key} == {410}
+        client.check_move("old~1", "old")
+    cluster.nodes[0].call_admin("DELETE", f"repositories/{name}")
+    wait_until(lambda: count_pieces() == {0}, "no piece remains")
