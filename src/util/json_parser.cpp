@@ -28,4 +28,9 @@ nlohmann::json parse_json(std::string_view text) {
   return value;
 }
 
+std::string get_json_string(const nlohmann::json& value, std::string_view name) {
+  const auto field = value.find(name);
+  return field != value.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
 }  // namespace weir

@@ -13,4 +13,7 @@ inline constexpr size_t kMaxJsonDepth = 64;
 // arrays and objects: nlohmann::json copies, compares and prints a value by recursion.
 nlohmann::json parse_json(std::string_view text);
 
+// Returns the field `name` of `value`, or an empty string unless that field is a string.
+std::string get_json_string(const nlohmann::json& value, std::string_view name);
+
 }  // namespace weir

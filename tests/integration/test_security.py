@@ -48,9 +48,9 @@ REPOSITORY_ROUTES = {
 def get_required_access(route):
     """States the policy independently of the level that the server declares for the route."""
     pattern = route["pattern"]
-    if pattern in ("/healthz", "/readyz"):
+    if pattern in ("/healthz", "/readyz", "/auth/v1/provider", "/auth/v1/exchange"):
         return "anyone"
-    if pattern == "/metrics":
+    if pattern in ("/metrics", "/auth/v1/token"):
         return "user"
     if pattern.startswith(("/peer/", "/admin/")):
         return pattern.split("/")[1]

@@ -15,6 +15,7 @@
 
 namespace weir::cli {
 
+void add_login_commands(CLI::App& app, Console& console);
 void add_clone_command(CLI::App& app, Console& console);
 void add_adopt_command(CLI::App& app, Console& console);
 void add_sync_command(CLI::App& app, Console& console);

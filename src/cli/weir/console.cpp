@@ -80,7 +80,9 @@ int Console::report_error(const Error& error) {
   const std::string message = remove_url_credentials(error.what());
   fmt::print(stderr, "weir: error: {}\n", escape_lines(message));
   if (error.get_code() == ErrorCode::unauthenticated) {
-    fmt::print(stderr, "Set WEIR_TOKEN, or store a token with a Git credential helper.\n");
+    fmt::print(
+        stderr,
+        "Run 'weir login', set WEIR_TOKEN, or store a token with a Git credential helper.\n");
   }
   if (prints_json) {
     // One line, because it may end a stream that has one object on each line.

@@ -16,6 +16,7 @@ namespace weir::cli {
 namespace {
 
 void add_commands(CLI::App& app, Console& console) {
+  add_login_commands(app, console);
   add_clone_command(app, console);
   add_adopt_command(app, console);
   add_sync_command(app, console);
@@ -40,9 +41,9 @@ void add_commands(CLI::App& app, Console& console) {
 }
 
 bool uses_workspace(const CLI::App& app) {
-  constexpr std::array<std::string_view, 9> kOtherCommands = {
-      "admin",     "clone",       "completion", "daemon", "flush-files",
-      "fsmonitor", "maintenance", "mount",      "unmount"};
+  constexpr auto kOtherCommands = std::to_array<std::string_view>(
+      {"admin", "clone", "completion", "credential", "daemon", "flush-files", "fsmonitor", "login",
+       "logout", "maintenance", "mount", "unmount", "whoami"});
   const std::vector<CLI::App*> commands = app.get_subcommands();
   return !commands.empty() && std::ranges::count(kOtherCommands, commands.front()->get_name()) == 0;
 }

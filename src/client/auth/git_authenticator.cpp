@@ -56,6 +56,7 @@ void GitAuthenticator::select_url(net::Url url) {
   }
   NetrcLogin login{url_.user, token.empty() ? url_.password : token};
   has_explicit_token_ = !login.password.empty();
+  url_permits_login_ = url_.password.empty() && url_.get_origin() == remote_origin_;
   if (login.password.empty()) {
     login = read_netrc_login(url_).value_or(login);
   }
@@ -63,7 +64,15 @@ void GitAuthenticator::select_url(net::Url url) {
       login == NetrcLogin() ? "" : net::format_basic_authorization(login.user, login.password);
 }
 
+// A mount may be offered WEIR_TOKEN at any time.
+bool GitAuthenticator::may_use_login() const {
+  return url_permits_login_ && read_token_variable(remote_origin_).empty();
+}
+
 std::string GitAuthenticator::get_authorization() {
+  if (std::string value = may_use_login() ? login_.get_authorization() : ""; !value.empty()) {
+    return value;
+  }
   const std::scoped_lock lock(mutex_);
   if (std::exchange(is_proactive_, false) && !has_explicit_token_) {
     ask_credential_helpers("");
@@ -81,6 +90,10 @@ void GitAuthenticator::handle_acceptance(const std::string& authorization) {
 
 bool GitAuthenticator::handle_refusal(const std::string& authorization,
                                       std::string_view challenge) {
+  if (const std::string value = may_use_login() ? login_.replace_authorization(authorization) : "";
+      !value.empty()) {
+    return value != authorization;
+  }
   const std::scoped_lock lock(mutex_);
   if (server_kind_ == ServerKind::unknown && has_token_variable()) {
     server_kind_ =

@@ -1,14 +1,16 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "client/auth/git_credential.h"
+#include "client/auth/login_renewal.h"
 #include "net/address.h"
 #include "net/http_client.h"
 
 namespace weir::client {
 
-// Finds a token where stock Git would, after the WEIR_TOKEN variable: in the URL, in ~/.netrc, and
+// Finds a token in the WEIR_TOKEN variable, in the URL, in a login, in ~/.netrc, and
 // then, if the server asks for one, through `git credential`. A helper is told to store a token
 // that works and to erase one that is refused, and is asked again when a working token expires.
 //
@@ -32,11 +34,14 @@ class GitAuthenticator final : public net::Authenticator {
   enum class ServerKind : uint8_t { unknown, cluster, other };
 
   void select_url(net::Url url);
+  bool may_use_login() const;
   void ask_credential_helpers(std::string_view challenge);
 
   const Path git_dir_;
-  const std::string remote_origin_;  // WEIR_TOKEN follows no redirect to another origin.
-  std::mutex mutex_;                 // Held while a helper runs, so the user is asked once.
+  const std::string remote_origin_;           // WEIR_TOKEN follows no redirect to another origin.
+  LoginAuthorization login_{remote_origin_};  // Used without `mutex_`, since a renewal is slow.
+  std::atomic<bool> url_permits_login_ = false;
+  std::mutex mutex_;  // Held while a helper runs, so the user is asked once.
   bool is_proactive_;
   ServerKind server_kind_;  // The first refusal determines it.
   net::Url url_;

@@ -85,6 +85,15 @@ bool is_plain_text(const net::Url& url) {
   return url.scheme == "http" && !url.address.is_loopback();
 }
 
+void replace_credential_helpers(const net::Url& url, std::string_view helper, GitCommand& command) {
+  if (!is_plain_text(url)) {
+    // The empty value drops the user's helpers, which Git would tell to store the token.
+    const std::string setting = fmt::format("credential.{}.helper=", url.get_origin());
+    command.arguments.insert(command.arguments.begin(),
+                             {"-c", setting, "-c", setting + std::string(helper)});
+  }
+}
+
 void add_token_helper(const std::vector<std::string>& origins, GitCommand& command) {
   if (!has_token_variable()) {
     return;
@@ -92,11 +101,8 @@ void add_token_helper(const std::vector<std::string>& origins, GitCommand& comma
   command.added_environment.push_back("WEIR_TOKEN=" + get_token().value);
   for (const std::string& origin : origins) {
     if (const net::Url url = net::Url::parse(origin);
-        !is_plain_text(url) && !read_token_variable(url.get_origin()).empty()) {
-      // The empty value drops the user's helpers, which Git would tell to store the token.
-      const std::string setting = fmt::format("credential.{}.helper=", url.get_origin());
-      command.arguments.insert(command.arguments.begin(),
-                               {"-c", setting, "-c", setting + std::string(kHelper)});
+        !read_token_variable(url.get_origin()).empty()) {
+      replace_credential_helpers(url, kHelper, command);
     }
   }
 }

@@ -32,6 +32,10 @@ void bind_token_variable(const std::vector<std::string>& origins);
 
 bool is_plain_text(const net::Url& url);
 
+// Makes `command` ask only `helper` about the origin of `url`, unless that is in plain text. An
+// earlier call for that origin wins.
+void replace_credential_helpers(const net::Url& url, std::string_view helper, GitCommand& command);
+
 // Makes `command`, and the Git commands that it runs in submodules, use the token for `origins`.
 void add_token_helper(const std::vector<std::string>& origins, GitCommand& command);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/auth/login_helper.h"
 #include "client/auth/token_variable.h"
 #include "client/fetch/followed_history.h"
 #include "client/fetch/haves.h"
@@ -319,6 +320,9 @@ void add_cluster_token_helper(const LocalRepository& repository, GitCommand& com
     origins.push_back(url);
   }
   add_token_helper(origins, command);
+  if (!origins.empty()) {
+    add_login_helper(url, origins, command);
+  }
 }
 
 GitResult try_run_git_with_token(const LocalRepository& repository, GitCommand command) {

@@ -25,6 +25,7 @@
 #include "replication/model/submits.h"
 #include "replication/model/tokens.h"
 #include "replication/model/update_refs.h"
+#include "replication/model/users.h"
 #include "replication/model/writer_tokens.h"
 #include "replication/state/command.h"
 #include "util/text.h"
@@ -59,6 +60,7 @@ const CommandTable& get_command_table() {
       make_row<ChangeLocks>(),
       make_row<ChangeRule>(),
       make_row<ChangeSite>(),
+      make_row<ChangeUser>(),
       make_row<BeginTierRound>(),
       make_row<CommitCompaction>(),
       make_row<CommitPush>(),
@@ -77,6 +79,7 @@ const CommandTable& get_command_table() {
       make_row<BeginUpload>(),
       make_row<DiscardUploads>(),
       make_row<InitializeMembership>(),
+      make_row<PurgeTokens>(),
       make_row<RaiseFormatLevel>(),
       make_row<RecordBackup>(),
       make_row<RecordChunkMark>(),
@@ -99,6 +102,7 @@ const CommandTable& get_command_table() {
       make_row<RevokeToken>(),
       make_row<SetDefaultBranch>(),
       make_row<SetProtection>(),
+      make_row<SignIn>(),
       make_row<StageRestorePart>(),
       make_row<FinalizePush>(),
       make_row<UndeleteRepository>(),

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/model/rules.h"
+#include "replication/model/users.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -79,6 +80,23 @@ std::vector<std::string> list_groups_of_identity(const State& state, std::string
   return state.list(kGroupsByIdentity.make_key(serialize(std::string(identity))));
 }
 
+std::vector<std::string> list_effective_groups(const State& state, std::string_view identity) {
+  std::vector<std::string> groups = list_groups_of_identity(state, identity);
+  if (const std::optional<proto::User> user = find_user(state, identity)) {
+    for (const std::string& provider_group : user->provider_groups()) {
+      std::ranges::move(list_groups_of_provider_group(state, provider_group),
+                        std::back_inserter(groups));
+    }
+    std::ranges::sort(groups);
+    groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  }
+  return groups;
+}
+
+std::vector<std::string> list_groups_of_provider_group(const State& state, std::string_view name) {
+  return list_groups_of_identity(state, fmt::format("{}{}", kProviderGroupPrefix, name));
+}
+
 std::vector<std::string> list_group_members(const State& state, std::string_view name) {
   return state.list(kMembersByGroup.make_key(serialize(std::string(name))));
 }
@@ -146,12 +164,9 @@ Empty ChangeGroup::apply(State& state) const {
 }
 
 std::vector<std::string> RevokeIdentity::apply(State& state) const {
-  std::vector<std::string> ids;
-  for (const Token& token : list_tokens(state)) {
-    if (token.identity == revocation.identity()) {
-      RevokeToken{token.id}.apply(state);
-      ids.push_back(token.id);
-    }
+  std::vector<std::string> ids = list_token_ids(state, revocation.identity());
+  for (const std::string& id : ids) {
+    RevokeToken{id}.apply(state);
   }
   if (ids.empty()) {
     throw Error(ErrorCode::not_found, "{} has no token", quote_text(revocation.identity()));

@@ -13,6 +13,9 @@ proto::Group get_group(const State& state, std::string_view name);
 // These are in bytewise order of the names.
 std::vector<proto::Group> list_groups(const State& state);
 std::vector<std::string> list_groups_of_identity(const State& state, std::string_view identity);
+std::vector<std::string> list_groups_of_provider_group(const State& state, std::string_view name);
+// The groups of `identity`, and those of the provider's groups of its latest sign-in (users.h).
+std::vector<std::string> list_effective_groups(const State& state, std::string_view identity);
 std::vector<std::string> list_group_members(const State& state, std::string_view name);
 
 std::vector<Grant> list_grants(const proto::Group& group);

@@ -108,7 +108,7 @@ uint64_t compute_policy_checksum(const State& state, const RepositoryRecord& rep
   return compute_checksum(serialize(get_rules(state, repository.id)) +
                           serialize(list_protection_patterns(state, repository.id)) +
                           serialize(repository.default_branch) +
-                          serialize(list_groups_of_identity(state, author)));
+                          serialize(list_effective_groups(state, author)));
 }
 
 Empty ChangeRule::apply(State& state) const {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "replication/model/groups.h"
+#include "replication/model/users.h"
 #include "util/text.h"
 
 namespace weir::replication {
@@ -43,15 +44,20 @@ Scope parse_scope(std::string_view name) {
   return static_cast<Scope>(match - kScopeNames.begin());
 }
 
+std::vector<std::string> list_groups_of_token(const State& state, const Token& token) {
+  if (!token.grants.empty()) {
+    return {};
+  }
+  return token.is_from_sign_in ? list_effective_groups(state, token.identity)
+                               : list_groups_of_identity(state, token.identity);
+}
+
 bool has_scope(const State& state, const Token& token, std::optional<RepositoryId> repository_id,
                Scope scope) {
-  if (!token.grants.empty()) {
-    return has_scope(token.grants, repository_id, scope);
-  }
-  return std::ranges::any_of(
-      list_groups_of_identity(state, token.identity), [&](const std::string& name) {
-        return has_scope(list_grants(get_group(state, name)), repository_id, scope);
-      });
+  return has_scope(token.grants, repository_id, scope) ||
+         std::ranges::any_of(list_groups_of_token(state, token), [&](const std::string& name) {
+           return has_scope(list_grants(get_group(state, name)), repository_id, scope);
+         });
 }
 
 void check_identity(std::string_view identity) {
@@ -64,7 +70,18 @@ void check_identity(std::string_view identity) {
 }
 
 std::optional<Token> find_token(const State& state, std::string_view id) {
-  return state.find(kTokens.make_key(id));
+  std::optional<Token> token = state.find(kTokens.make_key(id));
+  return token ? std::move(token) : find_sign_in_token(state, id);
+}
+
+std::vector<std::string> list_token_ids(const State& state, std::string_view identity) {
+  std::vector<std::string> ids = list_sign_in_token_ids(state, identity);
+  for (const Token& token : list_tokens(state)) {
+    if (token.identity == identity) {
+      ids.push_back(token.id);
+    }
+  }
+  return ids;
 }
 
 std::vector<Token> list_tokens(const State& state) {
@@ -73,6 +90,7 @@ std::vector<Token> list_tokens(const State& state) {
 
 Empty CreateToken::apply(State& state) const {
   check_identity(token.identity);
+  check_user_enabled(state, token.identity);
   if (find_token(state, token.id)) {
     throw Error(ErrorCode::conflict, "token {} already exists", quote_text(token.id));
   }
@@ -81,10 +99,15 @@ Empty CreateToken::apply(State& state) const {
 }
 
 Empty RevokeToken::apply(State& state) const {
-  if (!find_token(state, id)) {
+  const std::optional<Token> token = find_token(state, id);
+  if (!token) {
     throw Error(ErrorCode::not_found, "no token has that id");
   }
-  state.erase(kTokens.make_key(id));
+  if (token->is_from_sign_in) {
+    erase_sign_in_token(state, *token);
+  } else {
+    state.erase(kTokens.make_key(id));
+  }
   return {};
 }
 

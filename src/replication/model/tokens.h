@@ -32,13 +32,17 @@ struct Token {
   std::string identity;
   uint64_t expiry_unix_time = 0;
   std::vector<Grant> grants;
+  bool is_from_sign_in = false;  // Not stored: those tokens have their own table (users.h).
 
   static auto get_fields(auto& self) {
     return std::tie(self.id, self.secret_hash, self.identity, self.expiry_unix_time, self.grants);
   }
 };
 
-// A token has the grants that it lists. One that lists none has those of its identity's groups.
+// The groups whose grants `token` has, in bytewise order. A token that lists grants has only those.
+// Only a sign-in token has the groups from its user's provider, since only it expires with them.
+std::vector<std::string> list_groups_of_token(const State& state, const Token& token);
+
 // Without `repository_id`, only a grant for all repositories counts.
 bool has_scope(const State& state, const Token& token, std::optional<RepositoryId> repository_id,
                Scope scope);
@@ -46,10 +50,14 @@ bool has_scope(const State& state, const Token& token, std::optional<RepositoryI
 // Throws invalid_input if `identity` is empty, too long or has control characters.
 void check_identity(std::string_view identity);
 
+// These include the sign-in tokens.
 std::optional<Token> find_token(const State& state, std::string_view id);
+std::vector<std::string> list_token_ids(const State& state, std::string_view identity);
+// The tokens that administrators have created.
 std::vector<Token> list_tokens(const State& state);
 
-// Throws invalid_input for a malformed identity, and conflict if the id is taken.
+// Throws invalid_input for a malformed identity, permission_denied for a disabled one, and conflict
+// if the id is taken.
 struct CreateToken {
   static constexpr std::string_view kName = "create_token";
 

@@ -5,6 +5,7 @@
 #include "replication/model/groups.h"
 #include "server/admin/grants.h"
 #include "server/admin/group_routes.h"
+#include "server/admin/user_routes.h"
 #include "server/auth/token_text.h"
 #include "server/http/json_body.h"
 #include "util/text.h"
@@ -80,6 +81,7 @@ void register_token_routes(Router& router, replication::Replica& replica) {
   add_route("POST", "/revoke", revoke_token);
   add_route("POST", "/revoke-identity", revoke_identity);
   register_group_routes(router, replica);
+  register_user_routes(router, replica);
 }
 
 }  // namespace weir::server

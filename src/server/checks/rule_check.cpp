@@ -15,7 +15,7 @@ namespace {
 using proto::Rule;
 
 bool is_member(const replication::State& state, const Rule& rule, std::string_view author) {
-  const std::vector<std::string> groups = list_groups_of_identity(state, author);
+  const std::vector<std::string> groups = list_effective_groups(state, author);
   return std::ranges::any_of(rule.members(), [&](const std::string& member) {
     return member.starts_with('@') ? std::ranges::binary_search(groups, member.substr(1))
                                    : member == "*" || member == author;

@@ -8,6 +8,7 @@
 
 #include "replication/etcd/etcd_process.h"
 #include "server/node/config_table.h"
+#include "server/node/sign_in_config.h"
 #include "util/memory_limit.h"
 #include "util/text.h"
 #include "util/threads.h"
@@ -355,6 +356,7 @@ NodeConfig parse_node_config(const Path& path, std::string_view text) {
   read_object_store(table, config.object_store);
   read_limits(table, config);
   read_logging(table, config.log);
+  config.sign_in = read_sign_in_options(table);
   table.read_flag("no_auth", config.is_authentication_disabled);
   table.read_parsed_list("trusted_proxies", config.trusted_proxies, net::IpNetwork::parse);
   table.read_duration("drain_timeout", config.drain_timeout);

@@ -4,6 +4,7 @@
 
 #include "net/server/http_server.h"
 #include "replication/options/replica_options.h"
+#include "server/auth/sign_in/sign_in_options.h"
 #include "server/http/admission.h"
 #include "server/node/logging.h"
 #include "server/tier/tier_options.h"
@@ -37,6 +38,7 @@ struct NodeConfig {
   LogOptions log;
   StorageConfig storage;
   TierOptions object_store;
+  SignInOptions sign_in;
   uint64_t cache_memory_bytes = 0;  // For all caches together.
   storage::CacheOptions caches;
   storage::IngestLimits push_limits;

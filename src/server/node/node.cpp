@@ -7,6 +7,7 @@
 #include "server/admin/member_routes.h"
 #include "server/admin/ref_routes.h"
 #include "server/admin/repository_routes.h"
+#include "server/admin/sign_in_routes.h"
 #include "server/admin/site_routes.h"
 #include "server/admin/status_routes.h"
 #include "server/admin/token_routes.h"
@@ -167,6 +168,7 @@ Node::~Node() {
   if (tier_) {
     tier_->bucket.stop();
   }
+  token_exchange_.stop();
   peers_.stop();
   replica_.stop();
   server_->stop(Clock::now());
@@ -258,6 +260,7 @@ void Node::register_routes() {
   register_member_routes(router_, {replica_, repositories_, peers_});
   register_ref_routes(router_, {replica_, repositories_, pushes_, forwarder_});
   register_token_routes(router_, replica_);
+  register_sign_in_routes(router_, replica_, token_exchange_);
   register_lock_routes(router_, {replica_, repositories_, admission_});
   register_lfs_lock_routes(router_, {replica_, repositories_, admission_});
   register_watch_routes(router_, replica_, admission_, drain_source_.get_token());

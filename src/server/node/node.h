@@ -2,7 +2,9 @@
 
 #include "net/server/http_server.h"
 #include "server/admin/readiness_check.h"
+#include "server/auth/sign_in/token_exchange.h"
 #include "server/auth/token_authorizer.h"
+#include "server/auth/token_purger.h"
 #include "server/bundles/bundle_service.h"
 #include "server/durability/http_segment_transport.h"
 #include "server/durability/segment_cleaner.h"
@@ -87,6 +89,8 @@ class Node {
   SliceCacheWarmer warmer_;
 
   SiteService sites_{replica_, config_.trusted_proxies, metrics_};
+  TokenExchange token_exchange_{config_.sign_in, replica_, metrics_};
+  TokenPurger token_purger_{replica_, config_.sign_in.token_lifetime};
   const std::unique_ptr<TokenAuthorizer> authorizer_;  // Null with no_auth.
   RequestDispatcher dispatcher_;
   Router& router_ = dispatcher_.get_router();

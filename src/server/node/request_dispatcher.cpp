@@ -91,7 +91,7 @@ void RequestDispatcher::handle_request(net::Request& request, net::Response& res
 void RequestDispatcher::invoke_route(const Route& route, net::Request& request,
                                      net::Response& response) {
   // An edge's certificate has read scope, which would be enough for some writes, such as pins.
-  if (route.needs_voter() && !request.edge_name.empty() &&
+  if (route.needs_voter() && route.access != Access::anyone && !request.edge_name.empty() &&
       parse_credentials(request.headers).secret.empty()) {
     throw Error(ErrorCode::permission_denied, "an edge changes nothing without a user's token");
   }

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "fuzz_target.h"
+#include "net/openid_discovery.h"
 #include "net/server/connection.h"
 #include "replication/etcd/workarounds/protobuf.h"
 #include "replication/model/locks.h"
@@ -12,6 +13,8 @@
 #include "replication/state/command.h"
 #include "replication/state/snapshot.h"
 #include "replication/state/state_machine.h"
+#include "server/auth/sign_in/claim_check.h"
+#include "server/auth/sign_in/signed_token.h"
 #include "server/bundles/piece_key.h"
 #include "server/http/credentials.h"
 #include "server/native/checkout/slice_key.h"
@@ -41,6 +44,22 @@ name = "a"
 url = "http://127.0.0.1:7400/"
 etcd_peer_url = "http://127.0.0.1:7402"
 )";
+
+// The header {"alg":"ES256"}, the claims {"iss":"i","aud":"c","sub":"s","email":"e","iat":1,
+// "exp":9}, and an arbitrary signature.
+constexpr std::string_view kProviderToken =
+    "eyJhbGciOiJFUzI1NiJ9."
+    "eyJpc3MiOiJpIiwiYXVkIjoiYyIsInN1YiI6InMiLCJlbWFpbCI6ImUiLCJpYXQiOjEsImV4cCI6OX0.AAAAAAAA";
+// The base point of P-256.
+constexpr std::string_view kKeySet = R"({"keys": [{"kty": "EC", "crv": "P-256",
+    "x": "axfR8uEsQkf4vOblY6RA8ncDfYEt6zOg9KE5RdiYwpY",
+    "y": "T-NC4v4af5uO5-tKfA-eFivOM1drMV7Oy7ZAaDe_UfU"}]})";
+
+void check_provider_token(ByteView input) {
+  const SignedToken token{std::string(input)};
+  check_property(!SigningKeySet(kKeySet).verify_signature(token));
+  check_claims({.issuer = "i", .client_id = "c"}, token.get_unverified_claims(), 2);
+}
 
 // Serves `input` as the bytes of one connection. The responses stay in the socket's buffer.
 void run_http_connection(ByteView input) {
@@ -160,6 +179,11 @@ std::vector<FuzzTarget> list_server_targets() {
        {TreeSliceKey{.parts = {{trees, 0, 1}}}.encode()}},
       {"history-key", decode_history_key, {Bytes(storage::SegmentId::kSize, 'a') + "\1\2\3"}},
       {"node-config", std::bind_front(parse_node_config, "node.toml"), {Bytes(kConfig)}},
+      {"provider-token", check_provider_token, {Bytes(kProviderToken)}},
+      {"provider-keys", [](ByteView input) { return SigningKeySet(input); }, {Bytes(kKeySet)}},
+      {"provider-metadata",
+       std::bind_front(net::parse_provider_endpoints, "i"),
+       {R"({"issuer": "i", "jwks_uri": "https://example.com/keys"})"}},
       {"log-entry", decode_entry, {encode_entry(1, split_request({}, "command"))}},
       {"log-command", run_command, make_commands()},
       {"state-snapshot", decode_snapshot, {encode_snapshot(make_state())}},

@@ -53,6 +53,10 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "token create ada --write game --read tools",
     "token list",
     "token revoke --identity ada",
+    "user list",
+    "user disable ada@example.com --release-locks",
+    "user enable ada@example.com",
+    "user unlink ada@example.com",
 });
 
 void add_examples(CLI::App& command, const std::string& words) {

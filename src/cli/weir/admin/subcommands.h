@@ -36,5 +36,6 @@ void add_repo_subcommand(CLI::App& admin, const AdminClientPointer& client, Cons
 void add_site_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_status_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 void add_token_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
+void add_user_subcommand(CLI::App& admin, const AdminClientPointer& client, Console& console);
 
 }  // namespace weir::cli

@@ -16,6 +16,7 @@ void add_admin_command(CLI::App& app, Console& console) {
   add_group_subcommand(*admin, client, console);
   add_site_subcommand(*admin, client, console);
   add_token_subcommand(*admin, client, console);
+  add_user_subcommand(*admin, client, console);
   add_status_subcommand(*admin, client, console);
   add_member_subcommand(*admin, client, console);
   add_gc_subcommand(*admin, client, console);

@@ -1,0 +1,84 @@
+#include "client/auth/login_store.h"
+
+#include <fcntl.h>
+
+#include "net/http.h"
+#include "util/environment.h"
+#include "util/retry.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+constexpr char kLoginExtension[] = ".login";
+constexpr mode_t kPrivatePermissions = 0600;
+constexpr std::chrono::minutes kLockTimeout{2};
+constexpr Milliseconds kLockPollInterval{20};
+
+Path get_login_directory() {
+  return get_user_config_directory() / "weir" / "logins";
+}
+
+Path get_login_path(const std::string& origin, const char* extension = kLoginExtension) {
+  return get_login_directory() / (net::encode_url_component(origin) + extension);
+}
+
+}  // namespace
+
+std::optional<proto::StoredLogin> read_login(const std::string& origin) {
+  const Path path = get_login_path(origin);
+  // A service's user may have no home directory, or one that it cannot search.
+  std::error_code ignored;
+  const auto content = exists(path, ignored) ? read_file_if_exists(path) : std::nullopt;
+  if (!content) {
+    return std::nullopt;
+  }
+  proto::StoredLogin login;
+  if (!login.ParseFromString(*content) || login.base_url().empty()) {
+    throw Error(ErrorCode::unauthenticated, "{} is damaged; run 'weir login {}'",
+                quote_text(path.string()), origin);
+  }
+  return login;
+}
+
+std::vector<std::string> list_login_origins() {
+  std::vector<std::string> origins;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(get_login_directory(), ignored)) {
+    if (entry.path().extension() == kLoginExtension) {
+      origins.push_back(net::decode_url_component(entry.path().stem().string()));
+    }
+  }
+  return origins;
+}
+
+std::optional<LoginWriter> LoginWriter::try_open(const std::string& origin) {
+  create_directories_durably(get_login_directory());
+  File lock = File::open(get_login_path(origin, ".lock"), O_RDWR | O_CREAT, kPrivatePermissions);
+  if (!lock.try_lock()) {
+    return std::nullopt;
+  }
+  return LoginWriter(get_login_path(origin), std::move(lock));
+}
+
+LoginWriter LoginWriter::open(const std::string& origin) {
+  RetrySchedule schedule({.timeout = kLockTimeout, .first_delay = kLockPollInterval});
+  do {
+    if (std::optional<LoginWriter> writer = try_open(origin)) {
+      return std::move(*writer);
+    }
+  } while (schedule.wait_for_next_attempt());
+  throw Error(ErrorCode::unavailable, "another process has held {} for {}",
+              quote_text(get_login_path(origin, ".lock").string()), format_duration(kLockTimeout));
+}
+
+void LoginWriter::write_login(const proto::StoredLogin& login) const {
+  write_file_atomically(path_, login.SerializeAsString(), kPrivatePermissions);
+}
+
+void LoginWriter::remove_login() const {
+  std::filesystem::remove(path_);
+  sync_directory(path_.parent_path());
+}
+
+}  // namespace weir::client

@@ -1,0 +1,170 @@
+#include "client/auth/provider_client.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "client/auth/http_settings.h"
+#include "net/openid_discovery.h"
+#include "util/json_parser.h"
+#include "util/text.h"
+
+namespace weir::client {
+namespace {
+
+using std::chrono::seconds;
+using FormFields = std::initializer_list<std::pair<std::string_view, std::string_view>>;
+
+// RFC 8628, section 3.5.
+constexpr seconds kDefaultPollInterval{5};
+constexpr seconds kPollIntervalIncrease{5};
+constexpr seconds kMaxDeviceCodeLifetime = std::chrono::minutes(30);
+
+net::HttpClientOptions load_provider_options(const Config& config, const std::string& url) {
+  net::HttpClientOptions options = load_http_settings(url, config).client;
+  // Both may hold the credentials of a Git server.
+  options.authenticator = nullptr;
+  options.headers = {};
+  return options;
+}
+
+// Returns the response's JSON, which has the field "error" if it is a refusal.
+nlohmann::json post_form(const Config& config, const std::string& url, FormFields fields) {
+  std::string body;
+  for (const auto& [name, value] : fields) {
+    body += fmt::format("{}{}={}", body.empty() ? "" : "&", name, net::encode_url_component(value));
+  }
+  net::ClientRequest request = net::make_provider_request(url);
+  request.method = "POST";
+  request.headers.set("Content-Type", "application/x-www-form-urlencoded");
+  request.body = body;
+  request.is_error_status_accepted = true;
+  net::ClientResponse response;
+  try {
+    response = net::HttpClient(load_provider_options(config, url)).send(request);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), "cannot reach the identity provider: {}", error.what());
+  }
+  nlohmann::json result = parse_json(response.body);
+  const bool is_refusal = response.status / 100 == 4 &&
+                          response.status != net::get_http_status(ErrorCode::overloaded) &&
+                          !get_json_string(result, "error").empty();
+  if (response.status / 100 != 2 && !is_refusal) {
+    throw Error(ErrorCode::unavailable, "the identity provider at {} answers HTTP status {}: {}",
+                quote_text(url), response.status, quote_text(response.body));
+  }
+  return result;
+}
+
+void check_no_refusal(const nlohmann::json& response) {
+  if (const std::string code = get_json_string(response, "error"); !code.empty()) {
+    throw Error(ErrorCode::unauthenticated, "the identity provider refuses with {}: {}",
+                quote_text(code), escape_text(get_json_string(response, "error_description")));
+  }
+}
+
+seconds get_duration_field(const nlohmann::json& response, const char* name, seconds fallback) {
+  const auto field = response.find(name);
+  return field != response.end() && field->is_number_unsigned()
+             ? seconds(std::clamp<uint64_t>(*field, 1, kMaxDeviceCodeLifetime.count()))
+             : fallback;
+}
+
+// Returns the ID token.
+std::string accept_tokens(const nlohmann::json& response, proto::RefreshGrant& grant) {
+  check_no_refusal(response);
+  if (std::string token = get_json_string(response, "refresh_token"); !token.empty()) {
+    grant.set_refresh_token(std::move(token));
+  }
+  return get_json_string(response, "id_token");
+}
+
+nlohmann::json poll_for_tokens(const Config& config, const proto::RefreshGrant& grant,
+                               const nlohmann::json& authorization) {
+  const seconds lifetime = get_duration_field(authorization, "expires_in", kMaxDeviceCodeLifetime);
+  const Deadline deadline = get_deadline_after(lifetime);
+  seconds interval = get_duration_field(authorization, "interval", kDefaultPollInterval);
+  std::string last_failure;
+  while (Clock::now() < deadline) {
+    std::this_thread::sleep_for(interval);
+    try {
+      nlohmann::json response =
+          post_form(config, grant.token_url(),
+                    {{"grant_type", "urn:ietf:params:oauth:grant-type:device_code"},
+                     {"device_code", get_json_string(authorization, "device_code")},
+                     {"client_id", grant.client_id()}});
+      const std::string code = get_json_string(response, "error");
+      if (code != "authorization_pending" && code != "slow_down") {
+        return response;
+      }
+      interval += code == "slow_down" ? kPollIntervalIncrease : seconds(0);
+      last_failure.clear();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::unavailable) {
+        throw;
+      }
+      interval += kPollIntervalIncrease;
+      last_failure = fmt::format(": {}", error.what());
+    }
+  }
+  throw Error(ErrorCode::unauthenticated, "the sign-in was not confirmed within {}{}",
+              format_duration(lifetime), last_failure);
+}
+
+}  // namespace
+
+std::string run_device_flow(const Config& config, const ProviderRegistration& registration,
+                            absl::FunctionRef<void(const DevicePrompt&)> show_prompt,
+                            proto::RefreshGrant& grant) {
+  net::HttpClient client(load_provider_options(config, registration.issuer));
+  const net::ProviderEndpoints endpoints = fetch_provider_endpoints(client, registration.issuer);
+  if (endpoints.device_authorization_url.empty() || endpoints.token_url.empty()) {
+    throw Error(ErrorCode::invalid_input, "the identity provider {} does not offer the device flow",
+                quote_text(registration.issuer));
+  }
+  const nlohmann::json authorization =
+      post_form(config, endpoints.device_authorization_url,
+                {{"client_id", registration.client_id}, {"scope", registration.scopes}});
+  check_no_refusal(authorization);
+  DevicePrompt prompt{get_json_string(authorization, "verification_uri_complete"),
+                      get_json_string(authorization, "user_code")};
+  if (prompt.url.empty()) {
+    prompt.url = get_json_string(authorization, "verification_uri");
+  }
+  if (prompt.url.empty() || prompt.user_code.empty()) {
+    throw Error(ErrorCode::invalid_input,
+                "the identity provider {} has sent no verification_uri or no user_code",
+                quote_text(registration.issuer));
+  }
+  show_prompt(prompt);
+  grant.set_token_url(endpoints.token_url);
+  grant.set_revocation_url(endpoints.revocation_url);
+  grant.set_client_id(registration.client_id);
+  const nlohmann::json response = poll_for_tokens(config, grant, authorization);
+  // A refresh must not ask for more than was granted.
+  const std::string granted_scopes = get_json_string(response, "scope");
+  grant.set_scopes(granted_scopes.empty() ? registration.scopes : granted_scopes);
+  return accept_tokens(response, grant);
+}
+
+std::string refresh_id_token(const Config& config, proto::RefreshGrant& grant) {
+  if (grant.refresh_token().empty()) {
+    throw Error(ErrorCode::unauthenticated, "the identity provider has issued no refresh token");
+  }
+  return accept_tokens(post_form(config, grant.token_url(),
+                                 {{"grant_type", "refresh_token"},
+                                  {"refresh_token", grant.refresh_token()},
+                                  {"client_id", grant.client_id()},
+                                  {"scope", grant.scopes()}}),
+                       grant);
+}
+
+void revoke_refresh_token(const Config& config, const proto::RefreshGrant& grant) {
+  if (!grant.refresh_token().empty() && !grant.revocation_url().empty()) {
+    check_no_refusal(post_form(config, grant.revocation_url(),
+                               {{"token", grant.refresh_token()},
+                                {"token_type_hint", "refresh_token"},
+                                {"client_id", grant.client_id()}}));
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,31 @@
+// OpenID Connect Discovery 1.0, which tells a node and a client where a provider's endpoints are.
+
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "net/http_client.h"
+
+namespace weir::net {
+
+struct ProviderEndpoints {
+  std::string keys_url;
+  // These are empty if the provider has no such endpoint.
+  std::string token_url;
+  std::string device_authorization_url;
+  std::string revocation_url;
+};
+
+// Returns `url`. Throws invalid_input unless it is https, or http on loopback.
+std::string check_secure_url(std::string url);
+
+// A request with the timeouts and the size limit for a provider.
+ClientRequest make_provider_request(std::string url, std::stop_token stop_token = {});
+
+// Throws invalid_input unless `document` is the metadata of `issuer`, with secure endpoints only.
+ProviderEndpoints parse_provider_endpoints(const std::string& issuer, std::string_view document);
+
+ProviderEndpoints fetch_provider_endpoints(HttpClient& client, const std::string& issuer,
+                                           std::stop_token stop_token = {});
+
+}  // namespace weir::net
