@@ -27,6 +27,9 @@ Bytes apply_delta(ByteView base, ByteView delta);
 // Replaces the content of `result`, whose capacity a caller can reuse.
 void apply_delta(ByteView base, ByteView delta, Bytes& result);
 
+// Returns one delta with the effect of `first` and then `second`. Throws as apply_delta() does.
+Bytes compose_deltas(ByteView first, ByteView second);
+
 // Returns a delta that turns `base` into `target`, or nullopt if it finds none of at most
 // `max_delta_size` bytes or an input is larger than kMaxDeltaObjectBytes. A tight limit makes
 // unrelated inputs fail sooner. The result depends on the arguments only. Thread-safe.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "git/delta.h"
+#include "git/delta_instructions.h"
 #include "util/codec.h"
 
 namespace weir::git {
@@ -15,8 +16,6 @@ constexpr size_t kWindowBytes = 16;    // The hashed bytes, and so the shortest 
 constexpr size_t kMinStrideBytes = 4;  // The distance between indexed windows: a power of two.
 constexpr size_t kMaxWindowCount = 1 << 20;
 constexpr size_t kMaxStepBytes = 31;
-constexpr size_t kMaxCopySize = 0xffffff;
-constexpr size_t kMaxInsertSize = 0x7f;
 
 uint64_t load_word(const char* source) {
   uint64_t word = 0;
@@ -150,30 +149,6 @@ bool find_matches(ByteView base, ByteView target, size_t search_end, size_t max_
   return true;
 }
 
-void append_inserts(Bytes& delta, ByteView literal) {
-  for (size_t offset = 0; offset < literal.size(); offset += kMaxInsertSize) {
-    const ByteView piece = literal.substr(offset, kMaxInsertSize);
-    delta.push_back(static_cast<char>(piece.size()));
-    delta.append(piece);
-  }
-}
-
-void append_copies(Bytes& delta, const Match& match) {
-  for (size_t offset = 0; offset < match.size; offset += kMaxCopySize) {
-    const uint64_t size = std::min(match.size - offset, kMaxCopySize);
-    // Four bytes of offset and three of size. The opcode has a bit for each that is not zero.
-    const uint64_t operands = (match.base_offset + offset) | size << 32;
-    const size_t opcode_index = delta.size();
-    delta.push_back('\x80');
-    for (int rank = 0; rank < 7; ++rank) {
-      if (const auto byte = static_cast<char>(operands >> (8 * rank)); byte != 0) {
-        delta[opcode_index] |= static_cast<char>(1 << rank);
-        delta.push_back(byte);
-      }
-    }
-  }
-}
-
 Bytes encode_instructions(size_t base_size, ByteView target, const MatchList& matches) {
   Bytes delta;
   Encoder encoder(delta);
@@ -181,11 +156,11 @@ Bytes encode_instructions(size_t base_size, ByteView target, const MatchList& ma
   encoder.write_varint(target.size());
   size_t position = 0;
   for (const Match& match : matches.get_matches()) {
-    append_inserts(delta, target.substr(position, match.target_offset - position));
-    append_copies(delta, match);
+    append_delta_inserts(delta, target.substr(position, match.target_offset - position));
+    append_delta_copies(delta, match.base_offset, match.size);
     position = match.get_target_end();
   }
-  append_inserts(delta, target.substr(position));
+  append_delta_inserts(delta, target.substr(position));
   return delta;
 }
 

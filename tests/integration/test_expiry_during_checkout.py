@@ -88,7 +88,7 @@ def test_killed_clone_in_place_is_resumed_after_the_expiry(branch, workspace, tm
     branch.check_workspace(workspace)
 
 
-def test_sync_without_a_second_copy_is_undone(expiring_cluster, branch, workspace):
+def test_sync_without_a_second_copy_changes_no_file(expiring_cluster, branch, workspace):
     workspace.run_weir("clone", "--revision", branch.base, branch.url, ".")
     workspace.run("config", "weir.keepBlobs", "false")
     (workspace.path / "README").write_text("mine")
@@ -96,7 +96,7 @@ def test_sync_without_a_second_copy_is_undone(expiring_cluster, branch, workspac
     with DelayingProxy(expiring_cluster, "checkout-plan", branch.rewrite) as proxy:
         commit = branch.local.resolve_revision()
         result = workspace.run_weir("sync", commit, env={"http_proxy": proxy.url}, check=False)
-    assert "the checkout was undone" in result.stderr
+    assert "retention period has expired" in result.stderr and "undone" not in result.stderr
     assert read_working_tree(workspace.path) == old_files
     assert workspace.get_git_status() == [" M README"]
     workspace.run("restore", "README")

@@ -22,7 +22,9 @@ std::vector<std::unique_ptr<BlobSource>> create_sources(const BlobTransfer& tran
   return sources;
 }
 
-BlobFetchResult run_transfer(BlobTransfer& transfer) {
+}  // namespace
+
+void fetch_from_sources(BlobTransfer& transfer) {
   if (!transfer.get_request().uses_only_host_store) {
     transfer.get_progress().add_expected(TransferPhase::blobs,
                                          transfer.get_blobs().get_distinct_count());
@@ -31,16 +33,14 @@ BlobFetchResult run_transfer(BlobTransfer& transfer) {
   for (const std::unique_ptr<BlobSource>& source : sources) {
     if (transfer.get_blobs().has_pending()) {
       source->supply_blobs(transfer);
+      transfer.resolve_chains();
     }
   }
-  BlobFetchResult result = transfer.finish();
+  transfer.commit_blobs();
   for (const std::unique_ptr<BlobSource>& source : sources) {
     source->finish_transfer(transfer);
   }
-  return result;
 }
-
-}  // namespace
 
 BaseReader create_base_reader(const ObjectStore& store) {
   return [&store](const git::ObjectId& id, Bytes& buffer) -> std::optional<ByteView> {
@@ -58,14 +58,16 @@ BlobFetchResult download_objects(FetchContext& context, ObjectStore& store,
                                  TransferProgress& progress) {
   const BaseReader read_base = create_base_reader(store);
   BlobTransfer transfer(context, &store, read_base, request, consumer, progress);
-  return run_transfer(transfer);
+  fetch_from_sources(transfer);
+  return transfer.take_result();
 }
 
 BlobFetchResult stream_objects(FetchContext& context, const BaseReader& read_base,
                                const BlobRequest& request, BlobConsumer& consumer,
                                TransferProgress& progress) {
   BlobTransfer transfer(context, nullptr, read_base, request, consumer, progress);
-  return run_transfer(transfer);
+  fetch_from_sources(transfer);
+  return transfer.take_result();
 }
 
 void throw_if_missing(const std::vector<MissingObject>& missing) {

@@ -34,6 +34,8 @@ struct BlobRequest {
   bool uses_only_host_store = false;
   // Set it if the stored blobs will not be read soon. Their packs then bypass the page cache.
   bool bypasses_cache = false;
+  // For a temporary file of the entries that are not applied at once. Unset keeps them in memory.
+  std::optional<Path> spool_directory;
 };
 
 // The methods are called on many threads at once. `index` refers to BlobRequest::blobs.
@@ -50,6 +52,8 @@ class BlobConsumer {
                                             Bytes& /*buffer*/) {
     return std::nullopt;
   }
+  // Follows each call of read_base() for a downloaded delta, on its thread, once that is done with.
+  virtual void release_base() {}
   // Called instead of consume() for a blob that `delta` built from the result of read_base().
   virtual void consume_delta(size_t index, ByteView content, ByteView /*delta*/) {
     consume(index, content);
@@ -60,6 +64,12 @@ class BlobConsumer {
   }
   // Opens the checked-out file of a large blob's base, whose unchanged chunks are then not fetched.
   virtual std::optional<File> open_base_file(size_t /*index*/) { return std::nullopt; }
+
+  // For a StagedFetch: whether read_base() is expected to return the base that the request names,
+  // with `size` bytes.
+  virtual bool has_base(size_t /*index*/, uint64_t /*size*/) { return false; }
+  // For a StagedFetch: every byte of a small blob has arrived. `size` is not verified yet.
+  virtual void expect_blob(size_t /*index*/, uint64_t /*size*/) {}
 };
 
 // An object that the cluster cannot supply.

@@ -19,6 +19,9 @@ class BlobSource {
   virtual void finish_transfer(BlobTransfer& /*transfer*/) {}
 };
 
+// Asks the sources in order, and commits the blobs of `transfer`.
+void fetch_from_sources(BlobTransfer& transfer);
+
 // The packs and stored responses of the host store, which must not be null. Commands that ask for
 // overlapping blobs at once take turns, so only the first downloads those.
 std::unique_ptr<BlobSource> create_host_store_source();

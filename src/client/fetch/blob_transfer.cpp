@@ -10,6 +10,10 @@ namespace {
 // Enough to hide round trips on few cores. Past the maximum, file creation no longer scales.
 constexpr size_t kMinThreadCount = 8;
 constexpr size_t kMaxThreadCount = 16;
+// Consecutive blobs are mostly files of one directory.
+constexpr size_t kStagedBlobsPerTask = 64;
+// A thread waits for the disk if the old files are not cached.
+constexpr size_t kDeliveryThreadsPerCore = 2;
 
 }  // namespace
 
@@ -21,7 +25,7 @@ BlobTransfer::BlobTransfer(FetchContext& context, const ObjectStore* store,
       request_(request),
       consumer_(consumer),
       progress_(progress),
-      allows_deltas_(read_base != nullptr),
+      read_base_(read_base),
       thread_count_(request.thread_count != 0
                         ? request.thread_count
                         : std::clamp(get_core_count(), kMinThreadCount, kMaxThreadCount)),
@@ -29,7 +33,9 @@ BlobTransfer::BlobTransfer(FetchContext& context, const ObjectStore* store,
       packs_(store ? std::make_unique<BlobPacks>(*store, requested_, request.bypasses_cache)
                    : nullptr),
       receiver_(requested_, packs_.get(), read_base, consumer, progress),
-      large_blobs_(context, store, progress) {}
+      large_blobs_(context, store, progress) {
+  reset_spool();
+}
 
 void BlobTransfer::run_downloads(const FetchContext& context, size_t count,
                                  absl::FunctionRef<void(size_t index, Buffers& buffers)> download) {
@@ -52,8 +58,30 @@ void BlobTransfer::fetch_large_blobs() {
   run_downloads(context_, 0, [](size_t, Buffers&) {});
 }
 
-void BlobTransfer::receive_piece(ByteView records, Buffers& buffers) {
-  receiver_.receive(records, buffers);
+void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const PieceOptions& options) {
+  buffers.batch.clear();
+  std::vector<size_t> staged_indexes;
+  const auto try_defer = [&](const ReceivedEntry& entry, std::optional<size_t> index) {
+    const bool is_complete = index && (!options.is_chained || !entry.base_id ||
+                                       entry.base_id == requested_.get_blob(*index).base_id);
+    if (is_complete ? !is_staging_ : !options.is_chained) {
+      return false;
+    }
+    buffers.batch.add_entry(entry);
+    if (options.is_chained) {
+      has_chained_entries_ = true;
+    } else {
+      staged_indexes.push_back(*index);
+    }
+    return true;
+  };
+  receiver_.receive(records, buffers, try_defer);
+  spool_->add_batch(buffers.batch);
+  for (const size_t index : staged_indexes) {
+    if (!try_stage_blob(index, buffers.base)) {
+      requested_.reject_delta(index);
+    }
+  }
 }
 
 void BlobTransfer::resolve_as_delivered(size_t index, uint64_t size) {
@@ -62,14 +90,104 @@ void BlobTransfer::resolve_as_delivered(size_t index, uint64_t size) {
   }
 }
 
-BlobFetchResult BlobTransfer::finish() {
+void BlobTransfer::resolve_chains() {
+  if (!has_chained_entries_.exchange(false)) {
+    return;
+  }
+  Bytes buffer;
+  for (const size_t index : requested_.list_pending()) {
+    try_stage_blob(index, buffer);
+  }
+  if (!is_staging_) {
+    deliver_staged_blobs();
+  }
+}
+
+void BlobTransfer::commit_blobs() {
   fetch_large_blobs();
   if (packs_) {
     packs_->commit();
   }
+}
+
+BlobFetchResult BlobTransfer::take_result() {
   BlobFetchResult result = receiver_.get_totals();
   result.missing = requested_.take_missing();
   return result;
+}
+
+void BlobTransfer::unstage_blobs_without_base() {
+  Bytes buffer;
+  for (size_t index = 0; index < staged_chains_.size(); ++index) {
+    EntrySpool::Chain& chain = staged_chains_[index];
+    if (!chain.empty() && chain.back()->base_id && !has_base(index, *chain.back(), buffer)) {
+      chain.clear();
+      requested_.reopen(index);
+      requested_.reject_delta(index);
+    }
+  }
+}
+
+void BlobTransfer::finish_staging() {
+  is_staging_ = false;
+  deliver_staged_blobs();
+}
+
+// A transfer that does not stage tries the base at once, and fetches the blob whole if it is wrong.
+bool BlobTransfer::has_base(size_t index, const EntrySpool::Item& item, Bytes& buffer) const {
+  if (item.base_id == requested_.get_blob(index).base_id &&
+      (!is_staging_ || consumer_.has_base(index, item.base_size))) {
+    return true;
+  }
+  try {
+    return read_base_ && read_base_(*item.base_id, buffer);
+  } catch (const Error&) {
+    return false;  // The stored base is damaged.
+  }
+}
+
+bool BlobTransfer::try_stage_blob(size_t index, Bytes& buffer) {
+  EntrySpool::Chain chain = spool_->find_chain(
+      requested_.get_blob(index).id,
+      [&](const EntrySpool::Item& item) { return has_base(index, item, buffer); });
+  if (chain.empty() || !requested_.try_resolve(index)) {
+    return false;
+  }
+  if (is_staging_) {
+    consumer_.expect_blob(index, chain.front()->content_size);
+  }
+  staged_chains_[index] = std::move(chain);
+  return true;
+}
+
+void BlobTransfer::deliver_staged_blobs() {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < staged_chains_.size(); ++index) {
+    if (!staged_chains_[index].empty()) {
+      indexes.push_back(index);
+    }
+  }
+  const auto deliver_task = [&](size_t task, RecordReceiver::Buffers& buffers) {
+    const std::span rest = std::span(indexes).subspan(task * kStagedBlobsPerTask);
+    for (const size_t index : rest.first(std::min(rest.size(), kStagedBlobsPerTask))) {
+      const EntrySpool::Chain& chain = staged_chains_[index];
+      const auto read_entry = [&](size_t depth) {
+        return spool_->read_entry(*chain[depth], buffers.message);
+      };
+      requested_.reopen(index);
+      receiver_.receive_chain(index, chain.size(), read_entry, buffers);
+    }
+    receiver_.flush_run(buffers);
+  };
+  run_on_workers<RecordReceiver::Buffers>(
+      (indexes.size() + kStagedBlobsPerTask - 1) / kStagedBlobsPerTask,
+      std::min(thread_count_, kDeliveryThreadsPerCore * get_core_count()), deliver_task);
+  reset_spool();
+}
+
+void BlobTransfer::reset_spool() {
+  staged_chains_.assign(request_.blobs.size(), {});
+  spool_.emplace(request_.spool_directory);
 }
 
 void BlobTransfer::fetch_large_blob(const RequestedBlobs::LargeBlob& blob) {

@@ -1,15 +1,24 @@
 #pragma once
 
+#include "client/fetch/entry_spool.h"
 #include "client/fetch/record_receiver.h"
 #include "client/large_files/download.h"
 
 namespace weir::client {
 
+struct PieceOptions {
+  // Whether the base of a delta may be in another piece of the same source, requested or not.
+  bool is_chained = false;
+};
+
 // One fetch of blobs, as its sources see it. It delivers each blob once, verifies and stores it,
-// and runs the downloads on a bounded number of threads. Thread-safe.
+// and runs the downloads on a bounded number of threads. The methods that downloads call are
+// thread-safe.
 class BlobTransfer {
  public:
-  using Buffers = RecordReceiver::Buffers;
+  struct Buffers : RecordReceiver::Buffers {
+    EntrySpool::Batch batch;
+  };
 
   // The arguments must outlive it. With a null `store` nothing is stored, and with an empty
   // `read_base` no delta is requested.
@@ -23,7 +32,7 @@ class BlobTransfer {
   TransferProgress& get_progress() const { return progress_; }
   RequestedBlobs& get_blobs() { return requested_; }
   size_t get_thread_count() const { return thread_count_; }
-  bool allows_deltas() const { return allows_deltas_; }
+  bool allows_deltas() const { return read_base_ != nullptr; }
 
   // Calls `download` in parallel for each index below `count`. The large blobs that are known by
   // now take longest, so they start first. `context` is the one that `download` uses.
@@ -32,28 +41,48 @@ class BlobTransfer {
   void fetch_large_blobs();
 
   // Takes a message of records, as RecordReceiver::receive() does.
-  void receive_piece(ByteView records, Buffers& buffers);
+  void receive_piece(ByteView records, Buffers& buffers, const PieceOptions& options = {});
   // Resolves a blob that its source has itself verified, stored and passed to the consumer.
   void resolve_as_delivered(size_t index, uint64_t size);
 
+  // Resolves the blobs that need several entries of the chained pieces that have arrived.
+  void resolve_chains();
   // Fetches the remaining large blobs, and makes all blobs durable and visible in the store.
-  BlobFetchResult finish();
+  void commit_blobs();
+  BlobFetchResult take_result();
+
+  // From now on a small blob is only *staged*: it counts as resolved once its entries are in the
+  // spool and its base is present.
+  void start_staging() { is_staging_ = true; }
+  // Makes the staged blobs whose base is gone pending again.
+  void unstage_blobs_without_base();
+  // Delivers the staged blobs, and frees the spool. A blob that does not match its id is pending.
+  void finish_staging();
 
  private:
   void fetch_large_blob(const RequestedBlobs::LargeBlob& blob);
+  bool has_base(size_t index, const EntrySpool::Item& item, Bytes& buffer) const;
+  bool try_stage_blob(size_t index, Bytes& buffer);
+  void deliver_staged_blobs();
+  void reset_spool();
 
   FetchContext& context_;
   const ObjectStore* const store_;
   const BlobRequest& request_;
   BlobConsumer& consumer_;
   TransferProgress& progress_;
-  const bool allows_deltas_;
+  const BaseReader& read_base_;
   const size_t thread_count_;
 
   RequestedBlobs requested_;
   const std::unique_ptr<BlobPacks> packs_;
   RecordReceiver receiver_;
   LargeBlobDownloader large_blobs_;
+
+  bool is_staging_ = false;
+  std::atomic<bool> has_chained_entries_ = false;
+  std::optional<EntrySpool> spool_;               // Always set.
+  std::vector<EntrySpool::Chain> staged_chains_;  // By index. Empty for a blob that is not staged.
 };
 
 }  // namespace weir::client

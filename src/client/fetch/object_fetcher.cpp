@@ -10,6 +10,7 @@
 #include "client/fetch/haves.h"
 #include "client/fetch/history_fetch.h"
 #include "client/fetch/remote_nodes.h"
+#include "client/fetch/staged_fetch.h"
 #include "client/host_store/host_store.h"
 #include "client/store/pack_merge.h"
 #include "client/store/shallow_file.h"
@@ -204,6 +205,12 @@ BlobFetchResult ObjectFetcher::fetch_blobs(const BlobRequest& request, BlobConsu
 BlobFetchResult ObjectFetcher::stream_objects(const BlobRequest& request, BlobConsumer& consumer) {
   return client::stream_objects(get_context(), create_base_reader(repository_.get_objects()),
                                 request, consumer, progress_);
+}
+
+std::unique_ptr<StagedFetch> ObjectFetcher::stage_blobs(BlobRequest request,
+                                                        BlobConsumer& consumer) {
+  return std::make_unique<StagedFetch>(get_context(), create_base_reader(repository_.get_objects()),
+                                       std::move(request), consumer, progress_);
 }
 
 std::vector<git::ObjectId> ObjectFetcher::fetch_blob_versions(

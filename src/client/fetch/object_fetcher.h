@@ -15,6 +15,8 @@
 
 namespace weir::client {
 
+class StagedFetch;
+
 struct CommitRequest {
   std::vector<git::ObjectId> wants;  // Commits and tags.
   // Values of remote-tracking refs that may share history with `wants`. The default branch's is
@@ -72,6 +74,8 @@ class ObjectFetcher {
                               const std::stop_token& stop_token = {});
   // The same, for objects of any type that are not to be stored.
   BlobFetchResult stream_objects(const BlobRequest& request, BlobConsumer& consumer);
+  // The same, but `consumer` gets the small blobs only from StagedFetch::deliver_blobs().
+  std::unique_ptr<StagedFetch> stage_blobs(BlobRequest request, BlobConsumer& consumer);
   // For many versions of the same files: they arrive and stay as deltas of each other. Returns the
   // ids that it stored, which are none of a batch if the remote lacks one of its blobs.
   std::vector<git::ObjectId> fetch_blob_versions(std::span<const RequestedBlob> blobs);

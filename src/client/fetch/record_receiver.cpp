@@ -1,5 +1,7 @@
 #include "client/fetch/record_receiver.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/fetch/verification.h"
 #include "git/delta.h"
 #include "wire/delta_group.h"
@@ -27,13 +29,30 @@ std::pair<ByteView, size_t> inflate_entry(ByteView data, const git::EntryHeader&
   return {{buffer.data(), header.inflated_size}, header.encoded_size + stream_size};
 }
 
-ByteView inflate_record(const wire::Record& record, const git::EntryHeader& header, Bytes& buffer) {
+git::EntryHeader parse_header(const git::ObjectId& id, ByteView entry) {
+  return parse_received([&] { return git::parse_entry_header(id.get_algorithm(), entry); });
+}
+
+// Returns the content or the delta, which may point into `buffer`.
+ByteView inflate_received(const ReceivedEntry& entry, Bytes& buffer) {
+  if (entry.is_bare_delta) {
+    return entry.bytes;
+  }
+  const git::EntryHeader header = parse_header(entry.id, entry.bytes);
   const auto [inflated, entry_size] =
-      parse_received([&] { return inflate_entry(record.entry, header, buffer); });
-  if (entry_size != record.entry.size()) {
-    throw Error(ErrorCode::corruption, "received bytes after the end of object {}", record.id);
+      parse_received([&] { return inflate_entry(entry.bytes, header, buffer); });
+  if (entry_size != entry.bytes.size()) {
+    throw Error(ErrorCode::corruption, "received bytes after the end of object {}", entry.id);
   }
   return inflated;
+}
+
+void append_compressed_blob(EntryRun& run, const git::ObjectId& id, ByteView content) {
+  const uint64_t offset = run.data.size();
+  git::append_entry_header(run.data,
+                           {.type = git::EntryType::blob, .inflated_size = content.size()});
+  git::append_deflated_quickly(run.data, content);
+  run.finish_entry(id, offset);
 }
 
 }  // namespace
@@ -44,111 +63,162 @@ RecordReceiver::Buffers::Buffers() {
   run.data.reserve(4 * kRunTargetBytes);
 }
 
-void RecordReceiver::receive(ByteView message, Buffers& buffers) {
+void RecordReceiver::receive(ByteView message, Buffers& buffers, EntryFilter try_defer) {
   progress_.add_received(TransferPhase::blobs, 0, message.size());
-  const auto flush = [&] {
-    if (packs_ != nullptr) {
-      packs_->append_blobs(buffers.run);
-    }
-  };
   try {
     wire::RecordReader reader(message);
     while (const std::optional<wire::Record> record = reader.read_next()) {
       if (record->is_group()) {
-        receive_group(*record, buffers);
+        receive_group(*record, buffers, try_defer);
       } else {
-        receive_record(*record, buffers);
+        receive_record(*record, buffers, try_defer);
       }
       if (buffers.run.data.size() >= kRunTargetBytes) {
-        flush();
+        flush_run(buffers);
       }
     }
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::corruption) {
-      flush();
+      flush_run(buffers);
     }
     throw;
   }
-  flush();
+  flush_run(buffers);
+}
+
+void RecordReceiver::receive_chain(size_t index, size_t entry_count, ChainReader read_entry,
+                                   Buffers& buffers) {
+  try {
+    if (entry_count == 1) {
+      receive_entry(index, read_entry(0), buffers);
+    } else {
+      receive_composed(index, entry_count, read_entry, buffers);
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corruption) {
+      throw;
+    }
+    requested_.reject_delta(index);
+  }
+  if (buffers.run.data.size() >= kRunTargetBytes) {
+    flush_run(buffers);
+  }
+}
+
+void RecordReceiver::flush_run(Buffers& buffers) {
+  if (packs_ != nullptr) {
+    packs_->append_blobs(buffers.run);
+  }
 }
 
 // A delta on another base than the requested one gives a wrong hash, and is rejected.
-void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers) {
-  for (const auto& [id, delta, named_base_id] : wire::decode_delta_group(group, buffers.group)) {
+void RecordReceiver::receive_group(const wire::Record& group, Buffers& buffers,
+                                   EntryFilter try_defer) {
+  for (const auto& [id, delta, base_id] : wire::decode_delta_group(group, buffers.group)) {
     const std::optional<size_t> index = requested_.find_pending(id);
-    if (!index) {
-      continue;
-    }
-    if (const auto base_id = named_base_id ? named_base_id : requested_.get_blob(*index).base_id) {
-      buffers.grouped_entry.clear();
-      git::append_ref_delta_entry(buffers.grouped_entry, *base_id, delta, git::kNoCompression);
-      receive_record({.id = id, .entry = buffers.grouped_entry}, buffers);
+    const ReceivedEntry entry{
+        .id = id,
+        .base_id = base_id || !index ? base_id : requested_.get_blob(*index).base_id,
+        .bytes = delta,
+        .is_bare_delta = true};
+    if (entry.base_id && !try_defer(entry, index) && index) {
+      receive_entry(*index, entry, buffers);
     }
   }
 }
 
-void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers) {
+void RecordReceiver::receive_record(const wire::Record& record, Buffers& buffers,
+                                    EntryFilter try_defer) {
   const std::optional<size_t> index = requested_.find_pending(record.id);
-  if (!index) {
-    return;
-  }
-  if (record.kind == wire::RecordKind::large_blob) {
+  if (record.kind == wire::RecordKind::entry) {
+    const git::EntryHeader header = parse_header(record.id, record.entry);
+    if (header.type == git::EntryType::offset_delta) {
+      throw Error(ErrorCode::corruption, "received object {} as an OFS_DELTA", record.id);
+    }
+    const ReceivedEntry entry{
+        .id = record.id,
+        .base_id = header.is_delta() ? std::optional(header.base_id) : std::nullopt,
+        .bytes = record.entry};
+    if (!try_defer(entry, index) && index) {
+      receive_entry(*index, entry, buffers);
+    }
+  } else if (index && record.kind == wire::RecordKind::large_blob) {
     requested_.resolve_as_large(*index, record.size);
-    return;
-  }
-  if (record.kind != wire::RecordKind::entry) {
+  } else if (index) {
     requested_.resolve_as_missing(*index, record.kind == wire::RecordKind::expired);
-    return;
-  }
-  const git::EntryHeader header = parse_received(
-      [&] { return git::parse_entry_header(record.id.get_algorithm(), record.entry); });
-  if (header.type == git::EntryType::offset_delta) {
-    throw Error(ErrorCode::corruption, "received object {} as an OFS_DELTA", record.id);
-  }
-  if (header.is_delta()) {
-    receive_delta(*index, record, header, buffers);
-  } else {
-    receive_whole(*index, record, header, buffers);
   }
 }
 
-void RecordReceiver::receive_whole(size_t index, const wire::Record& record,
-                                   const git::EntryHeader& header, Buffers& buffers) {
-  const ByteView content = inflate_record(record, header, buffers.inflated);
-  const git::ObjectType type = header.get_object_type();
-  if (git::hash_object(record.id.get_algorithm(), type, content) != record.id) {
-    throw Error(ErrorCode::corruption, "the bytes received for object {} do not match its id",
-                record.id);
+void RecordReceiver::receive_entry(size_t index, const ReceivedEntry& entry, Buffers& buffers) {
+  const ByteView inflated = inflate_received(entry, buffers.inflated);
+  if (entry.is_bare_delta) {
+    receive_delta(index, {*entry.base_id, inflated}, buffers);
+    return;
+  }
+  const git::EntryHeader header = parse_header(entry.id, entry.bytes);
+  if (header.is_delta()) {
+    receive_delta(index, {header.base_id, inflated, entry.bytes.substr(header.encoded_size)},
+                  buffers);
+  } else {
+    receive_whole(index, header.get_object_type(), inflated, entry.bytes, buffers.run);
+  }
+}
+
+// The intermediate versions are neither built nor hashed, and a pack gets one delta.
+void RecordReceiver::receive_composed(size_t index, size_t entry_count, ChainReader read_entry,
+                                      Buffers& buffers) {
+  Bytes delta(inflate_received(read_entry(0), buffers.inflated));
+  ReceivedEntry entry;
+  for (size_t depth = 1; depth < entry_count; ++depth) {
+    entry = read_entry(depth);
+    const ByteView inflated = inflate_received(entry, buffers.inflated);
+    if (!entry.base_id) {
+      parse_received([&] { git::apply_delta(inflated, delta, buffers.result); });
+      receive_whole(index, git::ObjectType::blob, buffers.result, {}, buffers.run);
+      return;
+    }
+    delta = parse_received([&] { return git::compose_deltas(inflated, delta); });
+  }
+  receive_delta(index, {entry.base_id.value(), delta}, buffers);
+}
+
+void RecordReceiver::receive_whole(size_t index, git::ObjectType type, ByteView content,
+                                   ByteView entry, EntryRun& run) {
+  const git::ObjectId& id = requested_.get_blob(index).id;
+  if (git::hash_object(id.get_algorithm(), type, content) != id) {
+    throw Error(ErrorCode::corruption, "the bytes received for object {} do not match its id", id);
   }
   if (!requested_.try_resolve(index)) {
     return;
   }
-  if (packs_ != nullptr && type == git::ObjectType::blob) {
-    const uint64_t offset = buffers.run.data.size();
-    buffers.run.data.append(record.entry);
-    buffers.run.finish_entry(record.id, offset);
+  if (packs_ != nullptr && entry.empty()) {
+    append_compressed_blob(run, id, content);
+  } else if (packs_ != nullptr && type == git::ObjectType::blob) {
+    const uint64_t offset = run.data.size();
+    run.data.append(entry);
+    run.finish_entry(id, offset);
   } else if (packs_ != nullptr && type == git::ObjectType::tree) {
-    packs_->append_history_entry(record.id, record.entry);
+    packs_->append_history_entry(id, entry);
   }
   deliver(index, content);
 }
 
-void RecordReceiver::receive_delta(size_t index, const wire::Record& record,
-                                   const git::EntryHeader& header, Buffers& buffers) {
-  const ByteView delta = inflate_record(record, header, buffers.inflated);
-  const git::ObjectId& base_id = header.base_id;
+void RecordReceiver::receive_delta(size_t index, const Delta& delta, Buffers& buffers) {
+  const git::ObjectId& id = requested_.get_blob(index).id;
+  const git::ObjectId& base_id = delta.base_id;
+  const absl::Cleanup release_base = [&] { consumer_.release_base(); };
   std::optional<Base> base;
   const auto try_apply = [&](absl::FunctionRef<std::optional<Base>()> read_base) {
     try {
       base = read_base();
       if (base) {
-        git::apply_delta(base->content, delta, buffers.result);
+        git::apply_delta(base->content, delta.instructions, buffers.result);
       }
     } catch (const Error&) {
       return false;
     }
-    return base && git::hash_object(record.id.get_algorithm(), git::ObjectType::blob,
-                                    buffers.result) == record.id;
+    return base &&
+           git::hash_object(id.get_algorithm(), git::ObjectType::blob, buffers.result) == id;
   };
   const bool uses_consumer_base =
       try_apply([&] { return read_consumer_base(index, base_id, buffers.base); });
@@ -160,10 +230,11 @@ void RecordReceiver::receive_delta(size_t index, const wire::Record& record,
     return;
   }
   if (packs_ != nullptr) {
-    store_delta(record, header, *base, buffers.result, buffers.run);
+    store_delta(id, delta, *base, buffers.result, buffers.run);
   }
   ++delta_count_;
-  deliver(index, buffers.result, uses_consumer_base ? std::optional(delta) : std::nullopt);
+  deliver(index, buffers.result,
+          uses_consumer_base ? std::optional(delta.instructions) : std::nullopt);
 }
 
 // Reading a checked-out file takes a quarter of the time of inflating its blob.
@@ -195,27 +266,28 @@ std::optional<RecordReceiver::Base> RecordReceiver::read_stored_base(const git::
 // Copying the base's entry and the delta takes about the disk space of compressing the blob, and
 // almost none of the time (journal/client-delta-storage.md). A base that is itself a delta is
 // copied with its short chain.
-void RecordReceiver::store_delta(const wire::Record& record, git::EntryHeader header,
-                                 const Base& base, ByteView content, EntryRun& run) {
-  uint64_t offset = run.data.size();
+void RecordReceiver::store_delta(const git::ObjectId& id, const Delta& delta, const Base& base,
+                                 ByteView content, EntryRun& run) {
   if (!packs_->try_claim_chain(base.chain)) {
-    git::append_entry_header(run.data,
-                             {.type = git::EntryType::blob, .inflated_size = content.size()});
-    git::append_deflated_quickly(run.data, content);
-    run.finish_entry(record.id, offset);
+    append_compressed_blob(run, id, content);
     return;
   }
+  uint64_t offset = run.data.size();
   run.data.append(base.chain.data);
   for (const git::PackIndexEntry& entry : base.chain.entries) {
     run.entries.push_back({entry.id, entry.crc, offset + entry.offset});
   }
 
   offset = run.data.size();
-  header.type = git::EntryType::offset_delta;
-  header.base_distance = offset - run.entries.back().offset;
-  git::append_entry_header(run.data, header);
-  run.data.append(record.entry.substr(header.encoded_size));
-  run.finish_entry(record.id, offset);
+  git::append_entry_header(run.data, {.type = git::EntryType::offset_delta,
+                                      .inflated_size = delta.instructions.size(),
+                                      .base_distance = offset - run.entries.back().offset});
+  if (delta.stream.empty()) {
+    git::append_deflated(run.data, delta.instructions, git::kNoCompression);
+  } else {
+    run.data.append(delta.stream);
+  }
+  run.finish_entry(id, offset);
 }
 
 void RecordReceiver::deliver(size_t index, ByteView content, std::optional<ByteView> delta) {

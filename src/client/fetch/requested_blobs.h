@@ -38,6 +38,8 @@ class RequestedBlobs {
   }
   // The same, for a blob that count_small_blobs() is not to include.
   bool try_resolve_without_pack(size_t index);
+  // Makes a resolved blob pending again.
+  void reopen(size_t index) { states_[index] = State::pending; }
   void resolve_as_missing(size_t index, bool is_expired);
   // Leaves the blob to be streamed by the caller of take_large_blobs().
   void resolve_as_large(size_t index, uint64_t size);

@@ -20,18 +20,35 @@ size_t get_verified_delta_size(ByteView base, ByteView target) {
   return delta.size();
 }
 
-// Joins pieces from a small pool, so that the two sides share repeated and overlapping text.
+// Joins pieces from a small pool, so that several results share repeated and overlapping text.
+Bytes generate_text(const std::vector<std::string>& pool) {
+  Bytes text;
+  for (const Bytes& piece : *rc::gen::container<std::vector<Bytes>>(rc::gen::elementOf(pool))) {
+    text += piece;
+  }
+  return text;
+}
+
+RC_GTEST_PROP(DeltaTest, AComposedDeltaHasTheEffectOfBoth, ()) {
+  const auto pool = *rc::gen::nonEmpty<std::vector<std::string>>();
+  const Bytes base = generate_text(pool);
+  const Bytes middle = generate_text(pool) + "middle";
+  const Bytes target = generate_text(pool) + "target";
+  const Bytes composed = compose_deltas(encode_delta(base, middle, kNoLimit).value(),
+                                        encode_delta(middle, target, kNoLimit).value());
+  RC_ASSERT(apply_delta(base, composed) == target);
+}
+
+TEST(DeltaTest, RefusesToComposeDeltasThatDoNotFollowEachOther) {
+  const Bytes delta = encode_delta("short", "much longer", kNoLimit).value();
+  EXPECT_THAT([&] { compose_deltas(delta, delta); },
+              ThrowsError(ErrorCode::invalid_input, "its base has 11 bytes, not 5"));
+}
+
 RC_GTEST_PROP(DeltaTest, RoundTripsRearrangedText, ()) {
   const auto pool = *rc::gen::nonEmpty<std::vector<std::string>>();
-  const auto generate_text = [&] {
-    Bytes text;
-    for (const Bytes& piece : *rc::gen::container<std::vector<Bytes>>(rc::gen::elementOf(pool))) {
-      text += piece;
-    }
-    return text;
-  };
-  const Bytes base = generate_text();
-  const Bytes target = generate_text();
+  const Bytes base = generate_text(pool);
+  const Bytes target = generate_text(pool);
   RC_PRE(!target.empty());
   const Bytes delta = encode_delta(base, target, kNoLimit).value();
   RC_ASSERT(apply_delta(base, delta) == target);

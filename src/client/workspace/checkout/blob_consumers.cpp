@@ -78,10 +78,8 @@ void KeepingConsumer::consume_delta(size_t index, ByteView content, ByteView del
 }
 
 WritingConsumer::WritingConsumer(const Path& work_tree, const Directory& root,
-                                 std::span<FileChange* const> changes, bool stores_blobs,
-                                 FileWriter& writer)
+                                 std::span<FileChange* const> changes, bool stores_blobs)
     : ChangeConsumer(work_tree, root, changes, !stores_blobs),
-      writer_(writer),
       next_with_same_blob_(changes.size()) {
   absl::flat_hash_map<git::ObjectId, uint32_t> last_indexes;
   last_indexes.reserve(changes.size());
@@ -94,10 +92,42 @@ WritingConsumer::WritingConsumer(const Path& work_tree, const Directory& root,
   }
 }
 
-void WritingConsumer::write_files(size_t index, ByteView content, bool resembles_old_file) {
-  writer_.write_blob(get_change(index), content, resembles_old_file);
+// A file with converted content is no base, and every conversion changes the size.
+bool WritingConsumer::has_base(size_t index, uint64_t size) {
+  const FileChange& change = get_change(index);
+  const std::optional<IndexRecord>& record = change.old_record;
+  if (!record || !S_ISREG(record->get_mode()) || record->is_dirty() || size > kMaxRewrittenBytes) {
+    return false;
+  }
+  if (!is_inspected_) {
+    // The size is zero if the index has no stat data.
+    return record->get_stat().size == size || record->get_stat().size == 0;
+  }
+  return (change.disk_state == DiskState::rewritable ||
+          change.disk_state == DiskState::replaceable) &&
+         !change.has_new_content && change.disk_stat.size == size;
+}
+
+void WritingConsumer::expect_blob(size_t index, uint64_t size) {
+  get_change(index).new_size = size;
   while ((index = next_with_same_blob_[index]) != 0) {
-    writer_.write_blob(get_change(index), content, false);
+    get_change(index).new_size = size;
+  }
+}
+
+std::optional<ByteView> WritingConsumer::read_base(size_t index, const git::ObjectId& base_id,
+                                                   Bytes& buffer) {
+  const FileChange& change = get_change(index);
+  const std::optional<ByteView> content =
+      change.old_record && change.old_record->get_id() == base_id ? writer_->read_old_file(change)
+                                                                  : std::nullopt;
+  return content ? content : ChangeConsumer::read_base(index, base_id, buffer);
+}
+
+void WritingConsumer::write_files(size_t index, ByteView content, bool resembles_old_file) {
+  writer_->write_blob(get_change(index), content, resembles_old_file);
+  while ((index = next_with_same_blob_[index]) != 0) {
+    writer_->write_blob(get_change(index), content, false);
   }
 }
 

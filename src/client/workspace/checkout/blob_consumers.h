@@ -55,8 +55,18 @@ class KeepingConsumer final : public ChangeConsumer {
 class WritingConsumer final : public ChangeConsumer {
  public:
   WritingConsumer(const Path& work_tree, const Directory& root,
-                  std::span<FileChange* const> changes, bool stores_blobs, FileWriter& writer);
+                  std::span<FileChange* const> changes, bool stores_blobs);
 
+  // Makes has_base() go by the disk state of the changes, and no longer by the index.
+  void mark_inspected() { is_inspected_ = true; }
+  // Call it before the first small blob is delivered. `writer` must outlive the deliveries.
+  void set_writer(FileWriter& writer) { writer_ = &writer; }
+
+  bool has_base(size_t index, uint64_t size) override;
+  void expect_blob(size_t index, uint64_t size) override;
+  std::optional<ByteView> read_base(size_t index, const git::ObjectId& base_id,
+                                    Bytes& buffer) override;
+  void release_base() override { writer_->close_old_file(); }
   void consume(size_t index, ByteView content) override { write_files(index, content, false); }
   void consume_delta(size_t index, ByteView content, ByteView /*delta*/) override {
     write_files(index, content, true);
@@ -65,7 +75,8 @@ class WritingConsumer final : public ChangeConsumer {
  private:
   void write_files(size_t index, ByteView content, bool resembles_old_file);
 
-  FileWriter& writer_;
+  FileWriter* writer_ = nullptr;
+  bool is_inspected_ = false;
   std::vector<uint32_t> next_with_same_blob_;  // An index, or zero at the end of the chain.
 };
 

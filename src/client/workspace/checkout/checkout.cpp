@@ -74,6 +74,13 @@ struct SubmoduleSettings {
   LeaseSupport lease_support = LeaseSupport::none;
 };
 
+// How the content of the files arrives.
+enum class BlobFlow : uint8_t {
+  stored,    // It is verified and stored before any file changes.
+  staged,    // It is downloaded before any file changes, and verified as each file is written.
+  streamed,  // Each file is written as its blob arrives.
+};
+
 // One run of the steps in checkout.h.
 class Checkout {
  public:
@@ -217,7 +224,7 @@ class Checkout {
  private:
   void lock_index() {
     // A clone has no earlier state to protect, and Ctrl-C must not wait for its download.
-    if (!is_streamed_ || intent_.old_head.commit) {
+    if (blob_flow_ != BlobFlow::streamed) {
       deferred_signals_.emplace();
     }
     index_lock_.emplace(directory_).acquire(repository_.get_index_path());
@@ -235,6 +242,10 @@ class Checkout {
 
   void prepare() {
     run_with_repair([this] { read_index_and_plan(); });
+    if (blob_flow_ == BlobFlow::staged) {
+      blobs_.stage_files(plan_.changes);
+      progress_.finish_phase("blobs");
+    }
   }
 
   void read_index_and_plan() {
@@ -325,12 +336,21 @@ class Checkout {
     progress_.finish_phase("plan");
   }
 
+  BlobFlow choose_blob_flow() const {
+    if (is_recovery_) {
+      return BlobFlow::stored;
+    }
+    if (intent_.old_head.commit) {
+      return keeps_blobs_ ? BlobFlow::stored : BlobFlow::staged;
+    }
+    return keeps_blobs_ && plan_.changes.size() <= kMaxUnstreamedChangeCount ? BlobFlow::stored
+                                                                             : BlobFlow::streamed;
+  }
+
   void plan_and_fetch() {
     create_plan();
-    const bool is_large_first_checkout =
-        !intent_.old_head.commit && plan_.changes.size() > kMaxUnstreamedChangeCount;
-    is_streamed_ = !is_recovery_ && (is_large_first_checkout || !keeps_blobs_);
-    if (is_streamed_) {
+    blob_flow_ = choose_blob_flow();
+    if (blob_flow_ != BlobFlow::stored) {
       blobs_.fetch_prerequisites(plan_.changes);
     } else {
       blobs_.fetch_all(plan_.changes);
@@ -404,7 +424,11 @@ class Checkout {
       refuse_to_overwrite(conflicts);
     }
     check_no_mount_changed();
-    run_with_repair([&] { check_blobs(context, plan_.changes, plan_.index, is_streamed_); });
+    blobs_.complete_staged_files(plan_.changes);
+    run_with_repair([&] {
+      check_blobs(context, plan_.changes, plan_.index,
+                  /*allows_absent_blobs=*/blob_flow_ != BlobFlow::stored);
+    });
     progress_.finish_phase("inspect");
   }
 
@@ -456,7 +480,8 @@ class Checkout {
 
   void write_files(const CheckoutContext& context) {
     FileWriter writer(context, plan_, progress_, initial_dirty_bytes_, flush_mode_);
-    if (is_streamed_) {
+    blobs_.write_staged_files(writer);
+    if (blob_flow_ == BlobFlow::streamed) {
       blobs_.stream_files(plan_.changes, writer, keeps_blobs_);
       progress_.finish_phase("blobs");
     }
@@ -594,7 +619,7 @@ class Checkout {
   bool cleans_ = false;
   bool is_private_ = false;
   bool is_recovery_ = false;
-  bool is_streamed_ = false;  // Files are written as their blobs arrive.
+  BlobFlow blob_flow_ = BlobFlow::stored;
 };
 
 Checkout restore_checkout(LocalRepository& repository, ObjectFetcher& fetcher,

@@ -15,9 +15,10 @@
 //
 // Step 3 is ordered with the writes of other programs by file_writer.h and file_remover.h.
 //
-// Two kinds of checkout fetch most blobs in step 3 and write each file as its blob arrives: a large
-// first checkout, which has no earlier state to keep, and any with weir.keepBlobs=false. Their
-// recovery needs the network.
+// Two kinds of checkout need the network for their recovery. A large first checkout, which has no
+// earlier state to keep, fetches most blobs in step 3 and writes each file as its blob arrives.
+// With weir.keepBlobs=false, step 1 downloads every byte but stores no blob, and step 3 builds and
+// verifies each blob just before it writes its file.
 //
 // Step 3 can fail for good: a filter driver rejects a file, or a blob expires before it is fetched.
 // The intent is then marked as abandoned, and the files return to the old commit by the reverse of

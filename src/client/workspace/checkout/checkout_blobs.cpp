@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "client/store/paths.h"
-#include "client/workspace/checkout/blob_consumers.h"
 #include "client/workspace/checkout/moved_files.h"
 #include "util/threads.h"
 
@@ -21,7 +20,8 @@ bool has_old_blob(const FileChange& change) {
 
 BlobRequest create_request(const ObjectStore& store, std::span<const FileChange> changes,
                            std::span<FileChange* const> absent) {
-  BlobRequest request;
+  // remove_stale_pack_files() removes the spool of a killed process.
+  BlobRequest request{.spool_directory = store.get_directory() / "pack"};
   request.blobs.reserve(absent.size());
   for (const FileChange* change : absent) {
     request.blobs.push_back(
@@ -93,6 +93,17 @@ void throw_if_paths_missing(std::span<const MissingObject> missing,
               format_list(lines));
 }
 
+void throw_if_changes_missing(std::span<const MissingObject> missing, const BlobRequest& request,
+                              std::span<FileChange* const> changes) {
+  throw_if_paths_missing(missing, request.blobs,
+                         [&](size_t index) { return changes[index]->get_path(); });
+}
+
+// Whether the file of `change` cannot be written from the unnamed file of a large blob.
+bool lacks_final_file(const FileChange& change) {
+  return !change.new_file || change.is_converted;
+}
+
 }  // namespace
 
 CheckoutBlobs::CheckoutBlobs(LocalRepository& repository, ObjectFetcher& fetcher,
@@ -123,12 +134,11 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
   if (!absent.empty()) {
     BlobRequest request = create_request(repository_.get_objects(), changes, absent);
     request.checkout = description_;
-    WritingConsumer consumer(repository_.get_directory().work_tree, root_, absent, stores_blobs,
-                             writer);
+    WritingConsumer consumer(repository_.get_directory().work_tree, root_, absent, stores_blobs);
+    consumer.set_writer(writer);
     const BlobFetchResult result = stores_blobs ? fetcher_.fetch_blobs(request, consumer)
                                                 : fetcher_.stream_objects(request, consumer);
-    throw_if_paths_missing(result.missing, request.blobs,
-                           [&](size_t index) { return absent[index]->get_path(); });
+    throw_if_changes_missing(result.missing, request, absent);
     fetched_count_ += result.blob_count;
   }
   if (stores_blobs) {
@@ -136,9 +146,53 @@ void CheckoutBlobs::stream_files(std::span<FileChange> changes, FileWriter& writ
     return;
   }
   const auto needs_blob = [](const FileChange& change) {
-    return !change.is_finished && (!change.new_file || change.is_converted);
+    return !change.is_finished && lacks_final_file(change);
   };
   fetch_and_keep(changes, needs_blob, false);
+}
+
+void CheckoutBlobs::stage_files(std::span<FileChange> changes) {
+  staging_.reset();
+  std::vector<FileChange*> absent = list_absent(changes, [](const FileChange&) { return true; });
+  if (absent.empty()) {
+    return;
+  }
+  const ObjectStore& objects = repository_.get_objects();
+  BlobRequest request = create_request(objects, changes, absent);
+  request.checkout = description_;
+  staging_ = std::make_unique<Staging>();
+  staging_->changes = std::move(absent);
+  staging_->consumer.emplace(repository_.get_directory().work_tree, root_, staging_->changes,
+                             /*stores_blobs=*/false);
+  staging_->fetch = fetcher_.stage_blobs(std::move(request), *staging_->consumer);
+  throw_if_changes_missing(staging_->fetch->take_missing(), staging_->fetch->get_request(),
+                           staging_->changes);
+}
+
+void CheckoutBlobs::complete_staged_files(std::span<FileChange> changes) {
+  if (!staging_) {
+    return;
+  }
+  staging_->consumer->mark_inspected();
+  staging_->fetch->check_bases();
+  throw_if_changes_missing(staging_->fetch->take_missing(), staging_->fetch->get_request(),
+                           staging_->changes);
+  // Only a small blob has a size by now. Git reads the blob of a filtered file from the store.
+  const auto needs_blob = [](const FileChange& change) {
+    return change.is_filtered || (!change.new_size && lacks_final_file(change));
+  };
+  fetch_and_keep(changes, needs_blob, false);
+}
+
+void CheckoutBlobs::write_staged_files(FileWriter& writer) {
+  if (!staging_) {
+    return;
+  }
+  staging_->consumer->set_writer(writer);
+  const BlobFetchResult result = staging_->fetch->deliver_blobs();
+  throw_if_changes_missing(result.missing, staging_->fetch->get_request(), staging_->changes);
+  fetched_count_ += result.blob_count;
+  staging_.reset();
 }
 
 bool CheckoutBlobs::fetch_old_blobs(std::span<const FileChange> changes) {
@@ -198,8 +252,7 @@ void CheckoutBlobs::fetch_and_keep(std::span<FileChange> changes, ChangeFilter i
       absent.size();
   KeepingConsumer consumer(repository_.get_directory().work_tree, root_, absent, arena_);
   const BlobFetchResult result = fetcher_.fetch_blobs(request, consumer);
-  throw_if_paths_missing(result.missing, request.blobs,
-                         [&](size_t index) { return absent[index]->get_path(); });
+  throw_if_changes_missing(result.missing, request, absent);
   fetched_count_ += result.blob_count;
   fetcher_.merge_packs();
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/fetch/object_fetcher.h"
-#include "client/workspace/checkout/content_arena.h"
-#include "client/workspace/checkout/file_writer.h"
+#include "client/fetch/staged_fetch.h"
+#include "client/workspace/checkout/blob_consumers.h"
 
 namespace weir::client {
 
@@ -24,6 +24,16 @@ class CheckoutBlobs {
   // Passes each to `writer` as it arrives. Without `stores_blobs`, it stores only those from which
   // a file cannot be written at once.
   void stream_files(std::span<FileChange> changes, FileWriter& writer, bool stores_blobs);
+
+  // These three are the steps of a checkout that changes no file until it has every byte, and
+  // stores no blob from which it can write a file at once. The first one downloads. `changes` must
+  // stay valid until the last one, or until the first is called again.
+  void stage_files(std::span<FileChange> changes);
+  // Fetches what the inspected `changes` turn out to need besides.
+  void complete_staged_files(std::span<FileChange> changes);
+  // Applies, hashes and writes each staged blob.
+  void write_staged_files(FileWriter& writer);
+
   // Stores the old blobs of the foreign changes, as far as the cluster has them. Returns whether it
   // asked for any.
   bool fetch_old_blobs(std::span<const FileChange> changes);
@@ -32,6 +42,12 @@ class CheckoutBlobs {
 
  private:
   using ChangeFilter = absl::FunctionRef<bool(const FileChange&)>;
+
+  struct Staging {
+    std::vector<FileChange*> changes;
+    std::optional<WritingConsumer> consumer;
+    std::unique_ptr<StagedFetch> fetch;
+  };
 
   std::vector<FileChange*> list_absent(std::span<FileChange> changes,
                                        ChangeFilter is_selected) const;
@@ -43,6 +59,7 @@ class CheckoutBlobs {
   const Directory& root_;
   const wire::CheckoutRequest description_;
   ContentArena arena_;
+  std::unique_ptr<Staging> staging_;
   uint64_t fetched_count_ = 0;
 };
 

@@ -54,6 +54,19 @@ std::pair<size_t, size_t> find_changed_range(ByteView old_content, ByteView cont
   return {begin, end};
 }
 
+// Keeping the inode and its blocks saves half the kernel's time (journal/file-writes.md). No
+// process can tell, because none has the file open.
+std::optional<File> try_open_in_place(const Directory& directory, const FileChange& change) {
+  const bool may_rewrite = change.disk_state == DiskState::rewritable && change.new_size &&
+                           *change.new_size <= kMaxRewrittenBytes;
+  std::optional<File> file =
+      may_rewrite ? directory.try_open_exclusively(change.get_name()) : std::nullopt;
+  if (file && !change.disk_stat.matches(get_file_status(*file))) {
+    file.reset();
+  }
+  return file;
+}
+
 }  // namespace
 
 FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress,
@@ -69,22 +82,49 @@ FileWriter::FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Pr
   progress_.add_finished_files(std::ranges::count_if(plan.changes, &FileChange::is_removal), 0);
 }
 
+std::optional<ByteView> FileWriter::read_old_file(const FileChange& change) {
+  ThreadState& state = thread_states_.local();
+  const Directory* directory =
+      change.disk_state == DiskState::rewritable ? enter_directory(state, change) : nullptr;
+  state.old_file = directory != nullptr ? try_open_in_place(*directory, change) : std::nullopt;
+  if (!state.old_file) {
+    return std::nullopt;
+  }
+  state.old_content = read_file_range(*state.old_file, 0, change.disk_stat.size, state.buffer);
+  state.open_change = &change;
+  return state.old_content;
+}
+
+void FileWriter::close_old_file() {
+  ThreadState& state = thread_states_.local();
+  state.open_change = nullptr;
+  state.old_file.reset();
+}
+
 void FileWriter::write_blob(FileChange& change, ByteView blob, bool resembles_old_file) {
   if (change.is_filtered) {
     return;
   }
+  ThreadState& state = thread_states_.local();
   change.new_size = blob.size();
   change.kept_bytes = blob;
-  const std::string_view prefix = get_parent_prefix(change.get_path());
-  std::optional<Directory>& directory = last_directories_.local();
-  if (!directory || directory->get_prefix() != prefix) {
-    directory = create_directory(prefix);
-  }
-  if (directory) {
+  change.is_kept_as_delta = false;
+  if (state.open_change == &change) {
+    progress_.add_finished_files(1, blob.size());
+    rewrite_file(*state.old_file, change, state.old_content, blob);
+  } else if (const Directory* directory = enter_directory(state, change)) {
     write_change(*directory, change, resembles_old_file);
   }
   change.kept_bytes.reset();
   change.is_finished = true;
+}
+
+const Directory* FileWriter::enter_directory(ThreadState& state, const FileChange& change) {
+  const std::string_view prefix = get_parent_prefix(change.get_path());
+  if (!state.directory || state.directory->get_prefix() != prefix) {
+    state.directory = create_directory(prefix);
+  }
+  return state.directory ? &*state.directory : nullptr;
 }
 
 void FileWriter::finish() {
@@ -148,19 +188,11 @@ std::optional<Directory> FileWriter::create_directory(std::string_view prefix) {
   return directory;
 }
 
-// Keeping the inode and its blocks saves half the kernel's time (journal/file-writes.md). No
-// process can tell, because none has the file open.
 void FileWriter::write_change(const Directory& directory, FileChange& change,
                               bool resembles_old_file) {
   thread_local Bytes buffer;
   progress_.add_finished_files(1, change.new_size.value_or(0));
-  const bool may_rewrite = change.disk_state == DiskState::rewritable && change.new_size &&
-                           *change.new_size <= kMaxRewrittenBytes;
-  std::optional<File> file =
-      may_rewrite ? directory.try_open_exclusively(change.get_name()) : std::nullopt;
-  if (file && !change.disk_stat.matches(get_file_status(*file))) {
-    file.reset();
-  }
+  std::optional<File> file = try_open_in_place(directory, change);
   const bool is_in_place = file.has_value();
   const bool has_old_file =
       change.disk_state == DiskState::rewritable || change.disk_state == DiskState::replaceable;

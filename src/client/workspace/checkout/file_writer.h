@@ -27,6 +27,12 @@ class FileWriter {
   FileWriter(const CheckoutContext& context, WorkingTreePlan& plan, Progress& progress,
              uint64_t initial_dirty_bytes, FlushMode flush_mode);
 
+  // Returns the content of the file of `change`, if that can be overwritten in place. This thread
+  // then has the file to itself until close_old_file(), and write_blob() neither opens nor reads it
+  // again. Thread-safe.
+  std::optional<ByteView> read_old_file(const FileChange& change);
+  void close_old_file();
+
   // Writes the file of `change` now, from the verified `blob`, unless Git has to write it.
   // `resembles_old_file` makes it look for pages that need no write. Thread-safe.
   void write_blob(FileChange& change, ByteView blob, bool resembles_old_file);
@@ -37,6 +43,16 @@ class FileWriter {
   void finish();
 
  private:
+  struct ThreadState {
+    std::optional<Directory> directory;       // Of the last file.
+    const FileChange* open_change = nullptr;  // Set with the next two, by read_old_file().
+    std::optional<File> old_file;
+    ByteView old_content;
+    Bytes buffer;
+  };
+
+  // Returns null if a file is in the way of the directory of `change`.
+  const Directory* enter_directory(ThreadState& state, const FileChange& change);
   std::optional<Directory> create_directory(std::string_view prefix);
   void write_change(const Directory& directory, FileChange& change, bool resembles_old_file);
   void rewrite_file(const File& file, FileChange& change, ByteView old_content, ByteView blob);
@@ -64,8 +80,7 @@ class FileWriter {
   Progress& progress_;
   const FileRemover remover_;
   FileFlusher flusher_;
-  // The directory of each thread's last call of write_blob().
-  tbb::enumerable_thread_specific<std::optional<Directory>> last_directories_;
+  tbb::enumerable_thread_specific<ThreadState> thread_states_;
   std::mutex mutex_;
   std::vector<FileChange*> filtered_changes_;  // Their paths are free.
 };

@@ -158,7 +158,8 @@ void check_blobs(const CheckoutContext& context, std::span<FileChange> changes,
       removed_bytes += old_size;
       return;
     }
-    if (allows_absent_blobs && !tree.objects.contains(change.new_record->get_id())) {
+    if (allows_absent_blobs && !change.new_size &&
+        !tree.objects.contains(change.new_record->get_id())) {
       return;
     }
     const uint64_t size = get_blob_size(tree.objects, change);

@@ -1,0 +1,125 @@
+#include "client/fetch/entry_spool.h"
+
+#include <algorithm>
+
+#include "client/fetch/verification.h"
+#include "git/delta.h"
+#include "git/pack_format.h"
+#include "wire/protocol.h"
+
+namespace weir::client {
+namespace {
+
+// A plan has a few dozen bundles at most, and a blob has one entry in each.
+constexpr size_t kMaxSearchStepCount = 128;
+
+git::DeltaSizes read_sizes(const ReceivedEntry& entry, std::optional<git::Inflater>& inflater) {
+  if (entry.is_bare_delta) {
+    return git::parse_delta_sizes(entry.bytes);
+  }
+  const git::EntryHeader header = git::parse_entry_header(entry.id.get_algorithm(), entry.bytes);
+  if (!header.is_delta()) {
+    return {.result_size = header.inflated_size};
+  }
+  if (inflater) {
+    inflater->reset();
+  } else {
+    inflater.emplace();
+  }
+  std::array<char, git::kMaxDeltaHeaderBytes> prefix{};
+  ByteView stream = entry.bytes.substr(header.encoded_size);
+  return git::parse_delta_sizes({prefix.data(), inflater->inflate(stream, prefix)});
+}
+
+}  // namespace
+
+void EntrySpool::Batch::add_entry(const ReceivedEntry& entry) {
+  const git::DeltaSizes sizes = parse_received([&] { return read_sizes(entry, inflater_); });
+  if (sizes.result_size > wire::kMaxResponseBytes) {
+    throw Error(ErrorCode::corruption, "the entry of object {} declares {} bytes; the limit is {}",
+                entry.id, sizes.result_size, wire::kMaxResponseBytes);
+  }
+  items_.push_back({.id = entry.id,
+                    .base_id = entry.base_id,
+                    .is_bare_delta = entry.is_bare_delta,
+                    .byte_count = static_cast<uint32_t>(entry.bytes.size()),
+                    .base_size = sizes.base_size,
+                    .content_size = sizes.result_size,
+                    .offset = bytes_.size()});
+  bytes_.append(entry.bytes);
+}
+
+void EntrySpool::Batch::clear() {
+  bytes_.clear();
+  items_.clear();
+}
+
+void EntrySpool::add_batch(const Batch& batch) {
+  if (batch.items_.empty()) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  const Bytes* memory = nullptr;
+  uint64_t offset = 0;
+  if (!directory_ || memory_bytes_ + batch.bytes_.size() <= max_memory_bytes_) {
+    memory_bytes_ += batch.bytes_.size();
+    memory = &memory_.emplace_back(batch.bytes_);
+  } else {
+    if (!file_) {
+      file_.emplace(*directory_);
+    }
+    offset = std::exchange(file_bytes_, file_bytes_ + batch.bytes_.size());
+    lock.unlock();
+    file_->get_file().write_at(offset, batch.bytes_);
+    lock.lock();
+  }
+  for (const Item& batch_item : batch.items_) {
+    Item& item = items_.emplace_back(batch_item);
+    item.offset += offset;
+    item.memory = memory;
+    item.next_with_same_id = std::exchange(newest_items_[item.id], &item);
+  }
+}
+
+EntrySpool::Chain EntrySpool::find_chain(const git::ObjectId& id, BasePredicate has_base) const {
+  const std::scoped_lock lock(mutex_);
+  Chain chain;
+  size_t remaining_step_count = kMaxSearchStepCount;
+  try_extend_chain(id, has_base, chain, remaining_step_count);
+  return chain;
+}
+
+// A file that is edited and then reverted gives a blob several entries, which can form a cycle.
+// NOLINTNEXTLINE(misc-no-recursion): `remaining_step_count` bounds the depth.
+bool EntrySpool::try_extend_chain(const git::ObjectId& id, BasePredicate has_base, Chain& chain,
+                                  size_t& remaining_step_count) const {
+  const auto newest = newest_items_.find(id);
+  if (newest == newest_items_.end() || std::ranges::count(chain, id, &Item::id) > 0) {
+    return false;
+  }
+  for (const Item* item = newest->second; item != nullptr && remaining_step_count > 0;
+       item = item->next_with_same_id) {
+    --remaining_step_count;
+    chain.push_back(item);
+    if (!item->base_id || has_base(*item) ||
+        try_extend_chain(*item->base_id, has_base, chain, remaining_step_count)) {
+      return true;
+    }
+    chain.pop_back();
+  }
+  return false;
+}
+
+ReceivedEntry EntrySpool::read_entry(const Item& item, Bytes& buffer) const {
+  ReceivedEntry entry{.id = item.id, .base_id = item.base_id, .is_bare_delta = item.is_bare_delta};
+  if (item.memory != nullptr) {
+    entry.bytes = ByteView(*item.memory).substr(item.offset, item.byte_count);
+    return entry;
+  }
+  buffer.resize(std::max<size_t>(buffer.size(), item.byte_count));
+  file_->get_file().read_at(item.offset, {buffer.data(), item.byte_count});
+  entry.bytes = {buffer.data(), item.byte_count};
+  return entry;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,85 @@
+// Keeps received entries until they are applied (journal/single-pass.md).
+
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <mutex>
+
+#include "client/fetch/received_entry.h"
+#include "client/store/staged_file.h"
+#include "git/compression.h"
+
+namespace weir::client {
+
+// The first entries stay in memory, and the others go to a temporary file that is never synced.
+// Thread-safe.
+class EntrySpool {
+ public:
+  static constexpr uint64_t kDefaultMemoryBytes = 16 * kMebibyte;
+
+  struct Item {
+    git::ObjectId id;
+    std::optional<git::ObjectId> base_id;
+    bool is_bare_delta = false;
+    uint32_t byte_count = 0;
+    uint64_t base_size = 0;         // As the delta declares it.
+    uint64_t content_size = 0;      // As the entry declares it.
+    uint64_t offset = 0;            // In `memory`, or else in the file.
+    const Bytes* memory = nullptr;  // Null if the entry is in the file.
+    const Item* next_with_same_id = nullptr;
+  };
+
+  // Each item is the base of the one before it. The items live as long as their spool.
+  using Chain = absl::InlinedVector<const Item*, 1>;
+  // Whether the caller has the base of a delta.
+  using BasePredicate = absl::FunctionRef<bool(const Item&)>;
+
+  // The entries of one piece, which one thread collects.
+  class Batch {
+   public:
+    // Copies `entry`. Throws corruption if its sizes are malformed or exceed a response's limit.
+    void add_entry(const ReceivedEntry& entry);
+    void clear();
+
+   private:
+    friend class EntrySpool;
+
+    Bytes bytes_;
+    std::vector<Item> items_;
+    std::optional<git::Inflater> inflater_;  // Created on demand.
+  };
+
+  // The file is created in `directory`. Without one, every entry stays in memory.
+  explicit EntrySpool(std::optional<Path> directory, uint64_t memory_bytes = kDefaultMemoryBytes)
+      : directory_(std::move(directory)), max_memory_bytes_(memory_bytes) {}
+
+  void add_batch(const Batch& batch);
+
+  // Returns entries that build `id` from a whole entry, or from a base that `has_base` accepts. The
+  // result is empty if there are none. `has_base` must not call this object.
+  Chain find_chain(const git::ObjectId& id, BasePredicate has_base) const;
+  // The result may point into `buffer`.
+  ReceivedEntry read_entry(const Item& item, Bytes& buffer) const;
+
+ private:
+  // Requires `mutex_`. It examines at most `remaining_step_count` items.
+  bool try_extend_chain(const git::ObjectId& id, BasePredicate has_base, Chain& chain,
+                        size_t& remaining_step_count) const;
+
+  const std::optional<Path> directory_;
+  const uint64_t max_memory_bytes_;
+
+  mutable std::mutex mutex_;
+  std::deque<Item> items_;
+  absl::flat_hash_map<git::ObjectId, const Item*> newest_items_;
+  std::deque<Bytes> memory_;
+  uint64_t memory_bytes_ = 0;
+  mutable std::optional<StagedFile> file_;  // Set before the first item that it holds is visible.
+  uint64_t file_bytes_ = 0;
+};
+
+}  // namespace weir::client
