@@ -5,6 +5,7 @@ import random
 
 import pytest
 from support.fault_points import EXIT_CODES, list_temporary_files, record_calls, try_fault_points
+from support.metering_proxy import MeteringProxy, ScriptedProxy
 from support.programs import inject_faults
 from support.workspaces import Workspace, make_link, read_working_tree
 
@@ -51,6 +52,44 @@ def test_deltas_against_checked_out_files(origin, tmp_path, file_count, env):
     assert (workspace.resolve_revision("HEAD:3/3") in workspace.list_objects()) == (not env)
     origin.check_workspace(workspace, "main")
     workspace.check_integrity()
+
+
+def test_network_failure_without_a_second_copy_changes_no_file(origin, cluster):
+    generator = random.Random(2)
+    commits = [
+        origin.commit({f"{i % 7}/{i}": generator.randbytes(20_000) for i in range(200)})
+        for _ in range(2)
+    ]
+    workspace = origin.clone("--revision", commits[0], env=WITHOUT_BLOBS)
+    old_files = read_working_tree(workspace.path)
+    with MeteringProxy(cluster, max_bytes=3_000_000) as proxy:
+        env = WITHOUT_BLOBS | {"http_proxy": proxy.url}
+        result = workspace.run_weir("sync", "main", env=env, check=False)
+    assert "the proxy refuses" in result.stderr and "incomplete" not in result.stderr
+    assert read_working_tree(workspace.path) == old_files
+    assert workspace.get_git_status() == []
+
+
+def test_altered_bases_are_replaced_before_any_file_changes(origin, cluster):
+    commits = commit_versions(origin, 300, version_count=2)
+    workspace = origin.clone("--revision", commits[0], env=WITHOUT_BLOBS)
+    edited, unedited = workspace.path / "3/3", workspace.path / "0/0"
+    edited.write_bytes(edited.read_bytes().swapcase()[::-1])
+    (workspace.path / "4/4").unlink()
+    contents = {unedited.read_bytes()}
+
+    def answer(request, forward):
+        contents.add(unedited.read_bytes())
+        # A job edits another file once the checkout has compared the files with the index.
+        if "-plan" in request.path and "history" not in request.path:
+            (workspace.path / "5/5").write_text("edited during the download")
+        return forward()
+
+    workspace.run("fetch", "-q", "origin", "main")
+    with ScriptedProxy(cluster, answer) as proxy:
+        workspace.run_weir("sync", "--force", "main", env=WITHOUT_BLOBS | {"http_proxy": proxy.url})
+    assert len(contents) == 1 and unedited.read_bytes() not in contents
+    origin.check_workspace(workspace, "main")
 
 
 def test_large_and_repeated_blobs_without_a_second_copy(origin):

@@ -64,6 +64,8 @@ class BlobConsumer {
   }
   // Opens the checked-out file of a large blob's base, whose unchanged chunks are then not fetched.
   virtual std::optional<File> open_base_file(size_t /*index*/) { return std::nullopt; }
+  // Whether that file is expected to be unedited. A wrong answer costs only time.
+  virtual bool trusts_base_file(size_t /*index*/) { return false; }
 
   // For a StagedFetch: whether read_base() is expected to return the base that the request names,
   // with `size` bytes.

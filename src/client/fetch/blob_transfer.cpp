@@ -59,7 +59,6 @@ void BlobTransfer::fetch_large_blobs() {
 }
 
 void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const PieceOptions& options) {
-  buffers.batch.clear();
   std::vector<size_t> staged_indexes;
   const auto try_defer = [&](const ReceivedEntry& entry, std::optional<size_t> index) {
     const bool is_complete = index && (!options.is_chained || !entry.base_id ||
@@ -67,7 +66,7 @@ void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const Piece
     if (is_complete ? !is_staging_ : !options.is_chained) {
       return false;
     }
-    buffers.batch.add_entry(entry);
+    spool_->add_entry(entry, buffers.batch);
     if (options.is_chained) {
       has_chained_entries_ = true;
     } else {
@@ -76,7 +75,7 @@ void BlobTransfer::receive_piece(ByteView records, Buffers& buffers, const Piece
     return true;
   };
   receiver_.receive(records, buffers, try_defer);
-  spool_->add_batch(buffers.batch);
+  spool_->flush_batch(buffers.batch);
   for (const size_t index : staged_indexes) {
     if (!try_stage_blob(index, buffers.base)) {
       requested_.reject_delta(index);
@@ -196,6 +195,7 @@ void BlobTransfer::fetch_large_blob(const RequestedBlobs::LargeBlob& blob) {
     large_blobs_.download(
         {.blob = {.id = id, .size = blob.size},
          .base_id = requested_.get_blob(blob.index).base_id,
+         .trusts_base_file = consumer_.trusts_base_file(blob.index),
          .open_base_file = [&] { return consumer_.open_base_file(blob.index); },
          .open_stream = [&] { return consumer_.open_stream(blob.index, blob.size); }});
     receiver_.count_blob(blob.size);

@@ -12,6 +12,8 @@ namespace {
 
 // A plan has a few dozen bundles at most, and a blob has one entry in each.
 constexpr size_t kMaxSearchStepCount = 128;
+// Small enough that a batch is still in the core's cache when it is written.
+constexpr size_t kSpoolBatchBytes = 128 * kKibibyte;
 
 git::DeltaSizes read_sizes(const ReceivedEntry& entry, std::optional<git::Inflater>& inflater) {
   if (entry.is_bare_delta) {
@@ -33,48 +35,56 @@ git::DeltaSizes read_sizes(const ReceivedEntry& entry, std::optional<git::Inflat
 
 }  // namespace
 
-void EntrySpool::Batch::add_entry(const ReceivedEntry& entry) {
-  const git::DeltaSizes sizes = parse_received([&] { return read_sizes(entry, inflater_); });
+void EntrySpool::add_entry(const ReceivedEntry& entry, Batch& batch) {
+  const git::DeltaSizes sizes = parse_received([&] { return read_sizes(entry, batch.inflater); });
   if (sizes.result_size > wire::kMaxResponseBytes) {
     throw Error(ErrorCode::corruption, "the entry of object {} declares {} bytes; the limit is {}",
                 entry.id, sizes.result_size, wire::kMaxResponseBytes);
   }
-  items_.push_back({.id = entry.id,
-                    .base_id = entry.base_id,
-                    .is_bare_delta = entry.is_bare_delta,
-                    .byte_count = static_cast<uint32_t>(entry.bytes.size()),
-                    .base_size = sizes.base_size,
-                    .content_size = sizes.result_size,
-                    .offset = bytes_.size()});
-  bytes_.append(entry.bytes);
-}
-
-void EntrySpool::Batch::clear() {
-  bytes_.clear();
-  items_.clear();
-}
-
-void EntrySpool::add_batch(const Batch& batch) {
-  if (batch.items_.empty()) {
+  Item item{.id = entry.id,
+            .base_id = entry.base_id,
+            .is_bare_delta = entry.is_bare_delta,
+            .byte_count = static_cast<uint32_t>(entry.bytes.size()),
+            .base_size = sizes.base_size,
+            .content_size = sizes.result_size};
+  if (entry.bytes.size() >= kSpoolBatchBytes) {
+    add_items(entry.bytes, {&item, 1});
     return;
   }
+  item.offset = batch.bytes.size();
+  batch.items.push_back(item);
+  batch.bytes.append(entry.bytes);
+  if (batch.bytes.size() >= kSpoolBatchBytes) {
+    flush_batch(batch);
+  }
+}
+
+void EntrySpool::flush_batch(Batch& batch) {
+  if (!batch.items.empty()) {
+    add_items(batch.bytes, batch.items);
+  }
+  batch.bytes.clear();
+  batch.items.clear();
+}
+
+void EntrySpool::add_items(ByteView bytes, std::span<const Item> items) {
   std::unique_lock lock(mutex_);
   const Bytes* memory = nullptr;
   uint64_t offset = 0;
-  if (!directory_ || memory_bytes_ + batch.bytes_.size() <= max_memory_bytes_) {
-    memory_bytes_ += batch.bytes_.size();
-    memory = &memory_.emplace_back(batch.bytes_);
+  if (!directory_ || memory_bytes_ + bytes.size() <= max_memory_bytes_) {
+    memory_bytes_ += bytes.size();
+    memory = &memory_.emplace_back(bytes);
   } else {
     if (!file_) {
       file_.emplace(*directory_);
     }
-    offset = std::exchange(file_bytes_, file_bytes_ + batch.bytes_.size());
+    offset = std::exchange(file_bytes_, file_bytes_ + bytes.size());
     lock.unlock();
-    file_->get_file().write_at(offset, batch.bytes_);
+    file_->get_file().write_at(offset, bytes);
     lock.lock();
   }
-  for (const Item& batch_item : batch.items_) {
-    Item& item = items_.emplace_back(batch_item);
+  for (const Item& added_item : items) {
+    Item& item = items_.emplace_back(added_item);
     item.offset += offset;
     item.memory = memory;
     item.next_with_same_id = std::exchange(newest_items_[item.id], &item);

@@ -38,26 +38,21 @@ class EntrySpool {
   // Whether the caller has the base of a delta.
   using BasePredicate = absl::FunctionRef<bool(const Item&)>;
 
-  // The entries of one piece, which one thread collects.
-  class Batch {
-   public:
-    // Copies `entry`. Throws corruption if its sizes are malformed or exceed a response's limit.
-    void add_entry(const ReceivedEntry& entry);
-    void clear();
-
-   private:
-    friend class EntrySpool;
-
-    Bytes bytes_;
-    std::vector<Item> items_;
-    std::optional<git::Inflater> inflater_;  // Created on demand.
+  // Collects the short entries of one thread, so that they share a write.
+  struct Batch {
+    Bytes bytes;
+    std::vector<Item> items;
+    std::optional<git::Inflater> inflater;  // Created on demand.
   };
 
   // The file is created in `directory`. Without one, every entry stays in memory.
   explicit EntrySpool(std::optional<Path> directory, uint64_t memory_bytes = kDefaultMemoryBytes)
       : directory_(std::move(directory)), max_memory_bytes_(memory_bytes) {}
 
-  void add_batch(const Batch& batch);
+  // Copies `entry`, which may stay in `batch` until flush_batch(). Throws corruption if its sizes
+  // are malformed or exceed the limit of a response.
+  void add_entry(const ReceivedEntry& entry, Batch& batch);
+  void flush_batch(Batch& batch);
 
   // Returns entries that build `id` from a whole entry, or from a base that `has_base` accepts. The
   // result is empty if there are none. `has_base` must not call this object.
@@ -66,6 +61,8 @@ class EntrySpool {
   ReceivedEntry read_entry(const Item& item, Bytes& buffer) const;
 
  private:
+  // The offsets of `items` count from the start of `bytes`.
+  void add_items(ByteView bytes, std::span<const Item> items);
   // Requires `mutex_`. It examines at most `remaining_step_count` items.
   bool try_extend_chain(const git::ObjectId& id, BasePredicate has_base, Chain& chain,
                         size_t& remaining_step_count) const;

@@ -49,8 +49,9 @@ std::optional<File> lock_chunks(const FetchContext& context,
 struct ChunkCollector::Slot {
   git::ObjectId id;
   MutableByteView content;
-  ByteView downloaded;      // Its encoded bytes in the response, unless it was found locally.
-  size_t encoded_size = 0;  // Zero until the chunk is verified.
+  ByteView downloaded;  // Its encoded bytes in the response, unless it was found locally.
+  size_t encoded_size = 0;
+  bool is_local = false;
 
   ByteView get_content() const { return {content.data(), content.size()}; }
   bool is_intact() const { return git::compute_chunk_id(id.get_algorithm(), get_content()) == id; }
@@ -80,8 +81,14 @@ void ChunkCollector::collect_batch(size_t begin, size_t end, Batch& batch) const
     slots.push_back({chunk.id, rest.first(chunk.size)});
     rest = rest.subspan(chunk.size);
     find_locally(begin + slots.size() - 1, slots.back(), batch.encoded);
+    if (shortcuts_.omits_encoded) {
+      batch.encoded.clear();
+    }
   }
   download_absent(slots, batch.response);
+  if (shortcuts_.omits_encoded) {
+    return;
+  }
 
   // The local chunks are in `encoded` already, in order, so the others go between them.
   batch.encoded_sizes.clear();
@@ -98,6 +105,7 @@ void ChunkCollector::find_locally(size_t index, Slot& slot, Bytes& encoded) cons
   const auto try_accept = [&](bool is_found) {
     if (is_found && slot.try_decode(ByteView(encoded).substr(start))) {
       slot.encoded_size = encoded.size() - start;
+      slot.is_local = true;
       return true;
     }
     encoded.resize(start);
@@ -108,7 +116,9 @@ void ChunkCollector::find_locally(size_t index, Slot& slot, Bytes& encoded) cons
       try_accept(stored != nullptr && stored->try_read_chunk(slot.id, encoded))) {
     return;
   }
-  if (previous != nullptr && previous->try_read(slot.id, slot.content) && slot.is_intact()) {
+  slot.is_local = previous != nullptr && previous->try_read(slot.id, slot.content) &&
+                  (shortcuts_.trusts_previous || slot.is_intact());
+  if (slot.is_local && !shortcuts_.omits_encoded) {
     git::append_encoded_chunk(encoded, slot.get_content());
     slot.encoded_size = encoded.size() - start;
   }
@@ -119,7 +129,7 @@ void ChunkCollector::download_absent(std::span<Slot> slots, Bytes& response) con
   std::vector<Slot*> absent_slots;
   uint64_t absent_bytes = 0;
   for (Slot& slot : slots) {
-    if (slot.encoded_size == 0) {
+    if (!slot.is_local) {
       list.ids.push_back(slot.id);
       absent_slots.push_back(&slot);
       absent_bytes += slot.content.size();
@@ -139,7 +149,8 @@ void ChunkCollector::download_absent(std::span<Slot> slots, Bytes& response) con
         for (Slot* slot : absent_slots) {
           slot->encoded_size = wire::ChunkHeader::decode(decoder).encoded_size;
           slot->downloaded = decoder.read_raw(slot->encoded_size);
-          if (!slot->try_decode(slot->downloaded)) {
+          if (!git::try_decode_chunk(slot->downloaded, slot->content) ||
+              !(shortcuts_.trusts_downloads || slot->is_intact())) {
             throw Error(ErrorCode::corruption,
                         "the bytes received for chunk {} do not match its id", slot->id);
           }

@@ -33,6 +33,15 @@ struct LocalChunkSources {
   bool adds_to_stored = false;  // Whether `stored` gets the downloaded chunks.
 };
 
+// The work that a caller can do without.
+struct ChunkShortcuts {
+  // These two are for a caller that hashes the whole blob: the chunks that are downloaded, or that
+  // are read from the previous version, are not checked against their ids.
+  bool trusts_downloads = false;
+  bool trusts_previous = false;
+  bool omits_encoded = false;  // A batch gets only its `content`.
+};
+
 // Collects verified chunks of one blob, each from the cheapest source that has it. Thread-safe.
 class ChunkCollector {
  public:
@@ -42,8 +51,13 @@ class ChunkCollector {
 
   // The arguments must outlive it.
   ChunkCollector(FetchContext& context, const git::Manifest& manifest,
-                 const LocalChunkSources& sources, TransferProgress& progress)
-      : context_(context), manifest_(manifest), sources_(sources), progress_(progress) {}
+                 const LocalChunkSources& sources, TransferProgress& progress,
+                 const ChunkShortcuts& shortcuts = {})
+      : context_(context),
+        manifest_(manifest),
+        sources_(sources),
+        progress_(progress),
+        shortcuts_(shortcuts) {}
 
   // Fills `batch` with the chunks from index `begin` to `end`, with at most one request.
   void collect_batch(size_t begin, size_t end, Batch& batch) const;
@@ -59,6 +73,7 @@ class ChunkCollector {
   const git::Manifest& manifest_;
   const LocalChunkSources sources_;
   TransferProgress& progress_;
+  const ChunkShortcuts shortcuts_;
 };
 
 }  // namespace weir::client

@@ -103,46 +103,72 @@ bool try_link_stored_blob(FetchContext& context, const ObjectStore& store,
   return true;
 }
 
-// Returns false if the chunks of `manifest` are not the blob.
-bool download_chunks(FetchContext& context, const ObjectStore* store,
-                     const LargeBlobRequest& request, const git::Manifest& manifest,
-                     TransferProgress& progress) {
+// Takes its buffers from a pool on first use, and returns them when it is destroyed.
+struct PooledBatch : ChunkCollector::Batch {
+  PooledBatch() = default;
+  PooledBatch(PooledBatch&&) = delete;
+  ~PooledBatch() {
+    if (pool != nullptr) {
+      pool->return_batch(std::move(*this));
+    }
+  }
+
+  void take_buffers(BatchBufferPool& source) {
+    if (std::exchange(pool, &source) == nullptr) {
+      static_cast<ChunkCollector::Batch&>(*this) = source.take_batch();
+      content.reserve(kBatchBytes);
+    }
+  }
+
+  BatchBufferPool* pool = nullptr;
+};
+
+}  // namespace
+
+LargeBlobDownloader::LargeBlobDownloader(FetchContext& context, const ObjectStore* store,
+                                         TransferProgress& progress)
+    : context_(context), store_(store), progress_(progress), buffers_(kMaxThreadsInTotal) {}
+
+bool LargeBlobDownloader::download_chunks(const LargeBlobRequest& request,
+                                          const git::Manifest& manifest, bool checks_each_chunk) {
   const auto& [id, size] = request.blob;
   if (manifest.compute_blob_size() != size) {
     return false;
   }
-  const std::optional<PreviousVersion> previous = open_previous_version(context, request);
-  const std::unique_ptr<BlobStream> stream = open_stream(context, request);
-  StoredChunks* stored = get_stored_chunks(context);
+  const std::optional<PreviousVersion> previous = open_previous_version(context_, request);
+  const std::unique_ptr<BlobStream> stream = open_stream(context_, request);
+  StoredChunks* stored = get_stored_chunks(context_);
   // Without a pack, the collector locks and stores each batch.
   const std::optional<File> chunk_lock =
-      store != nullptr ? lock_chunks(context, manifest.chunks, {}) : std::nullopt;
+      store_ != nullptr ? lock_chunks(context_, manifest.chunks, {}) : std::nullopt;
   std::optional<PartialDownload> partial;
   std::optional<BlobPack> pack;
-  if (store != nullptr) {
-    partial.emplace(*store, id, size);
+  if (store_ != nullptr) {
+    partial.emplace(*store_, id, size);
     pack.emplace(partial->get_file(), id.get_algorithm(), size);
   }
-  const ChunkCollector collector(context, manifest,
+  const ChunkShortcuts shortcuts{.trusts_downloads = !checks_each_chunk,
+                                 .trusts_previous = !checks_each_chunk &&
+                                                    request.trusts_base_file && previous &&
+                                                    previous->has_size_of_blob(),
+                                 .omits_encoded = !pack};
+  const ChunkCollector collector(context_, manifest,
                                  {.partial = partial ? &*partial : nullptr,
                                   .stored = stored,
                                   .previous = previous ? &*previous : nullptr,
                                   .adds_to_stored = !pack},
-                                 progress);
+                                 progress_, shortcuts);
   const std::vector<size_t> boundaries = find_batch_boundaries(manifest);
   std::vector<uint32_t> encoded_sizes;
   git::Hasher hasher(id.get_algorithm(), git::ObjectType::blob, size);
 
-  const auto collect = [&](size_t index, ChunkCollector::Batch& batch) {
-    // Growing in steps would leave freed buffers behind.
-    for (Bytes* buffer : {&batch.content, &batch.encoded, &batch.response}) {
-      buffer->reserve(kBatchBytes + git::kMaxChunkBytes);
-    }
+  const auto collect = [&](size_t index, PooledBatch& batch) {
+    batch.take_buffers(buffers_);
     collector.collect_batch(boundaries[index], boundaries[index + 1], batch);
   };
   const auto hash_content = [&](const ChunkBatch& batch) {
     hasher.write(batch.content);
-    progress.add_finished_content(batch.content.size());
+    progress_.add_finished_content(batch.content.size());
   };
   const auto stream_content = [&](const ChunkBatch& batch) {
     if (stream) {
@@ -156,14 +182,14 @@ bool download_chunks(FetchContext& context, const ObjectStore* store,
       partial->record_batch(batch);
       std::ranges::copy(batch.encoded_sizes, std::back_inserter(encoded_sizes));
     };
-    run_ordered_stages<ChunkCollector::Batch>(
+    run_ordered_stages<PooledBatch>(
         batch_count, count_threads(size), collect,
         {write_encoded, [&](const ChunkBatch& batch) { pack->compute_checksums(batch); },
          [&](const ChunkBatch& batch) { pack->hash_encoded(batch); }, hash_content,
          stream_content});
   } else {
-    run_ordered_stages<ChunkCollector::Batch>(batch_count, count_threads(size), collect,
-                                              {hash_content, stream_content});
+    run_ordered_stages<PooledBatch>(batch_count, count_threads(size), collect,
+                                    {hash_content, stream_content});
   }
 
   if (hasher.finish() != id) {
@@ -173,7 +199,7 @@ bool download_chunks(FetchContext& context, const ObjectStore* store,
     stored->add_manifest(id, manifest);
   }
   if (pack) {
-    const Path path = pack->publish(*store, id, /*is_promisor=*/true);
+    const Path path = pack->publish(*store_, id, /*is_promisor=*/true);
     partial->finish();
     if (stored != nullptr) {
       stored->add_pack(id, path, BlobPack::get_chunks_offset(size), encoded_sizes);
@@ -185,11 +211,13 @@ bool download_chunks(FetchContext& context, const ObjectStore* store,
   return true;
 }
 
-// Also returns false if the manifest is wrong or outdated, and names a chunk that does not exist.
-bool try_download(FetchContext& context, const ObjectStore* store, const LargeBlobRequest& request,
-                  const git::Manifest& manifest, TransferProgress& progress) {
+// The blob's hash covers every chunk, so their own ids are needed only to find a wrong one. A wrong
+// or outdated manifest may name a chunk that does not exist.
+bool LargeBlobDownloader::try_download(const LargeBlobRequest& request,
+                                       const git::Manifest& manifest) {
   try {
-    return download_chunks(context, store, request, manifest, progress);
+    return download_chunks(request, manifest, /*checks_each_chunk=*/false) ||
+           download_chunks(request, manifest, /*checks_each_chunk=*/true);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::not_found) {
       throw;
@@ -197,8 +225,6 @@ bool try_download(FetchContext& context, const ObjectStore* store, const LargeBl
     return false;
   }
 }
-
-}  // namespace
 
 bool LargeBlobDownloader::try_use_host_store(const LargeBlobRequest& request) {
   StoredChunks* stored = get_stored_chunks(context_);
@@ -210,7 +236,7 @@ bool LargeBlobDownloader::try_use_host_store(const LargeBlobRequest& request) {
   }
   stored->refresh_packs(request.blob.id.get_algorithm());
   const std::optional<git::Manifest> manifest = stored->find_manifest(request.blob.id);
-  return manifest && try_download(context_, store_, request, *manifest, progress_);
+  return manifest && try_download(request, *manifest);
 }
 
 void LargeBlobDownloader::download(const LargeBlobRequest& request) {
@@ -238,7 +264,7 @@ void LargeBlobDownloader::download(const LargeBlobRequest& request) {
   context_.remote.run_operation(
       [&](bool /*is_repeated*/) {
         const git::Manifest manifest = download_manifest(context_.remote, request.blob.id);
-        if (!try_download(context_, store_, request, manifest, progress_)) {
+        if (!try_download(request, manifest)) {
           throw Error(ErrorCode::corruption, "the chunks received for blob {} do not match its id",
                       request.blob.id);
         }

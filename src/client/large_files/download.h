@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "client/large_files/batch_buffer_pool.h"
 #include "client/large_files/blob_stream.h"
 #include "client/sources/fetch_context.h"
 #include "client/store/object_store.h"
@@ -14,6 +15,7 @@ struct LargeBlobRequest {
   wire::LargeBlob blob;
   // Optional. A similar blob, and a function that opens its checked-out file if there is one.
   std::optional<git::ObjectId> base_id;
+  bool trusts_base_file = false;  // Whether that file is expected to be unedited.
   std::function<std::optional<File>()> open_base_file;
   // Optional. Returns a stream that also gets the content, or null.
   std::function<std::unique_ptr<BlobStream>()> open_stream;
@@ -25,8 +27,7 @@ class LargeBlobDownloader {
  public:
   // The arguments must outlive it. With a null `store`, blobs are verified and streamed, and
   // only the host store keeps their chunks.
-  LargeBlobDownloader(FetchContext& context, const ObjectStore* store, TransferProgress& progress)
-      : context_(context), store_(store), progress_(progress) {}
+  LargeBlobDownloader(FetchContext& context, const ObjectStore* store, TransferProgress& progress);
 
   // Chunks come from an interrupted earlier download, the host store, the base's file, or else from
   // several nodes at once. Nothing is visible until the whole blob matches its id. Throws expired
@@ -35,10 +36,15 @@ class LargeBlobDownloader {
 
  private:
   bool try_use_host_store(const LargeBlobRequest& request);
+  // These return false if the chunks of `manifest` are not the blob.
+  bool try_download(const LargeBlobRequest& request, const git::Manifest& manifest);
+  bool download_chunks(const LargeBlobRequest& request, const git::Manifest& manifest,
+                       bool checks_each_chunk);
 
   FetchContext& context_;
   const ObjectStore* const store_;
   TransferProgress& progress_;
+  BatchBufferPool buffers_;
 
   std::mutex mutex_;
   std::condition_variable threads_released_;

@@ -43,10 +43,9 @@ void remove_abandoned_files(const Path& directory) {
 
 PreviousVersion::PreviousVersion(File file, const git::Manifest& manifest)
     : file_(std::move(file)) {
-  uint64_t offset = 0;
   for (const git::ChunkReference& chunk : manifest.chunks) {
-    offsets_.emplace(chunk.id, offset);
-    offset += chunk.size;
+    offsets_.emplace(chunk.id, blob_size_);
+    blob_size_ += chunk.size;
   }
 }
 

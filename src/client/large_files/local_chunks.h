@@ -1,5 +1,4 @@
-// Files that may already hold chunks of a blob. Neither is trusted: the caller checks each chunk's
-// id.
+// Files that may already hold chunks of a blob. The caller verifies what it reads from them.
 
 #pragma once
 
@@ -17,11 +16,15 @@ class PreviousVersion {
   // `manifest` describes the blob that `file` was checked out from.
   PreviousVersion(File file, const git::Manifest& manifest);
 
+  // False if the file has been converted or edited to another size.
+  bool has_size_of_blob() const { return file_.get_size() == blob_size_; }
+
   // Fills `content`, of the chunk's size. Returns false if that version has no such chunk.
   bool try_read(const git::ObjectId& chunk_id, MutableByteView content) const;
 
  private:
   File file_;
+  uint64_t blob_size_ = 0;
   absl::flat_hash_map<git::ObjectId, uint64_t> offsets_;
 };
 

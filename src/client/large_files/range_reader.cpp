@@ -11,35 +11,10 @@ namespace {
 
 // The batches that are not for reading ahead.
 constexpr size_t kMinBatchCount = 4;
-constexpr size_t kMaxPooledBatchCount = 8;
 // The kernel issues the reads of one sequential reader on several threads, in any order.
 constexpr uint64_t kMaxSequentialGapBytes = 2 * kMebibyte;
 
 }  // namespace
-
-ChunkCollector::Batch BatchBufferPool::take_batch() {
-  ChunkCollector::Batch batch;
-  if (const std::scoped_lock lock(mutex_); !batches_.empty()) {
-    batch = std::move(batches_.back());
-    batches_.pop_back();
-  }
-  for (Bytes* buffer : {&batch.encoded, &batch.response}) {
-    buffer->reserve(kBatchBytes + git::kMaxChunkBytes);
-  }
-  return batch;
-}
-
-void BatchBufferPool::return_batch(ChunkCollector::Batch batch) {
-  const std::scoped_lock lock(mutex_);
-  if (batches_.size() < kMaxPooledBatchCount) {
-    batches_.push_back(std::move(batch));
-  }
-}
-
-void BatchBufferPool::clear() {
-  const std::scoped_lock lock(mutex_);
-  batches_.clear();
-}
 
 LargeBlobReader::LargeBlobReader(const FetchContext& context, const git::ObjectId& id,
                                  uint64_t size, BatchBufferPool& buffers)

@@ -3,22 +3,9 @@
 #include <future>
 #include <map>
 
-#include "client/large_files/chunk_collector.h"
+#include "client/large_files/batch_buffer_pool.h"
 
 namespace weir::client {
-
-// Buffers that readers use in turn. The first use of a page costs more than filling it.
-// Thread-safe.
-class BatchBufferPool {
- public:
-  ChunkCollector::Batch take_batch();
-  void return_batch(ChunkCollector::Batch batch);
-  void clear();
-
- private:
-  std::mutex mutex_;
-  std::vector<ChunkCollector::Batch> batches_;
-};
 
 // Reads parts of one blob of at least wire::kLargeBlobBytes. It fetches only the chunks that are
 // read, more while reads are sequential, and keeps them in the host store. Each chunk is checked

@@ -55,6 +55,13 @@ std::optional<File> ChangeConsumer::open_base_file(size_t index) {
   return open_regular_file(root_, get_change(index).get_path());
 }
 
+bool ChangeConsumer::trusts_base_file(size_t index) {
+  const FileChange& change = get_change(index);
+  const std::optional<struct stat> status =
+      change.old_record ? root_.get_status_below(change.get_path()) : std::nullopt;
+  return status && change.old_record->matches(*status);
+}
+
 std::unique_ptr<BlobStream> ChangeConsumer::open_stream(size_t index, uint64_t /*size*/) {
   FileChange& change = get_change(index);
   return unnamed_file_count_++ < kMaxUnnamedFileCount

@@ -5,6 +5,8 @@
 #include <map>
 #include <random>
 
+#include "client/fetch/blob_transfer.h"
+#include "client/fetch/staged_fetch.h"
 #include "client/store/pack_writer.h"
 #include "client/transfer/fake_node.h"
 #include "git/chunking/blob_chunker.h"
@@ -46,6 +48,9 @@ class RecordingConsumer final : public BlobConsumer {
     return base == base_contents.end() ? std::nullopt : std::optional<ByteView>(base->second);
   }
 
+  bool has_base(size_t index, uint64_t) override { return !lost_bases.contains(index); }
+
+  std::set<size_t> lost_bases;
   std::map<size_t, Bytes> contents;
   std::map<git::ObjectId, Bytes> base_contents;  // Stand for checked-out files.
 
@@ -278,6 +283,122 @@ TEST_F(BlobFetchTest, ABlobWhoseBaseIsDamagedLocallyIsFetchedWhole) {
   const BlobRequest request{{{add_remote_blob(make_text(1) + "edit\n"), base}}};
   EXPECT_EQ(fetch(FakeNode(make_answer()), request).delta_count, 0);
   expect_delivered_and_stored(request);
+}
+
+// Returns a message with `content` as a delta on `base`, or whole.
+Bytes encode_piece(ByteView content, std::optional<ByteView> base = std::nullopt) {
+  Bytes entry;
+  if (base) {
+    git::append_ref_delta_entry(entry, hash_blob(*base),
+                                git::encode_delta(*base, content, content.size()).value());
+  } else {
+    git::append_object_entry(entry, git::ObjectType::blob, content);
+  }
+  Bytes message = wire::encode_records_header(kAlgorithm);
+  wire::append_record(message, {.id = hash_blob(content), .entry = entry});
+  return message;
+}
+
+TEST_F(BlobFetchTest, ChainedPiecesArriveInAnyOrderAndOnlyTheirResultsAreStored) {
+  const Bytes base = make_text(1);
+  const Bytes reverted = base + "first\n";
+  const Bytes edited = "second\n" + reverted;
+  const Bytes target = reverted + "third\n";
+  const Bytes added = make_text(2);
+  const Bytes added_target = added + "edit\n";
+  const Bytes orphan = make_text(3) + "edit\n";
+  const BlobRequest request{
+      {{hash_blob(target), add_shared_blob(base)}, {hash_blob(added_target)}, {hash_blob(orphan)}}};
+  FetchContext context{Remote("http://127.0.0.1:1/unused.git")};
+  const BaseReader read_base = create_base_reader(store_);
+  BlobTransfer transfer(context, &store_, read_base, request, consumer_, progress_);
+  BlobTransfer::Buffers buffers;
+  for (const Bytes& piece : {encode_piece(target, reverted), encode_piece(reverted, base),
+                             encode_piece(edited, reverted), encode_piece(reverted, edited),
+                             encode_piece(added_target, added), encode_piece(added),
+                             encode_piece(orphan, make_text(3))}) {
+    transfer.receive_piece(piece, buffers, {.is_chained = true});
+  }
+  transfer.resolve_chains();
+  transfer.commit_blobs();
+
+  EXPECT_EQ(transfer.get_blobs().list_pending(), std::vector<size_t>{2});
+  EXPECT_EQ(transfer.take_result().delta_count, 1);
+  expect_delivered_and_stored({{request.blobs[0], request.blobs[1]}});
+  EXPECT_FALSE(store_.contains(hash_blob(reverted)));
+  EXPECT_FALSE(store_.contains(hash_blob(added)));
+}
+
+TEST(EntrySpoolTest, EntriesBeyondItsMemoryGoToAFileThatEndsWithIt) {
+  const TemporaryDirectory directory;
+  std::optional<EntrySpool> spool(std::in_place, directory.get_path(), /*memory_bytes=*/500);
+  std::map<git::ObjectId, Bytes> entries;
+  EntrySpool::Batch batch;
+  for (const size_t size : {100, 200, 300, 400'000, 50}) {
+    const Bytes content(size, 'x');
+    Bytes& entry = entries[hash_blob(content)];
+    git::append_object_entry(entry, git::ObjectType::blob, content, git::kNoCompression);
+    spool->add_entry({.id = hash_blob(content), .bytes = entry}, batch);
+    spool->flush_batch(batch);
+  }
+  EXPECT_EQ(list_directory(directory.get_path()).size(), 1);
+  Bytes buffer;
+  for (const auto& [id, entry] : entries) {
+    const EntrySpool::Chain chain = spool->find_chain(id, [](const auto&) { return false; });
+    EXPECT_TRUE(spool->read_entry(*chain.at(0), buffer).bytes == entry);
+  }
+  spool.reset();
+  EXPECT_TRUE(list_directory(directory.get_path()).empty());
+}
+
+class StagedFetchTest : public BlobFetchTest {
+ protected:
+  StagedFetchTest() {
+    for (int seed = 0; seed < 100; ++seed) {
+      const git::ObjectId base = add_remote_blob(make_text(seed));
+      consumer_.base_contents[base] = make_text(seed);
+      request_.blobs.push_back({add_remote_blob(make_text(seed) + "edit\n"), base});
+    }
+  }
+
+  StagedFetch stage_blobs(const FakeNode& node) {
+    return {FetchContext{Remote(node.get_url(), make_direct_options())}, create_base_reader(store_),
+            request_, consumer_, progress_};
+  }
+
+  void lose_base(size_t index) {
+    consumer_.lost_bases.insert(index);
+    consumer_.base_contents.erase(*request_.blobs[index].base_id);
+  }
+
+  void expect_delivered() {
+    ASSERT_EQ(consumer_.contents.size(), request_.blobs.size());
+    for (const auto& [index, content] : consumer_.contents) {
+      EXPECT_EQ(hash_blob(content), request_.blobs[index].id);
+    }
+  }
+
+  BlobRequest request_;
+};
+
+TEST_F(StagedFetchTest, DeliveryNeedsNoNodeEvenIfBasesWereLost) {
+  std::optional<FakeNode> node(std::in_place, make_answer());
+  lose_base(3);
+  StagedFetch staged = stage_blobs(*node);
+  lose_base(70);
+  staged.check_bases();
+  EXPECT_TRUE(consumer_.contents.empty());
+  node.reset();
+  EXPECT_EQ(staged.deliver_blobs().delta_count, 98);
+  expect_delivered();
+}
+
+TEST_F(StagedFetchTest, AResultThatDoesNotMatchItsIdIsFetchedAgain) {
+  const FakeNode node(make_answer());
+  StagedFetch staged = stage_blobs(node);
+  consumer_.base_contents.at(*request_.blobs[5].base_id).front() = '!';
+  EXPECT_EQ(staged.deliver_blobs().delta_count, 99);
+  expect_delivered();
 }
 
 TEST_F(BlobFetchTest, WrongContentIsReplacedFromAnotherNode) {
