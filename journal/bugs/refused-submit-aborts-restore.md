@@ -18,4 +18,4 @@ A mark on the target was [rejected too](restore-erases-restrictions-of-target.md
 **Cost.** One ref listing for each large submit.
 
 **Tests.** `refused-submit-aborts-restore`, and `test_a_refused_submit_leaves_an_empty_repository_restorable` for both clients and three sizes. They fail with the programs from before the fix.
-`refused-submit-of-old-client-aborts-restore` shows the part that stays open.
+`refused-push-aborts-restore` shows the part that stays open.

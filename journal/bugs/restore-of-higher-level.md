@@ -13,4 +13,4 @@ Only read: the state then has tables that one release expires and the other does
 
 **Cost.** The refusal comes after the segments have been sent.
 
-**Tests:** `test_a_backup_of_a_higher_level_is_restored_only_after_the_upgrade`, `restore-of-higher-level-into-mixed-cluster.sh`.
+**Test:** `test_a_backup_of_a_higher_level_is_restored_only_after_the_upgrade`.

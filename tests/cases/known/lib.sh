@@ -117,6 +117,21 @@ restore_image() {
   rm -rf "${WORK:?}/$1" "$WORK/$1.run"
   cp -a "$WORK/$2" "$WORK/$1"
 } # NAME IMAGE; a reboot also removes the runtime directory.
+# load_release_data VERSION FUNCTION: fills $WORK with what FUNCTION left there under the programs of that release.
+# scripts/record-release-data sets RECORDED_BIN, and the script then runs FUNCTION and writes the archive.
+load_release_data() {
+  local archive
+  archive=$CASES/../../release_data/$1-$(basename "$0" .sh).tar.xz
+  if [ -z "${RECORDED_BIN:-}" ]; then
+    tar --extract --no-same-owner --directory "$WORK" --file "$archive" || fail_setup "cannot extract $archive"
+    return
+  fi
+  PATH=$RECORDED_BIN:$PATH
+  "$2"
+  tar --create --xz --sparse --hole-detection=raw --numeric-owner --no-wildcards-match-slash --exclude='./*.log' --exclude='./*.toml' \
+    --exclude=hooks --exclude=./home --exclude=./run --exclude=./state --exclude=./cache --directory "$WORK" --file "$archive" . || fail_setup "cannot write $archive"
+  report_right "recorded $archive"
+}
 read_ref() {
   local output
   output=$(timeout 15 git ls-remote "$1/game.git" "$2" 2>/dev/null) && echo "${output%%$'\t'*}"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Trigger: production runs release 0.3.0. The upgrade is rehearsed on a staging clone: an image is recovered by the new
+# Trigger: production runs the previous release. The upgrade is rehearsed on a staging clone: an image is recovered by the new
 #   program at a new URL, with no option, while production serves. The clone is destroyed. Production is upgraded one voter at a time.
 # Expected: production accepts pushes after the upgrade.
 # Failure: each upgraded voter suspends itself, and the cluster refuses pushes and ref reads.
@@ -12,7 +12,7 @@ echo secret >"$WORK/secret-key"
 STORE="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"
 list_tokens() { find "$WORK/store" -type f | grep writers | sort; }
 has_token() { list_tokens | grep -q .; }
-OLD_SERVER=$THIRD_RELEASE_BIN/weir-server
+OLD_SERVER=$RELEASE_BIN/weir-server
 for index in 1 2 3; do
   configure_voter "$index" '1 2 3' "$STORE"
   SERVER_PROGRAM=$OLD_SERVER start_node "voter$index"

@@ -1,16 +1,16 @@
 #!/bin/bash
 # Promise: the old voters go on if they serve "at some time between `recover` and the recovered voter's first start. An outage
 #   of the store or a later restart does not matter" (docs/operators/object-store.md).
-# Trigger: production runs release 0.4.0, and serves throughout. The upgrade is rehearsed on a staging clone: the new program recovers
+# Trigger: production runs the previous release, and serves throughout. The upgrade is rehearsed on a staging clone: the new program recovers
 #   an image at a new URL with no option, and starts. It cannot reach the store yet. Production is upgraded one voter at a time.
-#   The clone then reaches the store. FOURTH_RELEASE_BIN has the programs of release 0.4.0.
+#   The clone then reaches the store.
 # Expected: production accepts pushes.
 # Failure: all voters suspend themselves, since they ignore etcd/quorum-time and have no interval from before the upgrade.
-# Control: the voters are restarted in the same way, but keep release 0.4.0.
+# Control: the voters are restarted in the same way, but keep the previous release.
 # shellcheck source-path=SCRIPTDIR
 . "$(dirname "$0")/lib.sh"
 voters=(voter1 voter2 voter3)
-SERVER_PROGRAM=$FOURTH_RELEASE_BIN/weir-server
+SERVER_PROGRAM=$RELEASE_BIN/weir-server
 start_process store python3 "$CASES/mock_object_store.py" "$WORK/store" $((PORT + 99))
 echo secret >"$WORK/secret-key"
 store_setting="object_store = {url = 'http://127.0.0.1:$((PORT + 99))/bucket', access_key = 'key', secret_key_file = 'secret-key', min_segment_size = '4MiB'}"

@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
-# Promises: the upgrade steps work as written. Needs release 0.3.0 in THIRD_RELEASE_BIN.
-# Trigger: under 0.3.0, the only voter was added later, so its [[voters]] has only former voters, as `init` writes it. The operator
-#   follows step 1 of the changelog: "If the cluster has one voter, remove former voters from its [[voters]]".
+# Promises: the upgrade steps work as written.
+# Trigger: under the previous release, the only voter was added later, so its [[voters]] has only former voters, as `init` writes it. The operator
+#   follows step 1 of the upgrade to 0.4.0: "If the cluster has one voter, remove former voters from its [[voters]]".
 # Expected: the upgraded voter starts. Failure: "voters: this key is required". Without step 1 it waits for the former voter.
 # CONTROL=1: the operator also adds the voter's own entry, which no step mentions.
 . "$(dirname "$0")/lib.sh"
 cd "$WORK" || exit 2
 declare_nodes a b
 export WEIR_URL=${URL[a]}
-old_bin=$THIRD_RELEASE_BIN
+old_bin=$RELEASE_BIN
 for name in a b; do
   write_config $name a
   SERVER=$old_bin/weir-server start_node $name
