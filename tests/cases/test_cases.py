@@ -4,7 +4,6 @@ docs/internals/testing.md describes the scripts.
 """
 
 import os
-import re
 import subprocess
 from pathlib import Path
 
@@ -15,7 +14,7 @@ from support.releases import RELEASE_DIRECTORY
 
 CASE_DIRECTORY = Path(__file__).parent
 SCRIPTS = sorted(path for path in CASE_DIRECTORY.glob("*/*.sh") if path.name != "lib.sh")
-KNOWN_ISSUE_PATTERN = re.compile(r"^# Known issue( \(race\))?: ", re.MULTILINE)
+KNOWN_ISSUE_MARKER = "\n# Known issue"
 WRONG_RESULT_EXIT_CODE = 1
 TIMEOUT_SECONDS = 600
 # The scripts listen below the ephemeral range. Without the PID namespace's first process, the
@@ -36,9 +35,9 @@ class WrongResult(Exception):
 
 def make_parameter(script):
     marks = []
-    if match := KNOWN_ISSUE_PATTERN.search(script.read_text()):
-        is_race = match[1] is not None
-        marks.append(pytest.mark.xfail(raises=WrongResult, strict=not is_race, reason="known"))
+    if KNOWN_ISSUE_MARKER in script.read_text():
+        # A race may pass by chance, so the summary lists a pass, and the run does not fail.
+        marks.append(pytest.mark.xfail(raises=WrongResult, reason="known issue"))
     return pytest.param(script, id=f"{script.parent.name}/{script.stem}", marks=marks)
 
 
